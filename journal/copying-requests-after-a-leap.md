@@ -2,7 +2,7 @@
 
 **Problem.** An operator that [leaps](slice-catch-up.md) got the public log, but not the request behind each entry. A revocation covers every entry of its request, and that operator could not
 name the others. As door or as a needed endorser it blocked the revocation of a repeated request. Five such, or three and two liars, would have granted one that missed the repeats.
-The simulator met the first in about one seed of 1,000. On real files, a door with a new disk had such a revocation rejected: `TestAnOperatorThatLeaptRevokesARepeatedRequestWhole`.
+The simulator met the first 4 times in 3,000 seeds. On real files, a door with a new disk had such a revocation rejected: `TestAnOperatorThatLeaptRevokesARepeatedRequestWhole`.
 
 ## What ties a record to a window
 
@@ -31,11 +31,13 @@ A door that cannot tell packs the revocation with no related entries. That is ri
 
 ## In the simulator
 
-The auditor no longer excuses such a revocation, checks each stored page against its ledger, and counts an operator as behind, or as forgetful, while it has a gap. Each leap is followed by a revocation at that door,
-and liars forge pages. With that auditor the old core fails seed 1199 of `--revoke`, and passes 1 to 300: a repeated request is revoked at a door that leapt in only one run of 100 to 200.
+The auditor no longer excuses such a revocation, checks each stored page against its ledger, and counts an operator as behind, or as forgetful, while it has a gap. With `--revoke` a leap is followed by a revocation at that door,
+and liars forge pages. With that auditor the old core fails seed 1199 of `--revoke`, and passes 1 to 300: a repeated request is revoked at a door that leapt in only about one run of 100.
 
 The new random draws met another fault, with no leap in it (`--amend --revoke --outage`, 53 and 65). A request with a short entry came to a door after its lifetime. The door looked it up before it had
 judged the entry, and not again until the next close, so "stranded" came up to a period late. It now looks again once the entry has been short for the usual wait.
+
+After that, these passed: 1 to 300 of `--amend --revoke --outage`, 1,001 to 1,300 of `--revoke`, and 501 to 800 of `--amend --revoke`. They had 98 leaps, 1,391 pages, and 13 repeated requests revoked at a door that leapt.
 
 ## Not covered
 
