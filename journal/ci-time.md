@@ -50,3 +50,8 @@ That makes 23 to 26 minutes, where the aim is 20. What is left is mostly real ti
 Some planted bugs' tests keep real time, and run beside compilers as they always did. Compilers and simulations now give way to them by `nice`.
 
 On the four cores `overload` issued 2,792 to 3,383 in four runs before this release's other changes, and 2,343 to 3,165 in five after. The cores were full, and we could not tell a loss from noise.
+
+## Measured on 32 cores
+
+At 119e2c9d, with drills of another checkout running for the first few minutes: `model` 89 s, `build` 166, `lint` 267, `planted` 760 and `sim` 827, side by side. Then `test` took 105 s, and `race` about ten minutes.
+So the busy steps took over twice the calculated time, and the aim of 20 minutes is missed. `race` waited 503 s for the old core's simulator alone. That simulator is also about two thirds of `sim`, and goes with its core.

@@ -97,3 +97,8 @@ So read the real store before writing its fake. A lying door that packs others' 
 The first row had 115,343 slices, 95,859 entries, 4,884 amendments, 1,392 lost disks, 219 leaps, 42 starts from a pruned log, and the known gap 4 times.
 It never had an operator give up a lock for a later quorum, which only `agree`'s own tests reach. Only the last row is a fresh sample:
 the last bugs came from going on past seed 1,000 of the second row, and more are likely.
+
+## A change of the random draws moves every catch
+
+Seeds replay exactly, so a planted bug that one run catches, the next does too. But the copy after a leap changed the draws. `slices-restores-every-head` moved from seed 564 to 1785, and
+`slices-lock-goes-stale`, first caught at seed 60 of `--outage`, was not caught in five minutes. The second now names a unit test. The first still needs one.
