@@ -55,3 +55,11 @@ On the four cores `overload` issued 2,792 to 3,383 in four runs before this rele
 
 At 119e2c9d, with drills of another checkout running for the first few minutes: `model` 89 s, `build` 166, `lint` 267, `planted` 760 and `sim` 827, side by side. Then `test` took 105 s, and `race` about ten minutes.
 So the busy steps took over twice the calculated time, and the aim of 20 minutes is missed. `race` waited 503 s for the old core's simulator alone. That simulator is also about two thirds of `sim`, and goes with its core.
+
+Running the old simulator's scripted tests side by side under the race detector had not ended after 330 s, and was dropped.
+
+At c1278dde the machine's host took about 60% of its CPU time. `overload`, `revoke`, `throttled-host` and `worker-faults` then failed beside other scenarios, each with the load itself held up for 1.3 to 6.3 s, and each passed alone.
+`TestRenewMany` and three power cuts of `TestUpgrade` failed too. The first passed twice alone. Two runs of the second were stopped for time, so it has not been seen to pass since before 119e2c9d.
+Drills therefore run four packages at once again, as at 7b43e8ed: six was never tried on a quiet machine.
+
+On a quiet 32-core machine, in turn on five cores, `overload` issued 3,597 to 3,729 at 7b43e8ed, and 3,374 to 3,752 at c1278dde, in three runs each.
