@@ -59,7 +59,7 @@ So the busy steps took over twice the calculated time, and the aim of 20 minutes
 Running the old simulator's scripted tests side by side under the race detector had not ended after 330 s, and was dropped.
 
 At c1278dde the machine's host took about 60% of its CPU time. `overload`, `revoke`, `throttled-host` and `worker-faults` then failed beside other scenarios, each with the load itself held up for 1.3 to 6.3 s, and each passed alone.
-`TestRenewMany` and three power cuts of `TestUpgrade` failed too. The first passed twice alone. Two runs of the second were stopped for time, so it has not been seen to pass since before 119e2c9d.
+`TestRenewMany` and three power cuts of `TestUpgrade` failed too. The first passed twice alone. Two runs of the second were stopped for time. Its three cases then passed by themselves, in 21 s each. With all thirteen at once, as the drill has always run them, eleven failed, mostly with batches published 30 to 50 s late. So it has not passed whole since before 119e2c9d, and that the host was the cause is likely but not shown.
 Drills therefore run four packages at once again, as at 7b43e8ed: six was never tried on a quiet machine.
 
 On a quiet 32-core machine, in turn on five cores, `overload` issued 3,597 to 3,729 at 7b43e8ed, and 3,374 to 3,752 at c1278dde, in three runs each.
