@@ -43,11 +43,11 @@ type Parcel struct {
 }
 
 // SetReceipt makes receipt the answer to request i.
-func (s *SubmitResponse) SetReceipt(i int, receipt *request.Receipt) {
+func (s *SubmitResponse) SetReceipt(i int, receipt *request.HeldReceipt) {
 	s.Results[i].Place = &Place{Parcel: s.addParcel(receipt), Index: receipt.Index, Path: receipt.Path}
 }
 
-func (s *SubmitResponse) addParcel(r *request.Receipt) int {
+func (s *SubmitResponse) addParcel(r *request.HeldReceipt) int {
 	for n := len(s.Parcels) - 1; n >= 0; n-- {
 		if p := &s.Parcels[n]; p.Digest == r.Digest && p.Batch == r.Batch {
 			return n
@@ -63,12 +63,12 @@ func (s *SubmitResponse) addParcel(r *request.Receipt) int {
 
 // Receipts puts the receipts back together, without verifying them. For each
 // request there is a receipt or an error.
-func (s *SubmitResponse) Receipts() ([]*request.Receipt, []error) {
+func (s *SubmitResponse) Receipts() ([]*request.HeldReceipt, []error) {
 	holds, holdErrs := make([][]request.Hold, len(s.Parcels)), make([]error, len(s.Parcels))
 	for n := range s.Parcels {
 		holds[n], holdErrs[n] = parseHolds(s.Parcels[n].Holds)
 	}
-	receipts, errs := make([]*request.Receipt, len(s.Results)), make([]error, len(s.Results))
+	receipts, errs := make([]*request.HeldReceipt, len(s.Results)), make([]error, len(s.Results))
 	for i, result := range s.Results {
 		switch at := result.Place; {
 		case result.Problem != nil:
@@ -79,7 +79,7 @@ func (s *SubmitResponse) Receipts() ([]*request.Receipt, []error) {
 			errs[i] = holdErrs[at.Parcel]
 		default:
 			p := &s.Parcels[at.Parcel]
-			receipts[i] = &request.Receipt{
+			receipts[i] = &request.HeldReceipt{
 				Batch: p.Batch, Digest: p.Digest, Count: p.Count,
 				Index: at.Index, Path: at.Path, Holds: holds[at.Parcel],
 			}

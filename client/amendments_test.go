@@ -66,7 +66,7 @@ func (w *amendedWorld) submit(t *testing.T, first int) client.Ack {
 func (w *amendedWorld) acknowledge(rw http.ResponseWriter, _ *http.Request) {
 	p, id := w.Policy(), w.request.ID(w.founding)
 	root := mtc.LeafHash(id[:])
-	receipt := &request.Receipt{Batch: w.request.Batch, Digest: root, Count: 1}
+	receipt := &request.HeldReceipt{Batch: w.request.Batch, Digest: root, Count: 1}
 	for _, number := range []int{5, 8, 9, 10, 11} {
 		hold := request.Hold{Operator: number, Batch: receipt.Batch, Parcels: []mtc.Hash{request.ParcelName(p, 1, root, root)}}
 		hold.Signature, _ = policytest.Keys(number, 0).Peer.Sign(nil, hold.Message(p), crypto.Hash(0))

@@ -53,7 +53,7 @@ type Exchange struct {
 	// For each ID, a submit call has a verified receipt, and a status call has
 	// the operator's word. Errs says why there is none, or why the certificate
 	// in a status was not accepted.
-	Receipts []*request.Receipt
+	Receipts []*request.HeldReceipt
 	Statuses []*api.Status
 	Errs     []error
 }

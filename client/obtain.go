@@ -33,7 +33,7 @@ type Order struct {
 	// Operator is the one to try first; 0 means any.
 	Operator int
 	// Receipt, from an earlier attempt, resumes the order without submitting.
-	Receipt *request.Receipt
+	Receipt *request.HeldReceipt
 	// Abandoned, if set, is an earlier request whose responses are taken down first.
 	Abandoned *request.Request
 

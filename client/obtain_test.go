@@ -54,7 +54,7 @@ type gate struct {
 	refuse func(*request.Request) error
 }
 
-func (g gate) Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+func (g gate) Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
 	if err := g.refuse(reqs[0]); err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func TestObtainGivesUp(t *testing.T) {
 	})
 	simulate(t, "let down again and again", func(t *testing.T, w *world) {
 		var replaced int
-		w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.Receipt) {}, status: func(s *api.Status) error {
+		w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.HeldReceipt) {}, status: func(s *api.Status) error {
 			if s.State == api.Rejected {
 				s.Verdicts = s.Verdicts[:2]
 			}

@@ -46,12 +46,12 @@ func NewOperator(url string, httpClient *http.Client) *Operator {
 
 // Submit sends 1 to api.MaxBulk requests. Unless the whole call fails, each
 // gets a receipt or an error.
-func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*request.Receipt, []error, error) {
+func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*request.HeldReceipt, []error, error) {
 	return o.submit(ctx, 0, reqs)
 }
 
 // submit lets the operator hold the call for up to wait, while requests wait in its line.
-func (o *Operator) submit(ctx context.Context, wait time.Duration, reqs []*request.Request) ([]*request.Receipt, []error, error) {
+func (o *Operator) submit(ctx context.Context, wait time.Duration, reqs []*request.Request) ([]*request.HeldReceipt, []error, error) {
 	in := api.Submission{Requests: make([][]byte, len(reqs))}
 	for i, r := range reqs {
 		in.Requests[i] = r.Append(make([]byte, 0, r.Size()))

@@ -126,7 +126,7 @@ func TestARejectionIsNoProofOfAnEarlierRevocation(t *testing.T) {
 		simulate(t, fmt.Sprint("listed=", listed), func(t *testing.T, w *world) {
 			cert, wish := w.issued(t)
 			for operator := 1; operator <= 7; operator++ {
-				w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.Receipt) {}, status: func(s *api.Status) error {
+				w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.HeldReceipt) {}, status: func(s *api.Status) error {
 					*s = api.Status{ID: s.ID, State: api.Rejected, Detail: fmt.Sprint(operator % 6)}
 					for number := 1; number <= 7; number++ {
 						s.Verdicts = append(s.Verdicts, api.NewVerdict(number, request.Refusal(request.AlreadyRevoked, 0, ""), nil))

@@ -80,7 +80,7 @@ func (c *Client) askAmendments(ctx context.Context, d *door) {
 }
 
 // verifyReceipt checks a receipt, which may be under a policy that only its sender knows of yet.
-func (c *Client) verifyReceipt(ctx context.Context, d *door, r *request.Receipt, id request.ID) error {
+func (c *Client) verifyReceipt(ctx context.Context, d *door, r *request.HeldReceipt, id request.ID) error {
 	p, receipts := c.newest(nil)
 	err := receipts.Verify(r, id)
 	if err == nil {

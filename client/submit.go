@@ -25,7 +25,7 @@ const (
 
 // An Ack is the answer to one submitted request.
 type Ack struct {
-	Receipt  *request.Receipt // verified; nil if Err is set
+	Receipt  *request.HeldReceipt // verified; nil if Err is set
 	Operator int              // that gave the receipt
 	// Err is a *RefusedError, or wraps api.ErrExpired or the context's error.
 	Err error
@@ -252,7 +252,7 @@ func isRefusal(err error) bool {
 }
 
 // answer takes what one operator said of one request.
-func (s *submission) answer(it *item, operator int, receipt *request.Receipt, err error) {
+func (s *submission) answer(it *item, operator int, receipt *request.HeldReceipt, err error) {
 	if receipt != nil {
 		*it.ack = Ack{Receipt: receipt, Operator: operator}
 		return

@@ -27,7 +27,7 @@ func (w *world) wantReceipts(t *testing.T, reqs []*request.Request, acks []clien
 }
 
 func badDoors(w *world) map[string]http.Handler {
-	lie := func(change func(*request.Receipt)) http.Handler {
+	lie := func(change func(*request.HeldReceipt)) http.Handler {
 		return w.Serve(liar{Issuer: w.Issuer, receipt: change})
 	}
 	return map[string]http.Handler{
@@ -40,10 +40,10 @@ func badDoors(w *world) map[string]http.Handler {
 		"false refusal":   answering(200, `{"results":[{"problem":{"type":"caa"}}]}`),
 		"false expiry":    answering(200, `{"results":[{"problem":{"type":"expired"}}]}`),
 		"busy for a year": answering(503, `{"type":"tryLater","retry_after":3e7}`),
-		"four holds":      lie(func(r *request.Receipt) { r.Holds = r.Holds[:4] }),
-		"repeated hold":   lie(func(r *request.Receipt) { r.Holds[4] = r.Holds[0] }),
-		"forged hold":     lie(func(r *request.Receipt) { r.Holds[2].Signature[0] ^= 1 }),
-		"other parcel":    lie(func(r *request.Receipt) { r.Digest[0] ^= 1 }),
+		"four holds":      lie(func(r *request.HeldReceipt) { r.Holds = r.Holds[:4] }),
+		"repeated hold":   lie(func(r *request.HeldReceipt) { r.Holds[4] = r.Holds[0] }),
+		"forged hold":     lie(func(r *request.HeldReceipt) { r.Holds[2].Signature[0] ^= 1 }),
+		"other parcel":    lie(func(r *request.HeldReceipt) { r.Digest[0] ^= 1 }),
 	}
 }
 

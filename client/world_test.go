@@ -75,11 +75,11 @@ func answering(code int, body string) http.HandlerFunc {
 // A liar changes the honest answers.
 type liar struct {
 	*issuertest.Issuer
-	receipt func(*request.Receipt)
+	receipt func(*request.HeldReceipt)
 	status  func(*api.Status) error
 }
 
-func (l liar) Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+func (l liar) Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
 	receipts, err := l.Issuer.Submit(ctx, reqs)
 	for _, r := range receipts {
 		l.receipt(r)

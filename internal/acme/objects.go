@@ -87,7 +87,7 @@ func (o *orderObject) write(t text) text {
 }
 
 // receipt is most of an order. Its form is that of encoding/json, which would scan each hold again.
-func (t text) receipt(syntax string, r *request.Receipt) text {
+func (t text) receipt(syntax string, r *request.HeldReceipt) text {
 	t = t.raw(syntax).number(`{"batch":`, int(r.Batch)).hex(`,"digest":"`, r.Digest[:])
 	t = t.number(`","count":`, r.Count).number(`,"index":`, r.Index).raw(`,"path":[`)
 	for i := range r.Path {

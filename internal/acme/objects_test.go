@@ -14,7 +14,7 @@ import (
 // A client chooses what its order replaces.
 func TestOrderIsWrittenAsEncodingJSONWouldReadIt(t *testing.T) {
 	hold := request.Hold{Operator: 2, Batch: 4, Parcels: make([]mtc.Hash, 128), Signature: make([]byte, 64)}
-	receipt := &request.Receipt{Batch: 4, Digest: mtc.Hash{5}, Count: 3, Index: 1, Path: []mtc.Hash{{6}, {7}}, Holds: []request.Hold{hold, hold}}
+	receipt := &request.HeldReceipt{Batch: 4, Digest: mtc.Hash{5}, Count: 3, Index: 1, Path: []mtc.Hash{{6}, {7}}, Holds: []request.Hold{hold, hold}}
 	for _, replaces := range []string{"", "plain", `","status":"valid`, `\`, "\n", "é"} {
 		o := &order.Order{Terms: order.Terms{Names: []string{"a.test", "b.test"}}, Receipt: receipt}
 		written := (&orderObject{Order: o, replaces: replaces, status: statusInvalid, failure: malformed("%s", replaces), request: request.ID{1}}).write(nil)

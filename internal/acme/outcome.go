@@ -83,7 +83,7 @@ const firstLook = 50 * time.Millisecond
 
 // isApproved reports whether a request that has a receipt also has a quorum's yeses, in time
 // to count. Any five operators can hold a request, also those that are about to say no.
-func (s *Server) isApproved(status *api.Status, receipt *request.Receipt) bool {
+func (s *Server) isApproved(status *api.Status, receipt *request.HeldReceipt) bool {
 	if status.State != api.Pending {
 		return status.State != api.Rejected
 	}

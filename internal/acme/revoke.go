@@ -162,7 +162,7 @@ func alreadyRevoked() *problem {
 }
 
 // awaitYeses returns nil once a revocation that has its receipt is sure to be carried out.
-func (s *Server) awaitYeses(ctx context.Context, id request.ID, receipt *request.Receipt) error {
+func (s *Server) awaitYeses(ctx context.Context, id request.ID, receipt *request.HeldReceipt) error {
 	for pause := firstLook; pace.For(ctx, pause); pause = min(2*pause, time.Second) {
 		status, _ := s.status(ctx, id)
 		if status == nil {

@@ -31,7 +31,7 @@ import (
 // An Issuer takes finalized orders, as it takes any request. Its methods are
 // those of frontdoor.Issuer.
 type Issuer interface {
-	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
+	Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	// IsBacked reports whether no liar can still take back a verdict that a request needs.
 	IsBacked(request.ID) bool

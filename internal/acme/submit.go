@@ -85,7 +85,7 @@ func (s *Server) submit(o *order.Order, r *request.Request) <-chan struct{} {
 func (s *Server) insist(ctx context.Context, o *order.Order, r *request.Request) func(*order.Machine) error {
 	var (
 		id, due = r.ID(s.Policy), s.published()
-		receipt *request.Receipt
+		receipt *request.HeldReceipt
 		why     error
 	)
 	for pause := firstLook; o.Batch >= s.Orders.OldestKept(); pause = min(pause+pause/2, s.Policy.Period/20, 2*time.Second) {
@@ -148,7 +148,7 @@ var (
 
 // offer makes one attempt at a receipt. An operator that missed the challenge cannot take the
 // place of one that passed it, so without five of those the request would be rejected.
-func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) (*request.Receipt, error) {
+func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) (*request.HeldReceipt, error) {
 	var up bool
 	if s.Orders.Look(func(m *order.Machine) { up = m.PassersUp(o) }); !up {
 		return nil, errFewPassers

@@ -351,7 +351,7 @@ func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []e
 }
 
 // Submit checks the proof and asks for verdicts, as the operators do.
-func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
 	time.Sleep(time.Duration(w.receiptTime.Load()))
 	r := must(request.Parse(reqs[0].Append(nil)))
 	if err := order.VerifyProof(w.policy, r); err != nil {
@@ -380,13 +380,13 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 			}
 		}})
 	}
-	receipt := &request.Receipt{Batch: batch, Count: 1}
+	receipt := &request.HeldReceipt{Batch: batch, Count: 1}
 	for _, n := range slices.Sorted(maps.Keys(up)) {
 		if len(receipt.Holds) < w.policy.Quorum {
 			receipt.Holds = append(receipt.Holds, request.Hold{Operator: n, Batch: batch, Parcels: []mtc.Hash{{}}, Signature: make([]byte, ed25519.SignatureSize)})
 		}
 	}
-	return []*request.Receipt{receipt}, nil
+	return []*request.HeldReceipt{receipt}, nil
 }
 
 // validators returns the operators that have said yes to a request.

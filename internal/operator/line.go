@@ -93,7 +93,7 @@ func askEach[T any](o *Operator, ids []request.ID, question func(*node.Node, req
 	return answers
 }
 
-func (c clerk) Pack(r *request.Request, done func(*request.Receipt, error)) { c.pack(r, done) }
+func (c clerk) Pack(r *request.Request, done func(*request.HeldReceipt, error)) { c.pack(r, done) }
 
 // watched is a validator whose challenges the desk counts, and their front doors pay for.
 type watched struct {

@@ -29,17 +29,17 @@ type packer struct {
 // An item is a request on its way to a parcel.
 type item struct {
 	request *request.Request
-	done    func(*request.Receipt, error)
+	done    func(*request.HeldReceipt, error)
 }
 
 // Submit gets receipts for requests that stand in no line: finalized orders, and
 // revocations with no challenge. The caller has verified their proofs. Its error is
 // an *api.RetryError, and a nil receipt means the same for that request; or, if all of
 // them have lapsed, an *api.Problem.
-func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
-	receipts, errs := make([]*request.Receipt, len(requests)), make(chan error, len(requests))
+func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*request.HeldReceipt, error) {
+	receipts, errs := make([]*request.HeldReceipt, len(requests)), make(chan error, len(requests))
 	for i, r := range requests {
-		o.pack(r, func(receipt *request.Receipt, err error) {
+		o.pack(r, func(receipt *request.HeldReceipt, err error) {
 			receipts[i] = receipt
 			errs <- err
 		})
@@ -56,7 +56,7 @@ func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*
 			return nil, errCatchingUp()
 		}
 	}
-	if !slices.ContainsFunc(receipts, func(r *request.Receipt) bool { return r != nil }) {
+	if !slices.ContainsFunc(receipts, func(r *request.HeldReceipt) bool { return r != nil }) {
 		return nil, refusal
 	}
 	return receipts, nil
@@ -69,7 +69,7 @@ func (o *Operator) linger() time.Duration {
 	return min(max(o.policy.Period/6000, least), 200*time.Millisecond)
 }
 
-func (o *Operator) pack(r *request.Request, done func(*request.Receipt, error)) {
+func (o *Operator) pack(r *request.Request, done func(*request.HeldReceipt, error)) {
 	p := &o.packer
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -186,7 +186,7 @@ func (s *session) offer(body []byte, items []item) {
 	s.counters.acknowledged.Add(float64(len(items)))
 	tree := mtc.NewTree(parcel.Leaves())
 	for i, it := range items {
-		it.done(&request.Receipt{Batch: holds[0].Batch, Digest: parcel.Digest, Count: len(items), Index: i, Path: tree.Proof(i), Holds: holds}, nil)
+		it.done(&request.HeldReceipt{Batch: holds[0].Batch, Digest: parcel.Digest, Count: len(items), Index: i, Path: tree.Proof(i), Holds: holds}, nil)
 	}
 }
 

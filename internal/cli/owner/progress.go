@@ -48,7 +48,7 @@ func (p *progress) acknowledged(ack client.Ack) {
 	p.waitFor(ack.Receipt)
 }
 
-func (p *progress) waitFor(receipt *request.Receipt) {
+func (p *progress) waitFor(receipt *request.HeldReceipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.batch, p.yes = receipt.Batch, 0

@@ -43,7 +43,7 @@ type Order struct {
 	Replaces       string
 	Error          *Problem
 	Request        request.ID       `json:"lanternRequest"`
-	Receipt        *request.Receipt `json:"lanternReceipt"`
+	Receipt        *request.HeldReceipt `json:"lanternReceipt"`
 
 	RetryAfter time.Duration `json:"-"`
 }

@@ -26,9 +26,9 @@ func (l *Liar) FalseReceipts(turn int, encoded [][]byte) *api.SubmitResponse {
 	return answer
 }
 
-func (l *Liar) falseReceipt(r *request.Request, repeated bool) *request.Receipt {
+func (l *Liar) falseReceipt(r *request.Request, repeated bool) *request.HeldReceipt {
 	body, _ := lane.Pack(l.self, r.Batch, time.Unix(0, 0), []*request.Request{r})
-	receipt := &request.Receipt{Batch: r.Batch, Count: 1}
+	receipt := &request.HeldReceipt{Batch: r.Batch, Count: 1}
 	parcel, _, err := lane.ParseParcel(l.policy, body)
 	if err != nil {
 		return receipt

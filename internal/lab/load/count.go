@@ -132,7 +132,7 @@ func (l *Load) refused(e *errand, cause string, err error) {
 
 // acknowledged starts a request's ticket. With no receipt, which ACME need not
 // give, the promise runs from the batch that is open, or in which its checks began.
-func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
+func (l *Load) acknowledged(e *errand, receipt *request.HeldReceipt) ticket {
 	e.serve()
 	l.offered(e)
 	now, site := time.Now(), &e.Site

@@ -130,7 +130,7 @@ func (l *Load) submitOnce(ctx context.Context, door int, reqs ...*request.Reques
 }
 
 // verifyReceipt goes by the policy that the client has come to know.
-func (l *Load) verifyReceipt(r *request.Receipt, id request.ID) error {
+func (l *Load) verifyReceipt(r *request.HeldReceipt, id request.ID) error {
 	p := l.client.Policy()
 	v, _ := remember(&l.receipts, p, func() (*request.ReceiptVerifier, error) { return request.NewReceiptVerifier(p), nil })
 	return v.Verify(r, id)

@@ -62,7 +62,7 @@ type Ack struct {
 	Site     population.Serial `json:"site"`
 	Attempt  int               `json:"attempt,omitempty"`
 	Operator int               `json:"operator,omitempty"`
-	Receipt  *request.Receipt  `json:"receipt,omitempty"`
+	Receipt  *request.HeldReceipt  `json:"receipt,omitempty"`
 	ID       request.ID        `json:"id,omitzero"`     // of an ACME order
 	Order    string            `json:"order,omitempty"` // its URL
 	Error    string            `json:"error,omitempty"`

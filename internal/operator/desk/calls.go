@@ -50,7 +50,7 @@ type seat struct {
 	index int
 }
 
-func (s seat) answer(receipt *request.Receipt, err error) {
+func (s seat) answer(receipt *request.HeldReceipt, err error) {
 	s.results[s.index] = frontdoor.Result{Receipt: receipt, Err: err}
 	if s.open--; s.open == 0 {
 		close(s.all)
@@ -69,7 +69,7 @@ func (s seat) leaveLine(news bool) {
 	}
 }
 
-func (w *waiter) answer(receipt *request.Receipt, err error) {
+func (w *waiter) answer(receipt *request.HeldReceipt, err error) {
 	for _, s := range w.seats {
 		s.answer(receipt, err)
 	}
@@ -301,7 +301,7 @@ func (d *Desk) pack(p *place) {
 	if p.Names > 0 {
 		q.waits.Observe(time.Since(p.Joined()).Seconds())
 	}
-	d.operator.Pack(w.request, func(receipt *request.Receipt, err error) {
+	d.operator.Pack(w.request, func(receipt *request.HeldReceipt, err error) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if q.arrived += p.Names; err != nil {

@@ -44,7 +44,7 @@ type Operator interface {
 	// Backings says how far each request has come. While it cannot tell, all are unheld.
 	Backings([]request.ID) []node.Backing
 	// Pack sends a request for a receipt, and later calls done on another goroutine.
-	Pack(r *request.Request, done func(*request.Receipt, error))
+	Pack(r *request.Request, done func(*request.HeldReceipt, error))
 	Newest() *policy.Policy
 }
 

@@ -95,13 +95,13 @@ func (o *office) Backings(ids []request.ID) []node.Backing {
 	return slices.Repeat([]node.Backing{locked(o, &o.backing)}, len(ids))
 }
 
-func (o *office) Pack(r *request.Request, done func(*request.Receipt, error)) {
+func (o *office) Pack(r *request.Request, done func(*request.HeldReceipt, error)) {
 	o.lock.Lock()
 	defer o.lock.Unlock()
 	if o.packed = append(o.packed, r.Names[0]); o.refusal != nil {
 		go done(nil, o.refusal)
 	} else {
-		go done(&request.Receipt{}, nil)
+		go done(&request.HeldReceipt{}, nil)
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 // A withheld is a request that a quorum holds, and whose verdicts are not in.
 type withheld struct {
 	id      request.ID
-	receipt *request.Receipt // nil if it came through another door
+	receipt *request.HeldReceipt // nil if it came through another door
 	since   time.Time
 	seats   []seat
 }
@@ -67,7 +67,7 @@ func ErrLapsed() error {
 }
 
 // withhold has some seats wait for a request's verdicts. The receipt may be nil. It needs mu.
-func (d *Desk) withhold(t line.Ticket, id request.ID, receipt *request.Receipt, seats ...seat) {
+func (d *Desk) withhold(t line.Ticket, id request.ID, receipt *request.HeldReceipt, seats ...seat) {
 	w := d.receipts.find(t)
 	if w == nil {
 		w = &withheld{id: id, since: time.Now()}

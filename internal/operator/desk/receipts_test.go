@@ -129,7 +129,7 @@ func TestReceiptsThatNobodyCollectsAreBounded(t *testing.T) {
 			e.ID[3] = byte(o.policy.OpenBatch(time.Now()))
 			o.mu.Lock()
 			defer o.mu.Unlock()
-			o.withhold(e.Ticket, e.ID, &request.Receipt{})
+			o.withhold(e.Ticket, e.ID, &request.HeldReceipt{})
 			return len(o.receipts.kept)
 		}
 		for i := range maxWithheld {

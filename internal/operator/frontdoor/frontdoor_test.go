@@ -135,7 +135,7 @@ type stuck struct {
 	err     error
 }
 
-func (s stuck) Submit(context.Context, []*request.Request) ([]*request.Receipt, error) {
+func (s stuck) Submit(context.Context, []*request.Request) ([]*request.HeldReceipt, error) {
 	<-s.release
 	return nil, s.err
 }

@@ -38,6 +38,6 @@ type Greeting struct {
 
 // A Result is Enter's answer for one entry: a receipt or an error.
 type Result struct {
-	Receipt *request.Receipt
+	Receipt *request.HeldReceipt
 	Err     error
 }

@@ -70,7 +70,7 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 }
 
 // Submit packs the requests into one parcel, which the first five operators hold.
-func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
 	leaves := make([]mtc.Hash, len(reqs))
 	for n, r := range reqs {
 		id := i.remember(r)
@@ -87,9 +87,9 @@ func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.
 		}
 		holds[n].Signature = signature
 	}
-	receipts := make([]*request.Receipt, len(reqs))
+	receipts := make([]*request.HeldReceipt, len(reqs))
 	for n := range receipts {
-		receipts[n] = &request.Receipt{Batch: batch, Digest: tree.Root(), Count: len(reqs), Index: n, Path: tree.Proof(n), Holds: holds}
+		receipts[n] = &request.HeldReceipt{Batch: batch, Digest: tree.Root(), Count: len(reqs), Index: n, Path: tree.Proof(n), Holds: holds}
 	}
 	return receipts, nil
 }

@@ -28,7 +28,7 @@ import (
 // A Fake is an *Issuer, or a wrapper that changes some of its answers.
 type Fake interface {
 	frontdoor.Issuer
-	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
+	Submit(context.Context, []*request.Request) ([]*request.HeldReceipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 }
 

@@ -400,7 +400,7 @@ func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 		}
 		submitted := make(chan *request.Request, 10)
 		go func() {
-			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.HeldReceipt, error) {
 				for _, r := range requests {
 					submitted <- r
 				}

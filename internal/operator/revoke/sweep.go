@@ -19,7 +19,7 @@ import (
 // duty follows from the log alone.
 
 // A Submitter is the operator's own front door.
-type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, error)
+type Submitter func(context.Context, []*request.Request) ([]*request.HeldReceipt, error)
 
 // Sweep revokes what decisions have left over until ctx ends, and then returns nil.
 func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {

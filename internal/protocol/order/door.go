@@ -136,7 +136,7 @@ func (m *Machine) Withdraw(id mtc.Hash, reason string) error {
 
 // Acknowledge ends the sending of a request, which no batch before due has settled. Its receipt
 // is nil if the log has its outcome, and that is all there is to show.
-func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request.Receipt) error {
+func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request.HeldReceipt) error {
 	o, err := m.order(id)
 	if err == nil {
 		err = m.finalize(o, keyHash, due)

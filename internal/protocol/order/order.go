@@ -84,7 +84,7 @@ type Order struct {
 	// Reserved is the hash of the first subject key that the client sent. It is on
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
-	Receipt  *request.Receipt
+	Receipt  *request.HeldReceipt
 	// Unsent is the request, from finalize until it has its receipt and its yeses, or an outcome.
 	Unsent []byte
 	// Abandoned says why an order that was processing has no certificate. Any operator may

@@ -163,7 +163,7 @@ func (o *Order) readPart(r *wire.Reader) {
 		o.KeyHash, o.Due = r.Hash(), r.U64()
 	case partReceipt:
 		const longestPath = 32
-		o.Receipt = &request.Receipt{Batch: r.U64(), Digest: r.Hash(), Count: r.U32(), Index: r.U32(), Path: r.Hashes(longestPath)}
+		o.Receipt = &request.HeldReceipt{Batch: r.U64(), Digest: r.Hash(), Count: r.U32(), Index: r.U32(), Path: r.Hashes(longestPath)}
 	case partUnsent:
 		o.Unsent = r.Bytes()
 	case partAbandoned:

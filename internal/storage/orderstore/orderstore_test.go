@@ -135,7 +135,7 @@ func full() *order.Order {
 			{State: order.Valid, Method: request.HTTP01, At: 1002, Problem: []byte{}, Results: []order.OperatorResult{{Operator: 1, Verdict: no}}},
 		},
 		Passes: []byte("passes"), Failed: 2, Missed: 8, Reserved: mtc.Hash{2},
-		Receipt: &request.Receipt{
+		Receipt: &request.HeldReceipt{
 			Batch: 4, Digest: mtc.Hash{5}, Count: 2, Index: 1, Path: []mtc.Hash{{6}},
 			Holds: []request.Hold{{Operator: 2, Batch: 4, Parcels: []mtc.Hash{{7}}, Signature: make([]byte, 64)}},
 		},

@@ -245,7 +245,7 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 				w.request, w.passers = s, w.honest&^(o.Failed|o.Missed)
 				door.wake()
 				door.orders.PlanAudit(o, s.id)
-				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), new(request.Receipt)) // the key is reserved
+				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), new(request.HeldReceipt)) // the key is reserved
 			}
 		})
 	}

@@ -16,7 +16,7 @@ import (
 
 // receiptFor returns a receipt from operators 1 to 5, in batch, for the second
 // of three requests made in batch 7.
-func receiptFor(t testing.TB, batch uint64) (*policy.Policy, request.ID, *request.Receipt) {
+func receiptFor(t testing.TB, batch uint64) (*policy.Policy, request.ID, *request.HeldReceipt) {
 	p, keys := policytest.New(policy.Policy{}, 7)
 	var leaves []mtc.Hash
 	reqs := signed(t, p, seededKey(1), 3)
@@ -25,7 +25,7 @@ func receiptFor(t testing.TB, batch uint64) (*policy.Policy, request.ID, *reques
 		leaves = append(leaves, mtc.LeafHash(id[:]))
 	}
 	tree := mtc.NewTree(leaves)
-	receipt := &request.Receipt{Batch: batch, Digest: mtc.Hash{1}, Count: 3, Index: 1, Path: tree.Proof(1)}
+	receipt := &request.HeldReceipt{Batch: batch, Digest: mtc.Hash{1}, Count: 3, Index: 1, Path: tree.Proof(1)}
 	for i, k := range keys[:5] {
 		parcels := []mtc.Hash{{9}, request.ParcelName(p, 3, tree.Root(), receipt.Digest)}
 		h := request.Hold{Operator: i + 1, Batch: batch, Parcels: parcels, Rest: mtc.Hash{byte(i)}}
@@ -37,23 +37,23 @@ func receiptFor(t testing.TB, batch uint64) (*policy.Policy, request.ID, *reques
 
 func TestSpoiltReceipts(t *testing.T) {
 	for name, test := range map[string]struct {
-		spoil func(*request.Receipt)
+		spoil func(*request.HeldReceipt)
 		want  string
 	}{
-		"four holds":       {func(r *request.Receipt) { r.Holds = r.Holds[:4] }, "from 4 operators"},
-		"repeated holder":  {func(r *request.Receipt) { r.Holds[4] = r.Holds[0] }, "two holds"},
-		"unknown holder":   {func(r *request.Receipt) { r.Holds[0].Operator = 8 }, "does not list"},
-		"wrapped holder":   {func(r *request.Receipt) { r.Holds[0].Operator += 256 }, "does not list"},
-		"another's hold":   {func(r *request.Receipt) { r.Holds[0].Operator = 6 }, "bad signature"},
-		"changed record":   {func(r *request.Receipt) { r.Holds[2].Rest[5] ^= 1 }, "bad signature"},
-		"changed parcels":  {func(r *request.Receipt) { r.Holds[2].Parcels[0][5] ^= 1 }, "bad signature"},
-		"no signature":     {func(r *request.Receipt) { r.Holds[2].Signature = nil }, "bad signature"},
-		"another batch":    {func(r *request.Receipt) { r.Batch++ }, "not for this request"},
-		"another parcel":   {func(r *request.Receipt) { r.Digest[0]++ }, "not for this request"},
-		"another place":    {func(r *request.Receipt) { r.Index = 0 }, "not for this request"},
-		"another count":    {func(r *request.Receipt) { r.Count = 4 }, "not for this request"},
-		"a negative place": {func(r *request.Receipt) { r.Index = -1 }, "-1 of 3"},
-		"a short path":     {func(r *request.Receipt) { r.Path = r.Path[:1] }, "path"},
+		"four holds":       {func(r *request.HeldReceipt) { r.Holds = r.Holds[:4] }, "from 4 operators"},
+		"repeated holder":  {func(r *request.HeldReceipt) { r.Holds[4] = r.Holds[0] }, "two holds"},
+		"unknown holder":   {func(r *request.HeldReceipt) { r.Holds[0].Operator = 8 }, "does not list"},
+		"wrapped holder":   {func(r *request.HeldReceipt) { r.Holds[0].Operator += 256 }, "does not list"},
+		"another's hold":   {func(r *request.HeldReceipt) { r.Holds[0].Operator = 6 }, "bad signature"},
+		"changed record":   {func(r *request.HeldReceipt) { r.Holds[2].Rest[5] ^= 1 }, "bad signature"},
+		"changed parcels":  {func(r *request.HeldReceipt) { r.Holds[2].Parcels[0][5] ^= 1 }, "bad signature"},
+		"no signature":     {func(r *request.HeldReceipt) { r.Holds[2].Signature = nil }, "bad signature"},
+		"another batch":    {func(r *request.HeldReceipt) { r.Batch++ }, "not for this request"},
+		"another parcel":   {func(r *request.HeldReceipt) { r.Digest[0]++ }, "not for this request"},
+		"another place":    {func(r *request.HeldReceipt) { r.Index = 0 }, "not for this request"},
+		"another count":    {func(r *request.HeldReceipt) { r.Count = 4 }, "not for this request"},
+		"a negative place": {func(r *request.HeldReceipt) { r.Index = -1 }, "-1 of 3"},
+		"a short path":     {func(r *request.HeldReceipt) { r.Path = r.Path[:1] }, "path"},
 	} {
 		p, id, receipt := receiptFor(t, 7)
 		remembering := request.NewReceiptVerifier(p)
@@ -80,7 +80,7 @@ func TestReceiptMustBeWithinTheLifetime(t *testing.T) {
 
 func TestReceiptSurvivesJSON(t *testing.T) {
 	_, _, receipt := receiptFor(t, 7)
-	var got *request.Receipt
+	var got *request.HeldReceipt
 	if err := json.Unmarshal(must(json.Marshal(receipt)), &got); err != nil || !reflect.DeepEqual(got, receipt) {
 		t.Errorf("got %+v, %v; want %+v", got, err, receipt)
 	}
