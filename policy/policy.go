@@ -58,11 +58,10 @@ type Policy struct {
 	// Lifetime is the number of batches after its own in which a request still
 	// counts. The default is three hours' worth, within 3 to 1000.
 	Lifetime uint64
-	// Patience is how long operators wait for verdicts after an outage. The
+	// Patience has no effect, but is part of every policy's hash. The
 	// default is two minutes or half a period, whichever is less.
 	Patience time.Duration
-	// Capacity is the number of requests that one operator may hold in a batch.
-	// One front door may send a third of it. The default is 1,000,000.
+	// Capacity is the number of entries that a batch may have. The default is 1,000,000.
 	Capacity uint64
 	// TestSuffixes are non-public suffixes, such as "test", that may be certified.
 	TestSuffixes []string

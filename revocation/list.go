@@ -121,6 +121,27 @@ func (l *List) Ranges() iter.Seq[Range] {
 	}
 }
 
+// Indexes yields each index in ascending order.
+func (l *List) Indexes() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for r := range l.Ranges() {
+			for index := r.Start; index < r.End; index++ {
+				if !yield(index) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// NextAbsent returns the first index, from the given one on, that the list lacks.
+func (l *List) NextAbsent(index uint64) uint64 {
+	if r, ok := l.rangeOf(index); ok {
+		return r.End
+	}
+	return index
+}
+
 // Keys returns the keys in ascending order. The caller must not change them.
 func (l *List) Keys() []mtc.Hash {
 	if l == nil {

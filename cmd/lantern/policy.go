@@ -31,7 +31,7 @@ operator should check its own keys in the file, and compare the hash that
 			if draft.Start, err = parseTime("--start", start); err != nil {
 				return err
 			}
-			for _, name := range []string{"period", "window", "quorum", "lifetime", "patience", "capacity"} {
+			for _, name := range []string{"period", "window", "quorum", "lifetime", "capacity", "draft"} {
 				if f := cmd.Flag(name); f.Changed && strings.TrimSuffix(f.Value.String(), "s") == "0" { // A policy reads zero as its default.
 					return fmt.Errorf("--%s cannot be zero; leave it out for the default", name)
 				}
@@ -68,8 +68,9 @@ operator should check its own keys in the file, and compare the hash that
 	flags.IntVar(&draft.WindowLength, "window", 0, "batches that are valid at once (default 336)")
 	flags.IntVar(&draft.Quorum, "quorum", 0, "operators that must validate and sign (default, and only choice: 2f+1 of 3f+1)")
 	flags.Uint64Var(&draft.Lifetime, "lifetime", 0, "batches for which a request counts (default: three hours' worth)")
-	flags.DurationVar(&draft.Patience, "patience", 0, "wait for verdicts after an outage (default 2m, at most half a period)")
-	flags.Uint64Var(&draft.Capacity, "capacity", 0, "requests that an operator may hold in one batch (default 1000000)")
+	flags.BoolVar(&draft.Instant, "instant", true, "give certificates within seconds; with =false, only at their batch's close")
+	flags.Uint8Var((*uint8)(&draft.MTCDraft), "draft", 0, "the `number` of the draft that certificates follow, 5 or 9 (default 5)")
+	flags.Uint64Var(&draft.Capacity, "capacity", 0, "entries that one batch may have (default 1000000)")
 	flags.StringSliceVar(&draft.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; may be repeated")
 	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
 	for _, required := range []string{"ca-id", "start"} {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestPolicyRefusesAZeroThatItWouldTakeForADefault(t *testing.T) {
-	for _, flag := range []string{"--period=0s", "--patience=0s", "--window=0", "--lifetime=0", "--capacity=0"} {
+	for _, flag := range []string{"--period=0s", "--draft=0", "--window=0", "--lifetime=0", "--capacity=0"} {
 		cmd := newRootCommand()
 		cmd.SilenceErrors, cmd.SilenceUsage = true, true
 		cmd.SetArgs([]string{"policy", "--ca-id=32473.1", "--start=2027-01-01T00:00:00Z", flag, "operator.toml"})

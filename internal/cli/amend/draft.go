@@ -22,7 +22,6 @@ type Changes struct {
 	Names, URLs, PeerAddresses, ACMEURLs []string
 
 	Capacity, Lifetime uint64
-	Patience           time.Duration
 	CAAIdentities      []string
 	Instant            *bool
 	Draft              mtc.Draft
@@ -32,7 +31,6 @@ type Changes struct {
 func Draft(p *policy.Policy, c Changes, expires time.Time) (*Proposal, error) {
 	next := p.Edit()
 	next.Capacity, next.Lifetime = cmp.Or(c.Capacity, p.Capacity), cmp.Or(c.Lifetime, p.Lifetime)
-	next.Patience = cmp.Or(c.Patience, p.Patience)
 	if len(c.CAAIdentities) > 0 {
 		next.CAAIdentities = c.CAAIdentities
 	}

@@ -20,6 +20,7 @@ var errNoWindow = fmt.Errorf("%w: no window is published here yet", errNotFound)
 // A snapshot holds the documents that change, encoded once for all readers.
 type snapshot struct {
 	changed          <-chan struct{} // closed once the snapshot is out of date
+	grown            <-chan struct{} // likewise, but for the checkpoint alone
 	tip              *document
 	view, checkpoint *document   // nil before the first window
 	windows          window.View // of view
@@ -29,7 +30,8 @@ type snapshot struct {
 func (s *Server) snapshot() *snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if changed := s.store.Changed(); s.current == nil || s.current.changed != changed {
+	changed, grown := s.store.Changed(), s.store.Grown()
+	if s.current == nil || s.current.changed != changed {
 		tip, _ := json.Marshal(s.store.Tip()) // numbers, hashes and sets cannot fail
 		former := s.current
 		s.current = &snapshot{changed: changed, tip: mutable(tip, typeJSON).forAll()}
@@ -38,12 +40,27 @@ func (s *Server) snapshot() *snapshot {
 			if former != nil && former.view != nil && former.view.etag == s.current.view.etag {
 				s.current.view = former.view // or slow readers would each keep a copy
 			}
-			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText).forAll()
 			s.current.windows, s.current.updateTag = view, api.ETag(view.Tag())
 			s.rush.see(view[0].Number)
 		}
 	}
+	if s.current.grown != grown {
+		next := *s.current
+		next.grown, next.checkpoint = grown, s.checkpoint()
+		s.current = &next
+	}
 	return s.current
+}
+
+// checkpoint returns that of the newest slice that readers see, or else of the newest window, or nil.
+func (s *Server) checkpoint() *document {
+	if shown := s.store.Shown(); shown != nil {
+		return mutable(shown.Checkpoint(s.store.Policy()), typeText).forAll()
+	}
+	if latest := s.store.Latest(); latest != nil {
+		return mutable(latest.Checkpoint(s.store.Policy()), typeText).forAll()
+	}
+	return nil
 }
 
 // knownTo reports whether the request says that its sender has d.
@@ -86,10 +103,14 @@ func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait tim
 	defer cancel()
 	for ctx.Err() == nil {
 		now := s.snapshot()
-		if d := pick(now); d != nil && !d.knownTo(r) {
+		d, grown := pick(now), now.grown
+		if d != nil && !d.knownTo(r) {
 			return
+		} else if d != now.checkpoint { // A slice is no news to the others.
+			grown = nil
 		}
 		select {
+		case <-grown:
 		case <-now.changed:
 		case <-ctx.Done():
 		case <-listener.Stopping(ctx):

@@ -25,9 +25,9 @@ func (s *Server) serveTile(w http.ResponseWriter, r *http.Request) error {
 
 // tileShare counts a tile as fresh if it reaches into one of the newest batches.
 func (s *Server) tileShare(t api.Tile) *share {
-	batches := s.store.Latest().Batches
+	latest := s.store.Latest()
 	end := (t.Index*bundle.Width + uint64(t.Width)) << (8 * max(t.Level, 0))
-	if end > batches[max(len(batches)-freshBatches, 0)].Start {
+	if latest == nil || end > latest.Batches[max(len(latest.Batches)-freshBatches, 0)].Start {
 		return s.fresh
 	}
 	return s.history

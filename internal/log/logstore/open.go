@@ -82,6 +82,7 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 		forks:       make(map[string]bool),
 		nodes:       make(map[nodeID]mtc.Hash),
 		changed:     make(chan struct{}),
+		grown:       make(chan struct{}),
 	}
 	s.chain.Store(window.NewChain(p))
 	return s

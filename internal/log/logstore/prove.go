@@ -46,6 +46,15 @@ func (s *Store) ProveIn(index, size uint64) (entry []byte, proof []mtc.Hash, err
 	return entry, proof, err
 }
 
+// Entry returns an entry of a closed batch, or of the open one even if readers cannot see it yet: see [Store.Shown].
+func (s *Store) Entry(index uint64) (*mtc.Entry, error) {
+	raw, _, err := s.entry(index)
+	if err != nil {
+		return nil, err
+	}
+	return mtc.ParseEntry(raw)
+}
+
 // entry returns an entry of a closed or open batch, and the nodes for proofs of it.
 func (s *Store) entry(index uint64) ([]byte, mtc.Nodes, error) {
 	batch, r, ok := s.batchEnding(index + 1)

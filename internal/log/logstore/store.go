@@ -98,6 +98,8 @@ type Store struct {
 	lists       revocations
 	view        window.View
 	changed     chan struct{}
+	shown       *Shown
+	grown       chan struct{}
 	nodes       map[nodeID]mtc.Hash // tree hashes above tile level 1
 }
 

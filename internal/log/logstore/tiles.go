@@ -53,13 +53,12 @@ func (s *Store) locate(tile uint64) (place, error) {
 }
 
 // HasTile reports whether the first width hashes of a tile lie within the
-// newest window's tree. An entry tile is as wide as its tile of level 0.
+// newest tree that readers see. An entry tile is as wide as its tile of level 0.
 func (s *Store) HasTile(level int, tile uint64, width int) bool {
-	latest := s.Latest()
-	if latest == nil || level < 0 || width < 1 || width > bundle.Width {
+	if level < 0 || width < 1 || width > bundle.Width {
 		return false
 	}
-	hashes := latest.Size >> (tileHeight * level)
+	hashes := s.size() >> (tileHeight * level)
 	return tile <= hashes/bundle.Width && tile*bundle.Width+uint64(width) <= hashes
 }
 
@@ -67,6 +66,9 @@ func (s *Store) HasTile(level int, tile uint64, width int) bool {
 func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 	if !s.HasTile(0, tile, width) {
 		return nil, notYet("entry tile", tile)
+	}
+	if open, first := s.unpublished(), tile*bundle.Width; open != nil && open.before.Size <= first && first < open.size() {
+		return s.openEntryTile(open, tile, width)
 	}
 	at, err := s.locate(tile)
 	if err != nil {
@@ -92,6 +94,27 @@ func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 	return s.resize(c.Entries, width), nil
 }
 
+// unpublished returns the open batch, unless a window that is served has it.
+func (s *Store) unpublished() *openBatch {
+	open, latest := s.growing.Load(), s.Latest()
+	if open != nil && latest != nil && latest.Number >= open.number {
+		return nil
+	}
+	return open
+}
+
+// openEntryTile is EntryTile within the open batch, or the padding before it.
+func (s *Store) openEntryTile(open *openBatch, tile uint64, width int) ([]byte, error) {
+	if tile*bundle.Width < open.start() {
+		return s.resize(nil, width), nil
+	}
+	o, err := s.openBundleOf(open, tile)
+	if err != nil {
+		return nil, err
+	}
+	return s.resize(o.entries, width), nil
+}
+
 // resize encodes entries, cut or padded to width.
 func (s *Store) resize(entries [][]byte, width int) []byte {
 	b := s.builders.Get().(*bundle.Builder)
@@ -115,12 +138,27 @@ func (s *Store) HashTile(level int, tile uint64, width int) ([]byte, error) {
 	if !s.HasTile(level, tile, width) {
 		return nil, notYet(fmt.Sprintf("level %d tile", level), tile)
 	}
-	hashes, err := s.tileHashes(level, tile, width)
+	read := s.tileHashes
+	if latest := s.Latest(); latest == nil || (tile*bundle.Width+uint64(width))<<(tileHeight*level) > latest.Size {
+		read = s.openTileHashes
+	}
+	hashes, err := read(level, tile, width)
 	data := make([]byte, 0, len(hashes)*len(mtc.Hash{}))
 	for _, h := range hashes {
 		data = append(data, h[:]...)
 	}
 	return data, err
+}
+
+// openTileHashes is tileHashes for a tile that reaches past the newest window.
+func (s *Store) openTileHashes(level int, tile uint64, width int) (hashes []mtc.Hash, err error) {
+	hashes = make([]mtc.Hash, width)
+	for i := range hashes {
+		if hashes[i], err = s.node(tileHeight*level, tile*bundle.Width+uint64(i)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
 }
 
 func (s *Store) tileHashes(level int, tile uint64, width int) ([]mtc.Hash, error) {

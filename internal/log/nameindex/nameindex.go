@@ -1,4 +1,4 @@
-// Package nameindex says which bundles of a live batch may have entries for a
+// Package nameindex says which bundles of a live or open batch may have entries for a
 // name, so that a search reads a few bundles and not the whole log.
 //
 // The index is made from the log alone, and only narrows a search. Its folder may
@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,7 @@ type Index struct {
 	log   *slog.Logger
 	hints *rate.Limiter
 	stale chan struct{} // a search has found a file missing
+	open  atomic.Pointer[openIndex]
 }
 
 // Open returns the index in dir. If it is to be off, Open deletes it and returns nil.
@@ -75,7 +77,8 @@ func (x *Index) Bundles(batch uint64, head mtc.Subtree, names ...string) (bundle
 // Run keeps the index up with the log until ctx ends, and then returns nil.
 func (x *Index) Run(ctx context.Context) error {
 	for x != nil && ctx.Err() == nil {
-		changed := x.store.Changed()
+		changed, grown := x.store.Changed(), x.store.Grown()
+		x.extend(ctx)
 		if w := x.store.Latest(); w != nil {
 			if err := x.update(ctx, w.Window); err != nil && ctx.Err() == nil {
 				x.log.Warn("cannot write the name index; searches will be slow", "error", err)
@@ -84,6 +87,7 @@ func (x *Index) Run(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case <-grown:
 		case <-x.stale:
 		case <-ctx.Done():
 		}

@@ -71,6 +71,8 @@ type Options struct {
 	Now      func() time.Time
 	// KeyOf returns an entry's whole key, or nil. A mirror has none, since the log has only hashes.
 	KeyOf func(index uint64) []byte
+	// Revoking reports whether a slice has revoked an entry. A mirror learns that only from the next window.
+	Revoking func(index uint64) bool
 }
 
 // A Page is the handler of an operator's or a mirror's page.

@@ -2,6 +2,7 @@ package origins
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -72,6 +73,7 @@ func (o *Origins) prune(horizon, open uint64) error {
 	}
 	o.mu.Lock()
 	o.horizon, o.revoked = horizon, o.revoked.from(horizon)
+	maps.DeleteFunc(o.repeated, func(_ mtc.Hash, batch uint64) bool { return batch < o.oldest(open) })
 	o.mu.Unlock()
 	if err := o.recent.Prune(horizon); err != nil {
 		return err
@@ -85,7 +87,7 @@ type commit struct {
 	marks
 	batch            uint64 // of what is being added
 	recent, requests []wal.Entry
-	revoked          revoked
+	revoked          Revoked
 	found            map[request.ID]Found            // those that it changes
 	runs             map[uint64][]byte               // those that it adds, by first index
 	repeats          map[request.ID]*revocation.List // those that it changes
@@ -227,5 +229,8 @@ func (c *commit) write() error {
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()
 	c.o.marks, c.o.revoked = c.marks, c.revoked
+	for _, e := range c.requests {
+		c.o.noteRepeat(e)
+	}
 	return nil
 }

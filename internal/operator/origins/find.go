@@ -3,8 +3,10 @@ package origins
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -44,7 +46,28 @@ func (f Found) marshal() []byte {
 // Repeats returns the entries of a request that has several, for as long as one is valid, or else nil.
 // It has them all if [Origins.RequestOf] finds any of them.
 func (o *Origins) Repeats(id request.ID) (*revocation.List, error) {
-	data, err := read(o.requests, kindRepeats.key(id[:]))
+	return o.repeatsAt(kindRepeats.key(id[:]))
+}
+
+// Repeated returns the indexes of each request that has several entries, of which one may be valid.
+func (o *Origins) Repeated() (groups [][]uint64, _ error) {
+	o.mu.RLock()
+	keys := slices.Collect(maps.Keys(o.repeated))
+	o.mu.RUnlock()
+	for _, key := range keys {
+		list, err := o.repeatsAt(key)
+		if err != nil {
+			return nil, err
+		} else if list != nil {
+			groups = append(groups, slices.Collect(list.Indexes()))
+		}
+	}
+	slices.SortFunc(groups, slices.Compare)
+	return groups, nil
+}
+
+func (o *Origins) repeatsAt(key mtc.Hash) (*revocation.List, error) {
+	data, err := read(o.requests, key)
 	if data == nil {
 		return nil, err
 	}
@@ -65,10 +88,10 @@ func (o *Origins) Find(id request.ID) (f Found, _ error) {
 		return f, damaged(errors.New("a request's entries have the wrong length"))
 	}
 	f.Granted = data[0] == 1
-	lists := o.lists()
+	lists := o.Revoked()
 	for b := range slices.Chunk(data[1:], entrySize) {
 		e := Entry{Batch: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:]), Door: int(b[16])}
-		e.Validators, e.Revoked = policy.Set(binary.BigEndian.Uint64(b[17:])), lists.hasIndex(e.Index)
+		e.Validators, e.Revoked = policy.Set(binary.BigEndian.Uint64(b[17:])), lists.HasIndex(e.Index)
 		f.Entries = append(f.Entries, e)
 	}
 	return f, nil

@@ -80,7 +80,8 @@ type Origins struct {
 
 	mu sync.RWMutex
 	marks
-	revoked revoked
+	revoked  Revoked
+	repeated map[mtc.Hash]uint64 // the batch of each value of kindRepeats
 }
 
 // marks are how far the tables have come. Each commit ends with them.
@@ -113,17 +114,40 @@ func parseMarks(data []byte) (marks, error) {
 // Open opens the two tables, each in a directory of its own. Any policy of the log will do.
 // If stored data is bad, here or in any later call, the error is [wal.ErrDamaged].
 func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
-	o := &Origins{policy: p}
+	o := &Origins{policy: p, repeated: map[mtc.Hash]uint64{}}
 	first, err := wal.Open(recent, o.replay)
 	if err != nil {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)
 	}
-	second, err := wal.Open(requests, wal.Skip)
+	second, err := wal.Open(requests, func(e wal.Entry, _ func() ([]byte, error)) error {
+		o.noteRepeat(e)
+		return nil
+	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
 	}
 	o.recent, o.requests = first, second
 	return o, nil
+}
+
+// Inspect has read called with the origins in two directories, and changes nothing, so they may be in
+// use. It may call it again after a failure.
+func Inspect(p *policy.Policy, recent, requests string, read func(*Origins) error) error {
+	return wal.Inspect(recent, func(first wal.FS) error {
+		return wal.Inspect(requests, func(second wal.FS) error {
+			o, err := Open(p, first, second)
+			if err != nil {
+				return err
+			}
+			return errors.Join(read(o), o.Close())
+		})
+	})
+}
+
+func (o *Origins) noteRepeat(e wal.Entry) {
+	if kind(e.Tag) == kindRepeats {
+		o.repeated[e.Key] = max(o.repeated[e.Key], e.Batch)
+	}
 }
 
 func (o *Origins) replay(e wal.Entry, load func() ([]byte, error)) error {

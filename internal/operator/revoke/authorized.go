@@ -21,7 +21,7 @@ func (q *inquiry) checkControl(r *request.Request, index uint64) error {
 	for _, id := range cited {
 		o, err := q.Orders.Order(id)
 		// One batch more than the front door allows, since a window may come between the two.
-		if errors.Is(err, order.ErrUnknown) || err == nil && o.Expired(q.policy, q.window.Number) {
+		if errors.Is(err, order.ErrUnknown) || err == nil && o.Expired(q.policy, max(q.next, 1)-1) {
 			continue
 		} else if err != nil {
 			return err

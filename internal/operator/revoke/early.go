@@ -16,9 +16,11 @@ func (j *Judge) RenewEarly(index uint64) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	defer q.reader.Close()
-	if _, live := q.batchOf(index); !live {
+	defer q.close()
+	if _, err := q.locate(index); errors.As(err, new(refusal)) {
 		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, err
 	}
 	revoked, unsure := q.isRevoked(index)
 	if revoked {
@@ -32,10 +34,10 @@ func (j *Judge) RenewEarly(index uint64) (time.Time, error) {
 	return at, errors.Join(unsure, unheard, err)
 }
 
-// isRevoked reports whether a verifier refuses a live entry.
+// isRevoked reports whether a verifier refuses a live entry, or will from the next window on.
 func (q *inquiry) isRevoked(index uint64) (bool, error) {
-	revoked := q.Log.Revoked()
-	if revoked.HasIndex(index) || len(revoked.Keys()) == 0 {
+	revoked := q.revoked
+	if revoked.HasIndex(index) || !revoked.HasKeys() {
 		return revoked.HasIndex(index), nil
 	}
 	e, err := q.entryAt(index)
@@ -57,7 +59,7 @@ func (j *Judge) KeyOf(index uint64) []byte {
 	if err != nil {
 		return nil
 	}
-	defer q.reader.Close()
+	defer q.close()
 	key, _ := q.keyOf(index)
 	return key
 }
@@ -67,9 +69,16 @@ func (q *inquiry) keyOf(index uint64) ([]byte, error) {
 	if origin == nil {
 		return nil, err
 	}
-	r, _, _, err := q.entriesOf(origin.Request)
-	if r == nil {
-		return nil, err
+	return origin.Key, nil
+}
+
+// Revoking reports whether a live or open entry, or its key, is revoked in a window or in a slice since.
+func (j *Judge) Revoking(index uint64) bool {
+	q, err := j.inquire()
+	if err != nil {
+		return false
 	}
-	return r.Key, nil
+	defer q.close()
+	revoked, _ := q.isRevoked(index)
+	return revoked
 }

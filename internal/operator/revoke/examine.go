@@ -8,10 +8,9 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -31,32 +30,37 @@ func refuse(problem request.Problem, format string, args ...any) error {
 	return refusal{request.Refusal(problem, 0, fmt.Sprintf(format, args...))}
 }
 
-// An inquiry reads the log as of one window.
+// An inquiry reads the log as of one window, and the slices since.
 type inquiry struct {
 	*Judge
-	policy *policy.Policy
-	window *window.Window
-	reader *archive.Reader
-	// renews says that this operator has said yes before. That stands, whatever has become of the account.
-	renews bool
+	*tracer
+	policy  *policy.Policy
+	next    uint64 // the first batch that the window lacks
+	revoked origins.Revoked
 }
 
-func (j *Judge) inquire() (*inquiry, error) {
-	latest := j.Log.Latest()
-	if latest == nil {
-		return nil, logstore.ErrNotYet
+// inquire returns an inquiry, which the caller must close.
+func (j *Judge) inquire() (_ *inquiry, err error) {
+	var w *window.Window
+	var closed *revocation.List
+	q := &inquiry{Judge: j}
+	if latest := j.Log.Latest(); latest != nil {
+		w, closed, q.next = latest.Window, latest.Revoked(), latest.Number+1
 	}
-	return &inquiry{Judge: j, policy: j.Log.Policy(), window: latest.Window, reader: j.Archive.NewReader()}, nil
+	if q.tracer, err = j.Origins.trace(w); err != nil {
+		return nil, err
+	}
+	q.policy, q.revoked = j.Log.Policy(), q.slices.Revoked().And(closed)
+	return q, nil
 }
 
 // examine applies every rule for a revocation but its challenge.
-func (j *Judge) examine(r *request.Request, renews bool) (request.Verdict, error) {
+func (j *Judge) examine(r *request.Request) (request.Verdict, error) {
 	q, err := j.inquire()
 	if err != nil {
 		return request.Verdict{}, err
 	}
-	defer q.reader.Close()
-	q.renews = renews
+	defer q.close()
 	err = q.check(r)
 	if no, ok := errors.AsType[refusal](err); ok {
 		return no.Verdict, nil
@@ -65,28 +69,33 @@ func (j *Judge) examine(r *request.Request, renews bool) (request.Verdict, error
 }
 
 func (q *inquiry) check(r *request.Request) error {
-	list, id := r.Revocation.List, r.ID(q.policy)
-	switch {
-	case q.window.Number+1 < tally.FirstUnseen(id):
+	list := r.Revocation.List
+	if q.next+1 < r.Batch {
 		return logstore.ErrNotYet
-	case list.End() > q.window.Size:
-		return q.noEntry(r.Batch, list.End()-1)
-	case q.window.Format == window.Format1:
-		return q.unlessBehind(r.Batch, refuse(request.ServerInternal, "nothing can be revoked until the operators have all upgraded"))
 	}
-	var err error
+	if _, open := q.live(); list.End() > open {
+		if _, err := q.locate(list.End() - 1); err != nil {
+			return q.noEntry(r.Batch, list.End()-1)
+		}
+	}
 	if r.Method != request.Approval { // whose proof is all its authority
-		err = q.checkOwner(r, id)
+		if err := q.checkOwner(r); err != nil {
+			return err
+		}
 	}
-	if err == nil && !q.isNews(list) {
-		return refuse(request.AlreadyRevoked, "it is already revoked, or has expired")
+	if q.isNews(list) {
+		return nil
 	}
-	return err
+	// A native client sends the same request again if it missed the answer. RFC 8555 wants an error for that.
+	if found, err := q.slices.Find(r.ID(q.policy)); err != nil || found.Granted && r.Method != request.ACME {
+		return err
+	}
+	return refuse(request.AlreadyRevoked, "it is already revoked, or has expired")
 }
 
 // unlessBehind returns err if this operator has every window that the asker can have seen.
 func (q *inquiry) unlessBehind(batch uint64, err error) error {
-	if q.window.Number+1 < max(batch, q.policy.OpenBatch(q.Now())) {
+	if q.next < max(batch, q.policy.OpenBatch(q.Now())) {
 		return logstore.ErrNotYet
 	}
 	return err
@@ -96,13 +105,13 @@ func (q *inquiry) unlessBehind(batch uint64, err error) error {
 // revocation again, and every relying party would have to download it again.
 func (q *inquiry) isNews(list *revocation.List) bool {
 	for _, key := range list.Keys() {
-		if listed, _ := q.Log.KeyListed(key, 0); !listed {
+		if !q.isListed(key) {
 			return true
 		}
 	}
-	revoked, live := q.Log.Revoked(), q.window.Batches[0].Start
+	first, _ := q.live()
 	for r := range list.Ranges() {
-		if r.Start = max(r.Start, live); r.Start < r.End && !revoked.Covers(r) {
+		if r.Start = max(r.Start, first); !q.revoked.Covers(r) {
 			return true
 		}
 	}
@@ -111,48 +120,47 @@ func (q *inquiry) isNews(list *revocation.List) bool {
 
 // checkOwner checks that a list is the entries of one certificate's request, and
 // that the signer may revoke them.
-func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
-	var indexes []uint64
-	for span := range r.Revocation.List.Ranges() {
-		for index := max(span.Start, q.window.Batches[0].Start); index < span.End; index++ {
-			indexes = append(indexes, index)
-		}
-	}
+func (q *inquiry) checkOwner(r *request.Request) error {
+	first, _ := q.live()
+	indexes := slices.DeleteFunc(slices.Collect(r.Revocation.List.Indexes()), func(index uint64) bool { return index < first })
 	if len(indexes) == 0 {
 		return refuse(request.Malformed, "the certificate has expired")
 	}
-	if r.Revocation.Origin == (request.ID{}) {
+	origin, err := q.recorded(indexes[len(indexes)-1])
+	if err != nil {
+		return err
+	} else if origin == nil {
 		return q.checkUnrecorded(r, indexes)
 	}
-	if err := q.checkAsked(r, nil); err != nil { // All the indexes are checked below to be the origin's.
+	if err := cmp.Or(q.checkAsked(r, nil), q.checkOrigin(r, origin, indexes)); err != nil {
 		return err
 	}
-	origin, entries, expired, err := q.entriesOf(r.Revocation.Origin)
-	if errors.Is(err, archive.ErrGone) && tally.LastBatch(q.policy, r.Revocation.Origin) >= q.window.First() && q.mayBeRecorded(indexes[0]) {
-		return archive.ErrNotYet // Its peers may only have been catching up too.
-	} else if err != nil && !errors.Is(err, archive.ErrGone) {
-		return err
-	}
-	if origin == nil || !slices.Equal(origin.Key, r.Key) || !slices.Equal(origin.Names, r.Names) {
-		return refuse(request.Malformed, "the origin is not a request for this key and these names")
-	}
-	if err := checkExpired(r, indexes, expired); err != nil {
-		return err
-	}
-	for _, index := range indexes {
-		if !slices.ContainsFunc(entries, func(e entry) bool { return e.index == index }) {
-			return refuse(request.Unauthorized, "entry %d was not made for the origin", index)
-		}
-	}
-	for _, e := range entries {
-		if e.batch < tally.FirstUnseen(id) && !slices.Contains(indexes, e.index) {
-			return refuse(request.Malformed, "the list leaves out entry %d, which the same request has", e.index)
-		}
-	}
-	if slices.ContainsFunc(indexes, q.Log.Revoked().HasIndex) {
+	if slices.ContainsFunc(indexes, q.revoked.HasIndex) {
 		return nil // It needs no authority: see Sweep.
 	}
 	return q.checkSigner(r, origin.Account, indexes)
+}
+
+// checkOrigin takes what was issued with the last of a list's live entries.
+func (q *inquiry) checkOrigin(r *request.Request, origin *issuance, indexes []uint64) error {
+	for _, index := range indexes {
+		if !slices.Contains(origin.indexes, index) {
+			return refuse(request.Unauthorized, "entries %d and %d were not made for one request", index, indexes[len(indexes)-1])
+		}
+	}
+	// The asker may have heard from operators that have no record.
+	if named := r.Revocation.Origin; named != (request.ID{}) && named != origin.id {
+		return refuse(request.Unauthorized, "entry %d was not made for the origin", indexes[0])
+	}
+	if !slices.Equal(origin.Key, r.Key) || !slices.Equal(origin.Names, r.Names) {
+		return refuse(request.Malformed, "the origin is not a request for this key and these names")
+	}
+	for _, index := range origin.indexes { // The asker may not know of later ones, which are revoked all the same.
+		if batch, closed := q.closedBatch(index); closed && batch+1 < r.Batch && !slices.Contains(indexes, index) {
+			return refuse(request.Malformed, "the list leaves out entry %d, which the same request has", index)
+		}
+	}
+	return checkExpired(r, indexes, origin.expired)
 }
 
 // checkExpired refuses padding. An entry may expire while its request's others are being
@@ -174,24 +182,19 @@ func (q *inquiry) checkAsked(r *request.Request, indexes []uint64) error {
 	if err != nil {
 		return refuse(request.Malformed, "%v", err)
 	}
-	batch, live := q.batchOf(asked)
-	if !live {
-		return refuse(request.Malformed, "the certificate has expired")
+	batch, err := q.locate(asked)
+	if err != nil {
+		return err
 	}
 	for _, index := range indexes {
-		if other, _ := q.batchOf(index); other+1 < batch || other > batch+1 { // see twins
+		if other, closed := q.closedBatch(index); !closed || other+1 < batch || other > batch+1 { // see twins
 			return refuse(request.Unauthorized, "entry %d was not made with the certificate", index)
 		}
 	}
 	return nil
 }
 
-func (q *inquiry) mayBeRecorded(index uint64) bool {
-	batch, ok := q.batchOf(index)
-	return ok && q.window.FormatOf(batch) >= window.Format2
-}
-
-// checkUnrecorded is checkOwner for a certificate whose request nobody has kept.
+// checkUnrecorded is checkOwner for a certificate whose request this operator has not kept.
 func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 	if err := cmp.Or(q.checkAsked(r, indexes), checkExpired(r, indexes, maxBundles)); err != nil {
 		return err
@@ -204,12 +207,6 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 		if e.KeyHash != mtc.Hash(sha256.Sum256(r.Key)) || !slices.Equal(e.Names, r.Names) {
 			return refuse(request.Unauthorized, "entry %d is for another key or other names", index)
 		}
-	}
-	switch origin, err := q.recorded(indexes[0]); {
-	case err != nil:
-		return err
-	case origin != nil:
-		return refuse(request.Malformed, "the origin must be %v", origin.Request)
 	}
 	return q.checkSigner(r, nil, indexes)
 }
@@ -238,29 +235,8 @@ func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 	if bad != nil || !owner.Had(signers) {
 		return refuse(request.Unauthorized, "%s", otherwise)
 	}
-	if err := owner.Allows(signers); err != nil && !q.renews {
+	if err := owner.Allows(signers); err != nil {
 		return refuse(request.Unauthorized, "%v", err)
 	}
 	return nil
-}
-
-// checkWarrant checks that the signer has shown control of all the names, lately
-// and since the certificate was issued.
-func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) error {
-	if issued, _ := q.batchOf(index); id.Batch() <= issued || id.Batch()+WarrantLife < r.Batch {
-		return refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
-	}
-	warrant, entries, _, err := q.entriesOf(id)
-	if err != nil && !errors.Is(err, archive.ErrGone) {
-		return err
-	}
-	if len(entries) == 0 {
-		return q.unlessBehind(r.Batch, refuse(request.Unauthorized, "the order that is to show control of the names has no certificate"))
-	}
-	for i, name := range r.Names {
-		if !slices.Contains(warrant.Names, name) {
-			return refusal{request.Refusal(request.Unauthorized, i, "the account has not shown control of this name")}
-		}
-	}
-	return q.checkAccount(warrant.Account, r.Account, "the order that shows control of the names is another account's")
 }

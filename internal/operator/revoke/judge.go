@@ -1,8 +1,8 @@
-// Package revoke gives an operator's own verdict on a revocation, and keeps it from
-// saying yes to a key that has been listed.
+// Package revoke gives an operator's own verdict on a revocation, and refuses early
+// a key that has been listed. The last word on such a key is package verdict's.
 //
-// A verdict rests on the operator's log and its archive of outcomes, both of which
-// are checked against signed windows, so no peer can sway it. While either lacks
+// A verdict rests on the operator's log and its [Origins], both of which
+// are checked against signed heads, so no peer can sway it. While either lacks
 // what a verdict needs, the operator waits and does not say no.
 package revoke
 
@@ -22,9 +22,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -35,7 +35,7 @@ const retryPause = 200 * time.Millisecond
 type Options struct {
 	Log      *logstore.Store
 	Names    *nameindex.Index // may be nil
-	Archive  *archive.Archive
+	Origins  Origins
 	Accounts account.Keeper
 	Orders   order.Storage
 	Board    *Board
@@ -50,7 +50,6 @@ type Judge struct {
 	Options
 	wake       chan struct{}
 	complaints rate.Sometimes
-	pending    pending
 
 	mu    sync.Mutex
 	queue []task
@@ -70,12 +69,11 @@ func New(o Options) *Judge {
 // Submit takes any request whose proof has been verified. It never blocks.
 func (j *Judge) Submit(job validate.Job) {
 	if job.Request.Revocation != nil {
-		j.Expect(job.Request.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
 		return
 	}
-	if err := rules.OneForm(job.Request.Key); err != nil {
-		job.Done(request.Refusal(request.BadPublicKey, 0, err.Error()))
+	if verdict := j.ScreenSubject(job.Request.Key); !verdict.Yes() {
+		job.Done(verdict)
 		return
 	}
 	// An ACME order names its account by a key that may since have been changed.
@@ -83,43 +81,16 @@ func (j *Judge) Submit(job validate.Job) {
 		job.Done(request.Refusal(request.BadPublicKey, 0, "the account's key has been revoked as compromised; make a new key"))
 		return
 	}
-	key, id, done, need := job.Request.Key, job.ID, job.Done, job.Need
-	job.Done = func(v request.Verdict) {
-		if !v.Yes() {
-			done(v)
-		} else if j.confirm(id, key, v, done) != nil {
-			j.enqueue(task{need, func() error { return j.confirm(id, key, v, done) }})
-		}
-	}
 	j.Validate(job)
 }
 
-// confirm passes a yes on once every list that the tally does not read is known
-// to lack the key.
-func (j *Judge) confirm(id request.ID, key []byte, yes request.Verdict, done func(request.Verdict)) error {
-	unseen := tally.FirstUnseen(id)
-	switch listed, err := j.isListed(key, max(unseen, 1)-1); {
-	case listed:
-		done(keyListed())
-	case err != nil && unseen > 0:
-		return err
-	default:
-		done(yes)
+// isListed reports whether a list that this operator holds, or a slice since, has the key with a hash.
+func (j *Judge) isListed(key mtc.Hash) bool {
+	if slices := j.Origins.Slices(); slices != nil && slices.Listed(key) {
+		return true
 	}
-	return nil
-}
-
-func keyListed() request.Verdict {
-	return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
-}
-
-// isListed is logstore.Store.KeyListed for a key and its twin.
-func (j *Judge) isListed(spki []byte, through uint64) (bool, error) {
-	listed, err := j.Log.KeyListed(sha256.Sum256(spki), through)
-	if twin := rules.Twin(spki); !listed && twin != nil {
-		listed, _ = j.Log.KeyListed(sha256.Sum256(twin), through) // It knows no less than the first look.
-	}
-	return listed, err
+	listed, _ := j.Log.KeyListed(key, 0)
+	return listed
 }
 
 // ScreenSubject is ScreenKey for a key that is to be certified.
@@ -132,8 +103,8 @@ func (j *Judge) ScreenSubject(spki []byte) request.Verdict {
 
 // ScreenKey refuses, for a front door, a key that is known to be listed, in any form.
 func (j *Judge) ScreenKey(spki []byte) request.Verdict {
-	if listed, _ := j.isListed(spki, 0); listed {
-		return keyListed()
+	if twin := rules.Twin(spki); j.isListed(sha256.Sum256(spki)) || twin != nil && j.isListed(sha256.Sum256(twin)) {
+		return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
 	}
 	return request.Verdict{}
 }
@@ -141,26 +112,23 @@ func (j *Judge) ScreenKey(spki []byte) request.Verdict {
 // Screen is a front door's verdict on a revocation, short of any challenge. A no
 // that is not final means "try later".
 func (j *Judge) Screen(r *request.Request) request.Verdict {
-	verdict, err := j.examine(r, false)
+	verdict, err := j.examine(r)
 	if errors.Is(err, account.ErrAsking) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 	} else if err != nil {
 		j.note(err)
-		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
-	}
-	if verdict.Yes() { // The client may ask when to renew as soon as it has its receipt.
-		j.Expect(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
+		return request.Verdict{Problem: request.ServerInternal, Detail: excuse(err)}
 	}
 	return verdict
 }
 
 func (j *Judge) decide(job validate.Job) error {
-	verdict, err := j.examine(job.Request, job.CAAOnly)
+	verdict, err := j.examine(job.Request)
 	switch {
 	case err != nil:
 	case !verdict.Yes():
 		job.Done(verdict)
-	case job.Request.Method.IsChallenge() && !job.CAAOnly:
+	case job.Request.Method.IsChallenge():
 		j.Validate(job)
 	default:
 		job.Done(request.Verdict{Checked: j.Now().Unix()})

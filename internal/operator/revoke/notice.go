@@ -71,15 +71,6 @@ func OpenBoard(d disk.Disk, path string, log *logstore.Store, logger *slog.Logge
 	return b
 }
 
-// EarlierReleasesRead reports whether they can read the notice at path, if there is one.
-func EarlierReleasesRead(path string) bool {
-	var stored api.Notice
-	body, _ := os.ReadFile(path) // one that is absent or damaged is no loss
-	_ = json.Unmarshal(body, &stored)
-	d, err := request.ParseDecision(stored.Decision)
-	return err != nil || d.Outranks.IsZero()
-}
-
 func (b *Board) load() error {
 	body, err := os.ReadFile(b.path)
 	if err != nil {
@@ -307,7 +298,7 @@ func (b *Board) fetch(ctx context.Context, peer *http.Client, most int, timeout 
 	if err != nil {
 		return nil, err
 	}
-	if len(body) > most { // Earlier releases and liars send it anyway.
+	if len(body) > most { // A liar sends it anyway.
 		return nil, errLarge
 	}
 	notice := new(api.Notice)

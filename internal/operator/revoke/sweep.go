@@ -4,77 +4,87 @@ import (
 	"context"
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The operators' decision names entries and not requests, and can be hours old when it
-// is carried out. A request may have been entered again since, too long ago for the
-// tally to see. So once one entry of a request is revoked, anyone may have the rest
-// revoked. Each operator looks for them at its start and after every window, so the
-// duty follows from the log alone.
+// The core revokes a request's other entries with those that a list names, except for a list
+// of more than request.MaxListSize entries, and for entries of format 2. The operators' decision
+// has the others that exist at its draft, but can be hours old when it is carried out. So once one
+// entry of a request is revoked, anyone may have the rest revoked. Each operator looks for them
+// at its start and after every window or revocation, so the duty follows from the log alone.
+
+// sweepPause is the longest time between two looks.
+const sweepPause = time.Minute
 
 // A Submitter is the operator's own front door.
-type Submitter func(context.Context, []*request.Request) ([]*request.HeldReceipt, error)
+type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, error)
 
 // Sweep revokes what decisions have left over until ctx ends, and then returns nil.
 func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {
-	var swept uint64 // windows
-	for pace.For(ctx, j.Log.Policy().Period/4) {
-		latest := j.Log.Latest()
-		if latest == nil || latest.Number < swept || j.Log.Revoked().Count() == 0 {
-			continue
-		}
-		requests, err := j.leftovers()
-		for some := range slices.Chunk(requests, api.MaxBulk) {
-			if err == nil {
-				_, err = submit(ctx, some)
-			}
-		}
-		if err != nil {
+	var last swept
+	for pace.For(ctx, min(j.Log.Policy().Period/4, sweepPause)) {
+		if now, err := j.sweep(ctx, submit, last); err == nil {
+			last = now
+		} else if ctx.Err() == nil {
 			j.note(err)
-		} else {
-			swept = latest.Number + 1
 		}
 	}
 	return nil
 }
 
-// leftovers returns a revocation for each request of which only some entries are revoked.
-func (j *Judge) leftovers() (requests []*request.Request, _ error) {
+// swept is the log as a sweep found it.
+type swept struct {
+	next    uint64
+	revoked origins.Revoked
+}
+
+func (j *Judge) sweep(ctx context.Context, submit Submitter, last swept) (swept, error) {
 	q, err := j.inquire()
 	if err != nil {
-		return nil, err
+		return last, err
 	}
-	defer q.reader.Close()
-	groups, unread, err := q.reader.Reentered(q.window, q.window.First())
+	defer q.close()
+	if q.next == last.next && slices.Equal(q.revoked, last.revoked) {
+		return last, nil
+	}
+	requests, err := q.leftovers()
+	for some := range slices.Chunk(requests, api.MaxBulk) {
+		if err == nil {
+			_, err = submit(ctx, some)
+		}
+	}
+	return swept{q.next, q.revoked}, err
+}
+
+// leftovers returns a revocation for each request of which only some live entries are revoked.
+func (q *inquiry) leftovers() (requests []*request.Request, _ error) {
+	groups, _, err := q.repeated()
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(unread, q.window.Number) {
-		return nil, archive.ErrNotYet
-	}
-	revoked := j.Log.Revoked()
+	first, _ := q.live()
+	seen := map[request.ID]bool{}
 	for _, group := range groups {
-		if !slices.ContainsFunc(group, revoked.HasIndex) || revoked.Includes((&api.Origin{Indexes: group}).Revocation().List) {
+		group = slices.DeleteFunc(group, func(index uint64) bool { return index < first })
+		if valid := slices.DeleteFunc(slices.Clone(group), q.revoked.HasIndex); len(valid) == 0 || len(valid) == len(group) {
 			continue
 		}
-		origin, err := q.recorded(group[len(group)-1])
+		of, err := q.recorded(group[len(group)-1])
 		if err != nil {
 			return nil, err
-		} else if origin == nil {
+		} else if of == nil || seen[of.id] {
 			continue
 		}
-		of, _, _, err := q.entriesOf(origin.Request)
-		if err != nil {
-			return nil, err
-		}
+		seen[of.id] = true
 		requests = append(requests, &request.Request{
-			Batch: q.policy.OpenBatch(j.Now()), Method: request.Signature, Key: of.Key, Names: of.Names, Revocation: origin.Revocation(),
+			Batch: q.policy.OpenBatch(q.Now()), Method: request.Signature, Key: of.Key, Names: of.Names,
+			Revocation: (&api.Origin{Request: of.id, Indexes: of.indexes}).Revocation(),
 		})
 	}
 	// A key that is no secret gives every operator's request the same ID.

@@ -1,7 +1,9 @@
 package revoke
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -13,26 +15,83 @@ import (
 // It returns zero if there is none. Its error is an *api.RetryError.
 func (j *Judge) Warrant(r *request.Request, index uint64) (request.ID, error) {
 	q, doubt := j.inquire()
-	if doubt != nil {
-		return request.ID{}, &api.RetryError{Reason: doubt.Error(), After: time.Second}
+	var issued uint64
+	if doubt == nil {
+		defer q.close()
+		issued, doubt = q.locate(index)
 	}
-	defer q.reader.Close()
-	issued, _ := q.batchOf(index)
-	for batch := q.window.Number; batch > issued && batch+WarrantLife >= r.Batch; batch-- {
-		for at, e := range q.entriesNear(batch, r.Names[0]) {
-			if slices.ContainsFunc(r.Names, func(name string) bool { return !slices.Contains(e.Names, name) }) {
-				continue
+	if doubt != nil {
+		return request.ID{}, retry(doubt)
+	}
+	for warrant, err := range q.issuedFor(r.Names, max(issued+1, r.Batch-min(r.Batch, WarrantLife)), q.next) {
+		if err == nil {
+			if err = q.checkWarrant(r, warrant.id, index); err == nil {
+				return warrant.id, nil
 			}
-			origin, err := q.recorded(at)
-			if origin != nil {
-				if err = q.checkWarrant(r, origin.Request, index); err == nil {
-					return origin.Request, nil
+		}
+		doubt = cmp.Or(doubt, retry(err))
+	}
+	return request.ID{}, doubt
+}
+
+// retry returns an *api.RetryError, or nil for a refusal.
+func retry(err error) error {
+	if errors.As(err, new(refusal)) {
+		return nil
+	}
+	return &api.RetryError{Reason: err.Error(), After: time.Second}
+}
+
+// issuedFor yields the recorded requests that have an entry for all the names in some batches, newest first.
+func (q *inquiry) issuedFor(names []string, first, last uint64) iter.Seq2[*issuance, error] {
+	return func(yield func(*issuance, error) bool) {
+		for after := last + 1; after > first; after-- {
+			for at, e := range q.entriesNear(after-1, names[0]) {
+				if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(e.Names, name) }) {
+					continue
 				}
-			}
-			if err != nil && !errors.As(err, new(refusal)) {
-				doubt = &api.RetryError{Reason: err.Error(), After: time.Second}
+				if of, err := q.recorded(at); (of != nil || err != nil) && !yield(of, err) {
+					return
+				}
 			}
 		}
 	}
-	return request.ID{}, doubt
+}
+
+// checkWarrant checks that the signer has shown control of all the names, lately
+// and since the certificate was issued.
+func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) error {
+	if issued, err := q.locate(index); err != nil {
+		return err
+	} else if id.Batch() <= issued || id.Batch()+WarrantLife < r.Batch {
+		return refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
+	}
+	warrant, err := q.entered(id, r.Names)
+	if err != nil {
+		return err
+	} else if warrant == nil {
+		return q.unlessBehind(r.Batch, refuse(request.Unauthorized, "the order that is to show control of the names has no certificate for them"))
+	}
+	for i, name := range r.Names {
+		if !slices.Contains(warrant.Names, name) {
+			return refusal{request.Refusal(request.Unauthorized, i, "the account has not shown control of this name")}
+		}
+	}
+	return q.checkAccount(warrant.Account, r.Account, "the order that shows control of the names is another account's")
+}
+
+// entered returns a request that has a live entry, or nil. Format 3 keeps IDs only for a request's
+// lifetime, so after that it is found only if it is for the names.
+func (q *inquiry) entered(id request.ID, names []string) (_ *request.Request, doubt error) {
+	if r, err := q.byID(id); r != nil || err != nil || id.Batch() >= q.slices.Whole() {
+		return r, err
+	}
+	last := min(id.Batch()+q.policy.At(id.Batch()).Lifetime+1, q.next)
+	for of, err := range q.issuedFor(names, id.Batch(), last) {
+		if err == nil && of.id == id {
+			return of.Request, nil
+		}
+		doubt = cmp.Or(doubt, err)
+	}
+	return nil, doubt
 }

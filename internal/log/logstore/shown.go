@@ -1,0 +1,70 @@
+package logstore
+
+import (
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Shown is as much of the open batch as readers may see: the entries from Start up to the
+// Size of a slice that a quorum has signed for relying parties.
+type Shown struct {
+	*window.SignedSlice
+	Start uint64
+}
+
+// Has reports whether an entry is among them. Nil has none.
+func (s *Shown) Has(index uint64) bool { return s != nil && s.Start <= index && index < s.Size }
+
+// Bundles returns how many bundles they take.
+func (s *Shown) Bundles() int { return int((s.Size - s.Start + bundle.Width - 1) / bundle.Width) }
+
+// PublishSlice takes a quorum's verified signatures on a slice that the store's [Log] has, and that
+// closes no batch. It keeps them as [Store.Cosign] does, and from then on readers see the slice if
+// its policy is instant. That lasts until the store is opened again, and does not count for [Store.Changed].
+func (s *Store) PublishSlice(slice *window.SignedSlice) error {
+	signatures := slice.Cosignatures()
+	if err := s.Cosign(signatures...); err != nil || signatures == nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	open := s.growing.Load()
+	switch {
+	case open == nil || open.number != slice.Batch || !open.has(slice.Size-1), s.shown != nil && s.shown.Number > slice.Number:
+		return nil
+	case s.shown != nil && s.shown.Number == slice.Number:
+		slice = s.shown.Merge(slice.Signatures...)
+	}
+	s.shown = &Shown{slice, open.start()}
+	close(s.grown)
+	s.grown = make(chan struct{})
+	return nil
+}
+
+// Shown returns what readers see beyond the newest window, or nil.
+func (s *Store) Shown() *Shown {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.shown == nil || len(s.view) > 0 && s.view[0].Number >= s.shown.Batch {
+		return nil
+	}
+	return s.shown
+}
+
+// Grown returns a channel that is closed when [Store.Shown] next has another slice, or more signatures.
+func (s *Store) Grown() <-chan struct{} {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.grown
+}
+
+// size returns that of the largest log that readers may see.
+func (s *Store) size() uint64 {
+	if shown := s.Shown(); shown != nil {
+		return shown.Size
+	}
+	if latest := s.Latest(); latest != nil {
+		return latest.Size
+	}
+	return 0
+}

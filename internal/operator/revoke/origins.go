@@ -1,0 +1,202 @@
+package revoke
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Origins are the two stores that say which request an entry was made for.
+type Origins struct {
+	// Slices returns the store of format 3, or nil while the core is closed.
+	Slices func() *origins.Origins
+	// Archive has formats 1 and 2. It is not used if the log was founded in format 3.
+	Archive *archive.Archive
+}
+
+// An issuance is all that one request got, in any format.
+type issuance struct {
+	*request.Request
+	id      request.ID
+	indexes []uint64 // of its live entries, in ascending order
+	expired int      // how many others it had
+}
+
+// A tracer reads both stores as of one window, which is nil before the first.
+type tracer struct {
+	window  *window.Window
+	slices  *origins.Origins
+	archive *archive.Reader // nil if the log was founded in format 3
+}
+
+// trace returns a tracer, which the caller must close.
+func (o Origins) trace(w *window.Window) (*tracer, error) {
+	t := &tracer{window: w, slices: o.Slices()}
+	if t.slices == nil {
+		return nil, logstore.ErrNotYet
+	}
+	if firstSliced(w) > 0 {
+		t.archive = o.Archive.NewReader()
+	}
+	return t, nil
+}
+
+func (t *tracer) close() {
+	if t.archive != nil {
+		t.archive.Close()
+	}
+}
+
+// firstSliced returns the first batch of format 3, which the one after a window always is.
+func firstSliced(w *window.Window) uint64 {
+	switch {
+	case w == nil:
+		return 0
+	case w.Format == window.Format3:
+		return w.Boundary3
+	}
+	return w.Number + 1
+}
+
+// live returns the first index that has not expired, and the first that no window has.
+func (t *tracer) live() (first, open uint64) {
+	if t.window == nil {
+		return 0, 0
+	}
+	return t.window.Batches[0].Start, t.window.Size
+}
+
+// closedBatch returns the window's batch that has an entry.
+func (t *tracer) closedBatch(index uint64) (uint64, bool) {
+	if t.window != nil {
+		for i, b := range t.window.Batches {
+			if b.Start <= index && index < b.End {
+				return t.window.First() + uint64(i), true
+			}
+		}
+	}
+	return 0, false
+}
+
+// issuanceOf takes an entry that is live or in the open batch. It returns nil for one of format 1,
+// and fails with archive.ErrGone for one of format 2 whose request is not kept.
+func (t *tracer) issuanceOf(index uint64) (*issuance, error) {
+	batch, closed := t.closedBatch(index)
+	if !closed || batch >= firstSliced(t.window) {
+		record, err := t.slices.RequestOf(index)
+		if errors.Is(err, origins.ErrGap) || errors.Is(err, origins.ErrNotFound) { // The log is ahead of the core.
+			return nil, fmt.Errorf("%w: %w", logstore.ErrNotYet, err)
+		} else if err != nil {
+			return nil, err
+		}
+		return t.gather(&issuance{Request: record.Request, id: record.ID, indexes: []uint64{index}})
+	}
+	if t.window.FormatOf(batch) == window.Format1 {
+		return nil, nil
+	}
+	head, _ := t.window.Batch(batch)
+	id, err := t.archive.RequestOf(batch, index-head.Start)
+	if err != nil {
+		return nil, err
+	}
+	return t.gather(&issuance{id: id})
+}
+
+// gather completes an issuance from both stores, since a request may have entries on both sides of an upgrade.
+func (t *tracer) gather(of *issuance) (*issuance, error) {
+	if err := t.addArchived(of); err != nil {
+		return nil, err
+	}
+	repeats, err := t.slices.Repeats(of.id)
+	if err != nil {
+		return nil, err
+	}
+	all := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(of.indexes, repeats.Indexes()))))
+	first, _ := t.live()
+	expired, _ := slices.BinarySearch(all, first)
+	of.indexes, of.expired = all[expired:], max(of.expired, expired)
+	return of, nil
+}
+
+func (t *tracer) addArchived(of *issuance) error {
+	if of.Request != nil { // An entry of format 3 names all those before it.
+		return nil
+	}
+	r, results, err := t.archive.FindThrough(of.id, firstSliced(t.window)-1)
+	if err != nil {
+		return err
+	} else if r == nil {
+		return archive.ErrGone
+	}
+	of.Request, of.indexes = r, archive.Indexes(t.window, results)
+	for _, result := range results {
+		if result.State == tally.Included && result.Batch < t.window.First() {
+			of.expired++
+		}
+	}
+	return nil
+}
+
+// byID returns a request that has a live entry of format 2, or one that [origins.Origins.Find] knows, or nil.
+func (t *tracer) byID(id request.ID) (*request.Request, error) {
+	found, err := t.slices.Find(id)
+	if len(found.Entries) > 0 {
+		record, err := t.slices.RequestOf(found.Entries[0].Index)
+		return record.Request, err
+	}
+	if err != nil || id.Batch() >= firstSliced(t.window) {
+		return nil, err
+	}
+	of := &issuance{id: id}
+	if err := t.addArchived(of); !errors.Is(err, archive.ErrGone) && (err != nil || len(of.indexes) > 0) {
+		return of.Request, err
+	}
+	return nil, nil
+}
+
+// repeated returns the indexes of each request that has several entries, of which some may have
+// expired, and the batches for which it cannot tell. A request may come twice, once with all.
+func (t *tracer) repeated() (groups [][]uint64, unread []uint64, err error) {
+	if t.archive != nil && t.window.First() < firstSliced(t.window) {
+		if groups, unread, err = t.archive.Reentered(t.window, t.window.First()); err != nil {
+			return nil, nil, err
+		}
+	}
+	return withSliced(t.window, t.slices, groups, unread)
+}
+
+// withSliced adds format 3 to what the archive said.
+func withSliced(w *window.Window, o *origins.Origins, groups [][]uint64, unread []uint64) ([][]uint64, []uint64, error) {
+	unread = slices.DeleteFunc(slices.Clone(unread), func(n uint64) bool { return n >= firstSliced(w) })
+	for gap := o.Gap(); !gap.IsEmpty(); gap.From++ {
+		unread = append(unread, gap.From)
+	}
+	more, err := o.Repeated()
+	return slices.Concat(groups, more), unread, err
+}
+
+// Folders are where a data directory has its [Origins].
+type Folders struct{ Archive, Recent, Requests string }
+
+// Repeated reads folders that may be in use. It returns the indexes of each request that has several
+// entries, and the batches for which it cannot tell. w is the log's newest window, or nil.
+func (f Folders) Repeated(log *logstore.Store, w *window.Window) (groups [][]uint64, unread []uint64, err error) {
+	if firstSliced(w) > 0 && w.First() < firstSliced(w) {
+		if groups, unread, err = archive.Reentered(f.Archive, log, w, w.First()); err != nil {
+			return nil, nil, err
+		}
+	}
+	archived, lacking := groups, unread
+	err = origins.Inspect(log.Policy(), f.Recent, f.Requests, func(o *origins.Origins) (err error) {
+		groups, unread, err = withSliced(w, o, archived, lacking)
+		return err
+	})
+	return groups, unread, err
+}
