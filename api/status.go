@@ -7,7 +7,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A State is how far a request has come. All but Pending are final.
+// A State is how far a request has come. Included and Revoked are in the log, and final.
+// Pending and Rejected are one front door's word.
 type State string
 
 // The states of a request.
@@ -18,7 +19,7 @@ const (
 	Revoked  State = "revoked" // a revocation, which the list of Status.Batch has
 )
 
-// Status is one operator's account of a request. Only the certificate can be
+// Status is one operator's account of a request. Only the inclusion and the certificate can be
 // checked; believe the rest when more operators agree than may be lying.
 type Status struct {
 	ID       request.ID `json:"id"`
@@ -29,24 +30,29 @@ type Status struct {
 	Revokes bool `json:"revokes,omitempty"`
 	// Batch is the batch of the outcome, once there is one.
 	Batch *uint64 `json:"batch,omitempty"`
-	// Entries has one element for an included request, or two if it was
+	// Entries has one element for an included request, or more if it was
 	// entered again with more validators.
 	Entries []Entry `json:"entries,omitempty"`
-	// Certificate is in DER, and is present only when it is usable.
+	// Inclusion is present while the operator has a signed slice to show for an entry.
+	Inclusion *Inclusion `json:"inclusion,omitempty"`
+	// Certificate is in DER, and is present only when it is usable. It is the standalone form
+	// until its batch's window is published.
 	Certificate []byte `json:"certificate,omitempty"`
-	// MissingSigners are the validators that have not signed the batch's head,
+	// MissingSigners are the validators that have not signed a head that has the entry,
 	// while the certificate is not usable.
 	MissingSigners policy.Set `json:"missing_signers,omitempty"`
 	// LastChancePassed says that the request will not be entered again: only a
 	// missing signature can still make its certificate usable.
 	LastChancePassed bool   `json:"last_chance_passed,omitempty"`
 	Detail           string `json:"detail,omitempty"`
+	// RetryAfter is how many seconds the owner of a pending request should let pass before its next call.
+	RetryAfter float64 `json:"retry_after,omitempty"`
 }
 
 // Settled reports whether there is nothing left to wait for: the request is
 // rejected, or its certificate or revocation is here.
 func (s *Status) Settled() bool {
-	return s.State == Rejected || s.State == Revoked || len(s.Certificate) > 0
+	return s.State == Rejected || s.State == Revoked || len(s.Certificate) > 0 || s.Inclusion != nil && s.Inclusion.Complete
 }
 
 // Barred reports whether the request was rejected although a quorum said yes, as
@@ -128,7 +134,7 @@ type StatusQuery struct {
 	IDs []request.ID `json:"ids"`
 }
 
-// A StatusResponse answers a StatusQuery, in order.
+// A StatusResponse answers a StatusQuery or a Submission, in order. A [Packer] makes its results.
 type StatusResponse struct {
 	Results []StatusResult `json:"results"`
 }

@@ -33,7 +33,7 @@ type Issuer interface {
 	// Statuses yields, for each ID in turn, a status or else api.ErrUnknown,
 	// api.ErrExpired or an *api.RetryError. It builds only a few at a time.
 	Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error]
-	// Changed returns a channel that is closed at the next publication or new
+	// Changed returns a channel that is closed at the next published slice or new
 	// signature.
 	Changed() <-chan struct{}
 	// Origin fails with an *api.Problem or an *api.RetryError.
@@ -72,17 +72,10 @@ func New(p *policy.Policy, rules Rules, line Line, issuer Issuer, now func() tim
 		line:     line,
 		issuer:   issuer,
 		now:      now,
-		// A burst must leave a core for holds and votes.
+		// A burst must leave a core for endorsements and votes.
 		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 	}
-	d.HandleFunc("POST "+api.PathRequests, func(w http.ResponseWriter, r *http.Request) {
-		body, err := readBody(w, r)
-		var response any
-		if err == nil {
-			response, err = d.submit(r, body)
-		}
-		reply(w, response, err)
-	})
+	d.HandleFunc("POST "+api.PathRequests, d.serveSubmission)
 	d.HandleFunc("POST "+api.PathStatus, d.serveBulkStatus)
 	d.HandleFunc("GET "+api.PathRequests+"/{id}", d.serveStatus)
 	d.HandleFunc("GET "+api.PathOrigins+"/{index}", d.serveOrigin)

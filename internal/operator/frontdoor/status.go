@@ -47,8 +47,6 @@ func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serveBulkStatus writes each result as it is built. All of them together can
-// take 60 MB.
 func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 	in, err := readQuery(w, r)
 	if err == nil {
@@ -61,13 +59,17 @@ func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, err)
 		return
 	}
+	d.stream(w, d.statuses(r.Context(), in.IDs))
+}
+
+// stream writes each result of a bulk answer as it is built. All of them together can
+// take 60 MB.
+func (d *door) stream(w http.ResponseWriter, statuses iter.Seq2[*api.Status, error]) {
 	writeHeader(w, http.StatusOK)
-	encoder, before := json.NewEncoder(w), `{"results":[`
-	for status, err := range d.statuses(r.Context(), in.IDs) {
-		result := api.StatusResult{Status: status}
-		if status == nil {
-			result.Problem = api.NewProblem(err)
-		}
+	encoder, before, p := json.NewEncoder(w), `{"results":[`, d.issuer.Newest()
+	var packer api.Packer
+	for status, err := range statuses {
+		result := packer.Next(p, status, err)
 		_, _ = io.WriteString(w, before) // Encode reports a failure.
 		if encoder.Encode(result) != nil {
 			return // the caller has gone

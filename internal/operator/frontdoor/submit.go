@@ -21,8 +21,7 @@ const (
 	// chunk is how many requests a call may screen before it queues again, so that
 	// single requests wait milliseconds, not a whole bulk call, for each call ahead.
 	chunk = 64
-	// usualHold is how long a call waits for its turn, unless it says. With the ten seconds
-	// that a parcel may take, it is within the time-out of clients that do not.
+	// usualHold is how long a call is held, unless it says.
 	usualHold = 4 * time.Second
 	// minHold is long enough for a turn if nobody is ahead.
 	minHold = 500 * time.Millisecond
@@ -31,7 +30,7 @@ const (
 // A submission is a call on its way through the door. Each step answers some of its
 // requests, and leaves the rest.
 type submission struct {
-	api.SubmitResponse
+	results []Result
 	entries []Entry
 	indices []int // of their results
 }
@@ -40,16 +39,37 @@ type submission struct {
 func (s *submission) sift(problems []*api.Problem) {
 	kept := 0
 	for n, i := range s.indices {
-		if s.Results[i].Problem = problems[n]; problems[n] == nil {
-			s.entries[kept], s.indices[kept] = s.entries[n], i
-			kept++
+		if problems[n] != nil {
+			s.results[i].Err = problems[n]
+			continue
 		}
+		s.entries[kept], s.indices[kept] = s.entries[n], i
+		kept++
 	}
 	s.entries, s.indices = s.entries[:kept], s.indices[:kept]
 }
 
+func (d *door) serveSubmission(w http.ResponseWriter, r *http.Request) {
+	body, err := readBody(w, r)
+	var results []Result
+	if err == nil {
+		results, err = d.submit(r, body)
+	}
+	if err != nil {
+		reply(w, nil, err)
+		return
+	}
+	d.stream(w, func(yield func(*api.Status, error) bool) {
+		for _, result := range results {
+			if !yield(result.Status, result.Err) {
+				return
+			}
+		}
+	})
+}
+
 // submit answers each request of a submission by itself.
-func (d *door) submit(r *http.Request, body []byte) (any, error) {
+func (d *door) submit(r *http.Request, body []byte) ([]Result, error) {
 	hold, err := holdOf(r)
 	if err != nil {
 		return nil, err
@@ -63,20 +83,16 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		return nil, err
 	}
 	if len(s.entries) == 0 {
-		return &s.SubmitResponse, nil
+		return s.results, nil
 	}
 	results, err := d.line.Enter(r.Context(), s.entries, hold)
 	if err != nil {
 		return nil, err
 	}
 	for n, i := range s.indices {
-		if results[n].Err != nil {
-			s.Results[i].Problem = api.NewProblem(results[n].Err)
-		} else {
-			s.SetReceipt(i, results[n].Receipt)
-		}
+		s.results[i] = results[n]
 	}
-	return &s.SubmitResponse, nil
+	return s.results, nil
 }
 
 func holdOf(r *http.Request) (time.Duration, error) {
@@ -92,24 +108,24 @@ func holdOf(r *http.Request) (time.Duration, error) {
 
 // parse makes an entry of each request that is well formed and in date.
 func (d *door) parse(from string, encoded [][]byte) *submission {
-	s := &submission{SubmitResponse: api.SubmitResponse{Results: make([]api.SubmitResult, len(encoded))}}
+	s := &submission{results: make([]Result, len(encoded))}
 	var account []byte
 	owner := line.Owner{Source: from}
 	for i, b := range encoded {
-		result := &s.Results[i]
 		r, err := request.Parse(b)
 		if err != nil {
-			result.Problem = malformed("%v", err)
+			s.results[i].Err = malformed("%v", err)
 			continue
 		}
-		if result.ID, result.Problem = r.ID(d.policy), d.checkDate(r); result.Problem != nil {
+		if problem := d.checkDate(r); problem != nil {
+			s.results[i].Err = problem
 			continue
 		}
 		if !bytes.Equal(r.Account, account) {
 			account = r.Account
 			owner.Account, _ = request.Thumbprint(account) // A key that has none fails the screening.
 		}
-		s.entries, s.indices = append(s.entries, Entry{owner, sha256.Sum256(b), result.ID, r}), append(s.indices, i)
+		s.entries, s.indices = append(s.entries, Entry{owner, sha256.Sum256(b), r.ID(d.policy), r}), append(s.indices, i)
 	}
 	return s
 }

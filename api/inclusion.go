@@ -1,0 +1,172 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An Inclusion is the acknowledgement of a request for a certificate: its entry, and the path
+// from there to the root of a slice that a quorum has signed.
+type Inclusion struct {
+	Entry Entry
+	Path  []mtc.Hash
+	// Slice is the entry's own or a later one. After decoding it is nil until [Inclusion.Parse].
+	Slice *window.SignedSlice
+	// Complete says that the slice makes the standalone certificate, which a bulk answer
+	// then leaves out. Only a [Packer] sets it.
+	Complete bool
+
+	signed []byte // Slice, as it was received
+	sameAs *int   // the earlier result of a bulk answer that has it
+}
+
+type inclusionJSON struct {
+	Entry    Entry      `json:"entry"`
+	Path     []mtc.Hash `json:"path"`
+	Slice    []byte     `json:"slice,omitempty"`
+	SameAs   *int       `json:"same_as,omitempty"`
+	Complete bool       `json:"complete,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (in *Inclusion) MarshalJSON() ([]byte, error) {
+	out := inclusionJSON{in.Entry, in.Path, in.signed, in.sameAs, in.Complete}
+	if in.Slice != nil {
+		out.Slice = in.Slice.Marshal()
+	}
+	return json.Marshal(out)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (in *Inclusion) UnmarshalJSON(b []byte) error {
+	var j inclusionJSON
+	err := json.Unmarshal(b, &j)
+	*in = Inclusion{Entry: j.Entry, Path: j.Path, Complete: j.Complete, signed: j.Slice, sameAs: j.SameAs}
+	return err
+}
+
+// Parse sets Slice from the bytes that were received, unless it is set. If p lacks the
+// amendment in force for the slice, the error is window.ErrUnknownPolicy.
+func (in *Inclusion) Parse(p *policy.Policy) (err error) {
+	if in.Slice == nil {
+		in.Slice, err = window.ParseSignedSlice(p, in.signed)
+	}
+	return err
+}
+
+// Verify returns nil if a quorum has signed a log that has a certificate for r's key and
+// names, of r's batch or a later one.
+func (in *Inclusion) Verify(p *policy.Policy, r *request.Request) error {
+	if err := in.VerifyPath(p, r); err != nil {
+		return err
+	}
+	return in.Slice.Verify(p)
+}
+
+// VerifyPath is Verify without the slice's signatures, which many inclusions may share.
+func (in *Inclusion) VerifyPath(p *policy.Policy, r *request.Request) error {
+	_, err := in.certificate(p, r)
+	return err
+}
+
+// Standalone returns r's certificate in DER. The caller must have verified the slice. It
+// fails as [window.SignedSlice.Standalone] does if the slice does not complete the entry.
+func (in *Inclusion) Standalone(p *policy.Policy, r *request.Request) ([]byte, error) {
+	c, err := in.certificate(p, r)
+	if err != nil {
+		return nil, err
+	}
+	return in.Slice.Standalone(p, c, in.Path)
+}
+
+func (in *Inclusion) certificate(p *policy.Policy, r *request.Request) (*mtc.Certificate, error) {
+	if err := in.Parse(p); err != nil {
+		return nil, err
+	}
+	e := in.Entry
+	switch {
+	case r.Revocation != nil:
+		return nil, errors.New("a revocation has no entry")
+	case e.Batch < r.Batch || e.Batch > in.Slice.Batch:
+		return nil, fmt.Errorf("an entry of batch %d is no answer to a request of batch %d in a slice of batch %d", e.Batch, r.Batch, in.Slice.Batch)
+	}
+	subject, err := mtc.AppendSubject(nil, r.Key, r.Names)
+	if err != nil {
+		return nil, err
+	}
+	c, err := mtc.CertificateOf(p.SliceTemplate(e.Batch).AppendEntry(nil, subject, uint64(e.Validators)), r.Key, e.Index)
+	if err != nil {
+		return nil, err
+	}
+	return c.WithPath(in.Slice.Log(), in.Path)
+}
+
+// A Packer makes the results of one bulk answer, in order. It sends each signed slice once,
+// and no certificate that the client can make from one. Its zero value is ready.
+type Packer struct {
+	count int
+	sent  map[sliceName]int
+}
+
+type sliceName struct {
+	number  uint64
+	signers policy.Set
+}
+
+// Next returns the next result, which is status or else err. It does not change status.
+func (k *Packer) Next(p *policy.Policy, status *Status, err error) StatusResult {
+	n := k.count
+	k.count++
+	switch {
+	case status == nil:
+		return StatusResult{Problem: NewProblem(err)}
+	case status.Inclusion == nil:
+		return StatusResult{Status: status}
+	}
+	s, in := *status, *status.Inclusion
+	s.Inclusion = &in
+	if len(s.Certificate) > 0 && in.makesCertificate(p) {
+		s.Certificate, in.Complete = nil, true
+	}
+	if k.sent == nil {
+		k.sent = map[sliceName]int{}
+	}
+	name := sliceName{in.Slice.Number, in.Slice.Signers()}
+	if first, ok := k.sent[name]; ok {
+		in.Slice, in.signed, in.sameAs = nil, nil, &first
+	} else {
+		k.sent[name] = n
+	}
+	return StatusResult{Status: &s}
+}
+
+func (in *Inclusion) makesCertificate(p *policy.Policy) bool {
+	counts := in.Slice.Closes() || p.At(in.Entry.Batch).Instant && in.Slice.Under(p).Instant
+	return counts && (in.Slice.Signers()&in.Entry.Validators).Len() >= p.Quorum
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It gives every inclusion its slice's bytes.
+func (s *StatusResponse) UnmarshalJSON(b []byte) error {
+	type plain StatusResponse
+	if err := json.Unmarshal(b, (*plain)(s)); err != nil {
+		return err
+	}
+	sent := map[int][]byte{}
+	for i, result := range s.Results {
+		if result.Status == nil || result.Status.Inclusion == nil {
+			continue
+		}
+		in := result.Status.Inclusion
+		if in.sameAs != nil {
+			in.signed, in.sameAs = sent[*in.sameAs], nil // A wrong number fails in Parse.
+		}
+		sent[i] = in.signed
+	}
+	return nil
+}
