@@ -64,9 +64,8 @@ func (r *Response) RetryAfter() time.Duration {
 
 // A Manner is how one owner's software makes its calls.
 type Manner struct {
-	Agent string // its User-Agent
-	// EachRead, if it is set, is how long it waits for more of an answer that has begun. It then has no limit on the whole.
-	EachRead    time.Duration
+	Agent       string        // its User-Agent
+	Timeout     time.Duration // of each call; default: 30 s
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
@@ -106,10 +105,8 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 // Send makes one call. If the server refuses it, the error is a *Problem.
 func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
 	manner := mannerOf(ctx)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer timeout.Stop()
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(manner.Timeout, callTimeout))
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -125,11 +122,7 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	}
 	defer raw.Body.Close()
 	resp := &Response{Status: raw.StatusCode, Header: raw.Header}
-	answer := io.LimitReader(raw.Body, maxResponse)
-	if manner.EachRead > 0 {
-		answer = io.TeeReader(answer, watchdog{timeout, manner.EachRead})
-	}
-	if resp.Body, err = io.ReadAll(answer); err != nil {
+	if resp.Body, err = io.ReadAll(io.LimitReader(raw.Body, maxResponse)); err != nil {
 		return nil, err
 	}
 
@@ -152,17 +145,6 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 		return resp, problem
 	}
 	return resp, nil
-}
-
-// A watchdog puts its timer off at each write.
-type watchdog struct {
-	*time.Timer
-	by time.Duration
-}
-
-func (w watchdog) Write(b []byte) (int, error) {
-	w.Reset(w.by)
-	return len(b), nil
 }
 
 func (c *Client) nonce(ctx context.Context) (string, error) {

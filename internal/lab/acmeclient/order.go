@@ -42,8 +42,7 @@ type Order struct {
 	Certificate    string
 	Replaces       string
 	Error          *Problem
-	Request        request.ID       `json:"lanternRequest"`
-	Receipt        *request.HeldReceipt `json:"lanternReceipt"`
+	Request        request.ID `json:"lanternRequest"`
 
 	RetryAfter time.Duration `json:"-"`
 }

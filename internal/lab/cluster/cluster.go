@@ -40,9 +40,10 @@ type Options struct {
 	Dir  string
 	Seed uint64 // decides the keys, and which packets are lost
 
-	// Start is when the run's first batch opens. By default that is just after
-	// the operators can be expected to be up.
-	Start time.Time
+	// Start is when the run begins. By default that is just after the operators
+	// can be expected to be up. Its first batch has then been open for Elapsed.
+	Start   time.Time
+	Elapsed time.Duration
 
 	// Lantern and Lab are the two binaries. By default they are those beside
 	// the running program, or else are built.

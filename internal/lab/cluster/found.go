@@ -130,11 +130,12 @@ func (c *Cluster) writePolicy() (err error) {
 	}
 	template := policy.Policy{
 		CAID:         "32473.1",
-		Start:        start.Add(-time.Duration(table.History) * table.Period.Duration),
+		Start:        start.Add(-o.Elapsed - time.Duration(table.History)*table.Period.Duration),
 		Period:       table.Period.Duration,
 		WindowLength: table.Window,
 		Lifetime:     table.Lifetime,
-		Patience:     table.Patience.Duration,
+		Instant:      table.IsInstant(),
+		Draft:        table.Draft,
 		Capacity:     table.Capacity,
 		TestSuffixes: []string{"test"},
 	}

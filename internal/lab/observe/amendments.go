@@ -30,7 +30,7 @@ func (s *source) learn(ctx context.Context, chain *window.Chain) error {
 		}
 		return nil
 	}
-	s.Record.Write("amendment", record.Amendment{Time: time.Now(), Source: s.name, Raw: longer.MarshalRecord(longer.Len())})
+	s.Record.Write("amendment", record.Document{Time: time.Now(), Source: s.name, Raw: longer.MarshalRecord(longer.Len())})
 	for number := range longer.Policy().Joined().All() {
 		if err := s.addSource(fmt.Sprintf("operator-%d", number), longer.Policy().Operator(number).URL, number); err != nil {
 			return err

@@ -81,7 +81,7 @@ func (l *ledger) admit(source string, n uint64, data []byte, now time.Time) (*wi
 	hash := w.Hash()
 	if !l.windows[hash] {
 		l.windows[hash] = true
-		l.Record.Write("window", record.Window{Time: now, Source: source, Raw: w.Window.Marshal()})
+		l.Record.Write("window", record.Document{Time: now, Source: source, Raw: w.Window.Marshal()})
 	}
 	for _, signature := range w.Signatures {
 		err = errors.Join(err, l.pool(source, w.Window, hash, signature, now))

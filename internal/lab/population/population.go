@@ -128,9 +128,9 @@ func (p *Population) sortClasses(all []scenario.Class) float64 {
 
 // plan lays out a batch: its steady load, then its bursts and floods.
 func (p *Population) plan(batch int, failingShare float64) []Wave {
-	period := p.policy.Period
-	closes := p.policy.Close(p.load.First + uint64(batch))
-	opens := closes.Add(-period)
+	skipped, period := p.load.Span(batch, p.policy.Period)
+	opens := p.policy.Opening(p.load.First + uint64(batch)).Add(skipped)
+	closes := opens.Add(period)
 
 	var waves []Wave
 	next := 0

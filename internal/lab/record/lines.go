@@ -56,20 +56,28 @@ type Order struct {
 	Order    string            `json:"order"` // its URL
 }
 
-// Ack is the answer to a request that was sent: a receipt, or why there is none.
+// Ack is the answer to a request that was sent: an acknowledgement, or why there is none.
 type Ack struct {
-	Time     time.Time         `json:"time"`
-	Site     population.Serial `json:"site"`
-	Attempt  int               `json:"attempt,omitempty"`
-	Operator int               `json:"operator,omitempty"`
-	Receipt  *request.HeldReceipt  `json:"receipt,omitempty"`
-	ID       request.ID        `json:"id,omitzero"`     // of an ACME order
-	Order    string            `json:"order,omitempty"` // its URL
-	Error    string            `json:"error,omitempty"`
-	// Checking is when the door CheckingAt first said that a native request was being checked.
-	Checking   time.Time `json:"checking,omitzero"`
-	CheckingAt int       `json:"checking_at,omitempty"`
-	Lapsed     []int     `json:"lapsed,omitempty"` // the operators that said so
+	Time      time.Time         `json:"time"`
+	Site      population.Serial `json:"site"`
+	Attempt   int               `json:"attempt,omitempty"`
+	Operator  int               `json:"operator,omitempty"`
+	Inclusion *Inclusion        `json:"inclusion,omitempty"`
+	Error     string            `json:"error,omitempty"`
+	Rejected  bool              `json:"rejected,omitempty"`
+	// The rest is for an ACME order.
+	ID      request.ID `json:"id,omitzero"`
+	Order   string     `json:"order,omitempty"`  // its URL
+	State   string     `json:"state,omitempty"`  // in the answer to its finalize
+	Started time.Time  `json:"started,omitzero"` // when that was first sent
+}
+
+// Inclusion is an [api.Inclusion] whose slice and signatures have lines of their own.
+type Inclusion struct {
+	Entry   api.Entry  `json:"entry"`
+	Path    []mtc.Hash `json:"path"`
+	Slice   mtc.Hash   `json:"slice"`
+	Signers policy.Set `json:"signers"`
 }
 
 // Status is an operator's account of a request.
@@ -80,6 +88,7 @@ type Status struct {
 	Operator  int               `json:"operator"`
 	Published uint64            `json:"published"`
 	Status    *api.Status       `json:"status,omitempty"`
+	Inclusion *Inclusion        `json:"inclusion,omitempty"`
 	Error     string            `json:"error,omitempty"`
 }
 
@@ -100,7 +109,7 @@ type Revocation struct {
 	Site    population.Serial `json:"site"`
 	Attempt int               `json:"attempt,omitempty"`
 	Raw     []byte            `json:"raw,omitempty"`  // the list that the operators decided on
-	Held    []uint64          `json:"held,omitempty"` // the batch of each of its receipts
+	Held    []uint64          `json:"held,omitempty"` // the batch of each acknowledgement
 }
 
 // List is a batch's revocation list.
@@ -111,25 +120,19 @@ type List struct {
 	Raw    []byte    `json:"raw"`
 }
 
-// Window is a window, the first time that it is seen.
-type Window struct {
+// Document is a window, a slice's head, a checkpoint or the record of an amendment, the first time that it is seen.
+type Document struct {
 	Time   time.Time `json:"time"`
 	Source string    `json:"source"`
 	Raw    []byte    `json:"raw"`
 }
 
-// Amendment is the record of an amendment, the first time that it is seen.
-type Amendment struct {
-	Time   time.Time `json:"time"`
-	Source string    `json:"source"`
-	Raw    []byte    `json:"raw"`
-}
-
-// Signature is a signature on a window, the first time that it is seen.
+// Signature is a signature on a window or a slice, the first time that it is seen.
 type Signature struct {
 	Time   time.Time `json:"time"`
 	Source string    `json:"source"`
-	Window mtc.Hash  `json:"window"`
+	Window mtc.Hash  `json:"window,omitzero"`
+	Slice  mtc.Hash  `json:"slice,omitzero"`
 	Raw    []byte    `json:"raw"`
 }
 

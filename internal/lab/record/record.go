@@ -76,10 +76,11 @@ func (w *Writer) Begin(s *scenario.Scenario, p *policy.Policy, mirrors []string)
 		FirstBatch uint64    `json:"first_batch"`
 		Batches    int       `json:"batches"`
 		Stops      bool      `json:"stops,omitempty"`
+		Open       bool      `json:"open,omitempty"`
 		Every      int       `json:"every"`
 		Liars      []int     `json:"liars,omitempty"`
 		Mirrors    []string  `json:"mirrors,omitempty"`
-	}{time.Now(), Version, s.Name, string(p.Marshal()), s.Load.First, s.Load.Batches, s.Load.StopAfter.Duration > 0, w.every, s.Lying(), mirrors})
+	}{time.Now(), Version, s.Name, string(p.Marshal()), s.Load.First, s.Load.Batches, s.Load.StopAfter.Duration > 0, s.Load.EndsOpen(), w.every, s.Lying(), mirrors})
 }
 
 // Keeps reports whether the lines about a site belong in the record.

@@ -52,7 +52,7 @@ type Bounds struct {
 	// Best, if it is set, takes the place of the best of the others. It is for orders that take about a
 	// period, when the batches after an overload have its work and are no measure of anything else.
 	Best float64 `toml:"best"`
-	// Usable is the least share of certificates that must verify within
+	// Usable is the least share of compact certificates that must verify within
 	// [UsableWithin] of their batch's publication.
 	Usable float64 `toml:"usable"`
 
@@ -64,6 +64,12 @@ type Bounds struct {
 	ReturningP99 tomlfile.Duration `toml:"returning_p99"` // likewise, for an owner whose last request passed
 	FaultAckP99  tomlfile.Duration `toml:"fault_ack_p99"` // to a receipt, around each event that disables an operator
 	OrderP99     tomlfile.Duration `toml:"order_p99"`     // from a new ACME order to its acknowledgement
+
+	// These are for the owners whose front door is honest, and is struck by no event.
+	WaitP50     tomlfile.Duration `toml:"wait_p50"` // from the first byte to a certificate
+	WaitP99     tomlfile.Duration `toml:"wait_p99"`
+	FinalizeP50 tomlfile.Duration `toml:"finalize_p50"` // from finalize to a certificate
+	FinalizeP99 tomlfile.Duration `toml:"finalize_p99"`
 }
 
 // UsableWithin is how soon after its publication a certificate should verify.
@@ -74,7 +80,8 @@ func defaultBounds() Bounds {
 }
 
 func (b Bounds) check(batches int) error {
-	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration)
+	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration,
+		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration)
 	switch {
 	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")

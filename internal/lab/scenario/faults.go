@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // Cluster is the half of a scenario that describes the operators and what
@@ -30,14 +31,15 @@ const maxWorkers = 8
 // for a short one is so long that a run would never see anything expire.
 const productionLifetime = 3
 
-// Consortium is the [consortium] table. Window, Lifetime, Patience and
-// Capacity go into the policy, and all but Lifetime take the policy's defaults.
+// Consortium is the [consortium] table. Window, Lifetime, Capacity, Instant and
+// Draft go into the policy, and all but Lifetime and Instant take the policy's defaults.
 type Consortium struct {
 	Operators        int               `toml:"operators"` // 3f+1; default 7
 	Period           tomlfile.Duration `toml:"period"`    // default 5s
 	Window           int               `toml:"window"`
 	Lifetime         uint64            `toml:"lifetime"`
-	Patience         tomlfile.Duration `toml:"patience"`
+	Instant          *bool             `toml:"instant"` // default true
+	Draft            mtc.Draft         `toml:"draft"`
 	Capacity         uint64            `toml:"capacity"`
 	History          uint64            `toml:"history"`         // batches that closed before the run
 	HistoryEntries   int               `toml:"history_entries"` // in each of those
@@ -50,6 +52,9 @@ type Consortium struct {
 	IntakeRate       int               `toml:"intake_rate"`     // each operator's [intake] rate
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
 }
+
+// IsInstant reports whether the founding policy has relying parties trust slices.
+func (c *Consortium) IsInstant() bool { return c.Instant == nil || *c.Instant }
 
 // SiteTimeout returns the time that a site is promised for an answer.
 func (c *Consortium) SiteTimeout() time.Duration {

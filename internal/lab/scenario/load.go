@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,6 +32,10 @@ type Load struct {
 	// Batches. Bursts, and the requests of failing sites, come on top.
 	Sizes   []int `toml:"sizes"`
 	Batches int   `toml:"batches"`
+	// Around, unless it is zero, makes a run of two batches short: it begins so long before
+	// the first close, and sends until so long after it. Those two spans stand for the
+	// periods in Spread, in Bursts and in floods. The run does not wait for the second close.
+	Around tomlfile.Duration `toml:"around"`
 	// Spread is the part of each period, from 0 to 1, over which they are sent.
 	Spread [2]float64 `toml:"spread"`
 	Bursts []Burst    `toml:"burst"`
@@ -70,7 +75,7 @@ type Load struct {
 	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
 	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
 	// StopAfter, unless it is zero, ends the run that long after its last close at
-	// the latest. That batch's requests get no second chance, so its good ones must not need one.
+	// the latest. Every good request must have its certificate by then.
 	StopAfter tomlfile.Duration `toml:"stop_after"`
 }
 
@@ -147,6 +152,31 @@ func (l *Load) Size(i int) int {
 	return l.Sizes[i%len(l.Sizes)]
 }
 
+// Span returns the part of the run's i-th batch that the run covers: how long after the batch opens, and for how long.
+func (l *Load) Span(i int, period time.Duration) (from, length time.Duration) {
+	length = cmp.Or(l.Around.Duration, period)
+	if i == 0 {
+		from = period - length
+	}
+	return from, length
+}
+
+// EndsOpen reports whether the run ends before the load's last batch closes.
+func (l *Load) EndsOpen() bool { return l.Around.Duration > 0 }
+
+// End returns the policy's number for the batch after the last of the load that closes.
+func (l *Load) End() uint64 {
+	if l.EndsOpen() {
+		return l.First + 1
+	}
+	return l.First + uint64(l.Batches)
+}
+
+// Awaits reports whether the run waits for the close of a batch, given by the policy's number, that has one of its requests.
+func (l *Load) Awaits(batch uint64) bool {
+	return batch < l.End() || !l.EndsOpen() && l.StopAfter.Duration == 0
+}
+
 func defaultLoad() Load {
 	return Load{
 		Spread:       [2]float64{0, 1},
@@ -184,9 +214,11 @@ func (l *Load) check(c Consortium) error {
 		return fmt.Errorf("each of host_limits needs a positive rate, and a host between 0 and %d", l.Hosts.Count-1)
 	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0 || l.StopAfter.Duration < 0:
 		return errors.New("retry_for and drain must be positive, and stop_after cannot be negative")
+	case l.Around.Duration < 0 || l.Around.Duration > c.Period.Duration || l.EndsOpen() && (l.Batches != 2 || l.StopAfter.Duration > 0 || !c.IsInstant()):
+		return errors.New("around is at most a period, and needs two batches, an instant consortium and no stop_after")
 	}
 	return errors.Join(
-		l.checkBursts(c.Period.Duration),
+		l.checkBursts(cmp.Or(l.Around.Duration, c.Period.Duration)),
 		l.Names.check("names", NameCounts()),
 		l.Methods.check("methods", Methods()),
 		l.Keys.check("keys", KeyTypes()),
