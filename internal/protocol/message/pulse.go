@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
@@ -17,12 +18,17 @@ type Pulse struct {
 	Stamp Stamp
 	Echo  Stamp // of the receiver's latest Pulse: this one was made after it
 
+	Clock time.Time
+	Lag   time.Duration // that Pulse's Clock, less the sender's when it came
+	Load  Load
+
 	Recovering bool // or it has no keys for the open batch
 	Waiting    bool // it has long had a seal, or many parcels, that only further slices can settle
 
 	Next      uint64     // the first slice that it has not decided
 	Signers   policy.Set // that it has on slice Next-1
 	Published uint64     // the last slice of its own on which it has a quorum's signatures
+	Windows   uint64     // how many its log serves
 	Synced    []Synced
 
 	Amendments int      // how many records of the chain it has
@@ -42,9 +48,12 @@ type Synced struct {
 
 func (s *Pulse) Marshal() []byte {
 	var w wire.Writer
-	for _, v := range []uint64{s.Stamp.Boot, s.Stamp.Serial, s.Echo.Boot, s.Echo.Serial, s.Next, uint64(s.Signers), s.Published} {
+	for _, v := range []uint64{s.Stamp.Boot, s.Stamp.Serial, s.Echo.Boot, s.Echo.Serial, s.Next, uint64(s.Signers), s.Published, s.Windows} {
 		w.U64(v)
 	}
+	w.U64(uint64(s.Clock.UnixMicro()))
+	w.U64(uint64(s.Lag))
+	s.Load.write(&w)
 	w.Bool(s.Recovering)
 	w.Bool(s.Waiting)
 	w.U8(s.Amendments)
@@ -67,7 +76,8 @@ func parsePulse(p *policy.Policy, body []byte) (*Pulse, error) {
 	r := wire.NewReader(body)
 	s := &Pulse{
 		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
-		Next: r.Slice(), Signers: policy.Set(r.U64()), Published: r.Slice(),
+		Next: r.Slice(), Signers: policy.Set(r.U64()), Published: r.Slice(), Windows: r.Batch(),
+		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()), Load: readLoad(r),
 		Recovering: r.Bool(), Waiting: r.Bool(), Amendments: r.U8(), Offer: r.Hash(),
 	}
 	for range r.Count(MaxSynced) {

@@ -57,6 +57,7 @@ func (g *gossip) pulse() message.Pulse {
 	s := message.Pulse{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Recovering: !g.peers.acts(), Waiting: g.peers.acts() && g.pool.isWaiting(),
 		Next: g.next(), Published: g.notary.published, Amendments: g.amender.chain.Len(), Offer: g.amender.offerName(),
+		Clock: g.clock, Windows: g.notary.storer.closed,
 	}
 	if tip := g.notary.tip(); tip != nil {
 		s.Signers = tip.Signers()
@@ -70,6 +71,7 @@ func (g *gossip) pulse() message.Pulse {
 // sendPulse encloses votes whenever the pulse may end a recovery.
 func (g *gossip) sendPulse(p *remote, s message.Pulse, full, announces bool) {
 	s.Echo = p.pulse.Stamp
+	s.Lag, s.Load = p.lag, g.peers.load.For[p.number]
 	if p.pulse.Recovering || full && g.peers.isUp(p) {
 		for _, raw := range g.missedBy(p) {
 			s.Enclosed = append(s.Enclosed, &message.Message{Raw: raw})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -22,6 +23,7 @@ type peers struct {
 	*env
 	all    []*remote
 	serial uint64 // counts the rounds of pulses
+	load   Load
 
 	// recovered is false after every start. Nothing on a disk says that it is not an
 	// old copy, so until then the operator endorses, votes and signs nothing.
@@ -37,6 +39,10 @@ type remote struct {
 	heard  time.Time
 	early  []*message.Message
 	body   *apply.Proposal // the last that it sent ahead of a proposal
+
+	lag     time.Duration // its clock less ours, less the trip here
+	arrived line.Names    // Load.Arrived, when it was heard
+	score   Score
 
 	claim    uint64 // the Next of its first answer to this start, or zero
 	answered bool   // this operator has all that it could have told of
@@ -96,6 +102,7 @@ func (ps *peers) acts() bool { return ps.recovered && ps.serves(ps.state.Batch()
 func (ps *peers) hear(p *remote, s *message.Pulse) {
 	p.greet = p.greet || s.Stamp.Boot != p.pulse.Stamp.Boot
 	p.pulse, p.heard = s, ps.now
+	p.lag, p.arrived = s.Clock.Sub(ps.clock), ps.load.Arrived
 	if s.Echo.Boot == ps.Boot {
 		// From behind, this operator could not take in what was enclosed.
 		p.answered = p.answered || s.Next <= ps.next()
@@ -137,6 +144,20 @@ func (ps *peers) handoverIsOpen(answered policy.Set) bool {
 	}
 	leaving := !given.Members().Has(ps.Self)
 	return ps.serves(ps.state.Batch()) && (leaving || (given.Members()&^answered).Len() <= given.Faults())
+}
+
+// awaited returns the operators of an amendment that have not answered, while that keeps this one out of the handover.
+func (ps *peers) awaited() policy.Set {
+	answered := only(ps.Self)
+	for _, p := range ps.all {
+		if p.answered {
+			answered = answered.With(p.number)
+		}
+	}
+	if ps.recovered || !ps.serves(ps.state.Batch()) || ps.handoverIsOpen(answered) {
+		return 0
+	}
+	return ps.Policy.Members() &^ answered
 }
 
 // accuse keeps one pair of conflicting messages of a kind for each operator and batch.

@@ -224,6 +224,7 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	// A seal that gets nothing still settles its parcel, which would otherwise need slices until it lapsed.
 	sealed := seal.New(s.newest, k.endorsements, s.signer())
 	k.sealed = true
+	s.score(k)
 	s.pool.receiveSeal(s.Self, sealed, frame(message.SliceSeal, sealed))
 	s.release(k, func(item int) bool { return seal.Yeses(k.endorsements, item).Len() < s.newest.Quorum })
 	for _, t := range k.tickets {
@@ -232,6 +233,24 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 		}
 	}
 	return false
+}
+
+// score counts the peers' verdicts on the requests that a seal grants. "Not yet" is no verdict.
+func (s *sealer) score(k *pack) {
+	for item, t := range k.tickets {
+		yeses := seal.Yeses(k.endorsements, item)
+		if yeses.Len() < s.newest.Quorum {
+			continue
+		}
+		for _, p := range s.peers.all {
+			if slices.ContainsFunc(t.reasons, func(r Reason) bool { return r.Operator == p.number && r.Problem != request.ServerInternal }) {
+				p.score.Verdicts++
+				p.score.Disagreements++
+			} else if yeses.Has(p.number) {
+				p.score.Verdicts++
+			}
+		}
+	}
 }
 
 // isEarlyEnough reports whether every request has had a quorum's yeses for a moment, and distant operators have had

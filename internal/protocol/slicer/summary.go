@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -15,13 +16,26 @@ type Summary struct {
 	// Roster are the operators worth talking to, and Up those that have been heard lately, with this one.
 	Roster, Up policy.Set
 
+	// Peers are the other operators in force. Self is this one, with what its own door is told.
+	Peers []Peer
+	Self  Peer
+
 	Recovering bool
+	// Awaits are the operators of an amendment that have not answered, while that keeps
+	// a core that started with it out of the handover.
+	Awaits policy.Set
+	// Serves says that the policy in force lists this operator's keys.
+	Serves bool
+	// Offered is the amendment that the core has taken and no window has recorded, or nil.
+	Offered *policy.Amendment
 	// Forgetful says that the operator would count among the faulty if its disk is an old copy. That
 	// ends once it has signed two slices that were proposed after its start, and its log and
 	// its index of requests are whole.
 	Forgetful bool
 
-	Batch uint64 // the open one
+	Batch   uint64 // the open one
+	Windows uint64 // how many the log serves
+	Entries uint64 // how many the open batch has
 	// The last slice that is decided, that the stores have, and that has a quorum's signatures.
 	Applied, Stored, Published uint64
 	Round                      int
@@ -32,6 +46,22 @@ type Summary struct {
 	OldestSeal time.Duration
 	Held       Held
 }
+
+// A Peer is what a core knows of an operator.
+type Peer struct {
+	Operator       int
+	Up, Recovering bool
+	Published      uint64 // its last slice with a quorum's signatures
+	Windows        uint64
+	ClockOffset    time.Duration // its clock less ours
+	// Load is what it last told this front door, and Arrived is [Load.Arrived] when that came.
+	Load    message.Load
+	Arrived line.Names
+	Score
+}
+
+// A Score counts an operator's verdicts on the requests that this door has sealed since its start, and the noes among them.
+type Score struct{ Verdicts, Disagreements uint64 }
 
 // Held counts what a core has in memory.
 type Held struct {
@@ -44,6 +74,7 @@ func (c *Core) Summary() Summary {
 		Policy: c.newest, Roster: c.roster, Up: c.peers.where(func(*message.Pulse) bool { return true }) | only(c.Self),
 		Recovering: !c.peers.recovered, Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
+		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
 		Held: Held{
 			Requests: len(c.door.tickets), Packs: len(c.sealer.packs), Parcels: len(c.pool.all), Settled: len(c.pool.settled),
@@ -54,10 +85,29 @@ func (c *Core) Summary() Summary {
 	for _, p := range c.peers.all {
 		s.Held.Early += len(p.early)
 	}
+	s.Self = Peer{Operator: c.Self, Up: true, Recovering: s.Recovering, Published: s.Published, Windows: s.Windows, Load: c.peers.load.For[c.Self], Arrived: c.peers.load.Arrived}
+	for number := range (c.inForce().Members() &^ only(c.Self)).All() {
+		s.Peers = append(s.Peers, c.peers.describe(number))
+	}
 	for _, h := range c.pool.all {
 		if h.seal != nil {
 			s.OldestSeal = max(s.OldestSeal, c.now.Sub(h.sealedAt))
 		}
 	}
 	return s
+}
+
+func (ps *peers) describe(number int) Peer {
+	p := ps.find(number)
+	if p == nil {
+		return Peer{Operator: number}
+	}
+	peer := Peer{
+		Operator: number, Up: ps.isUp(p), Recovering: p.pulse.Recovering, Published: p.pulse.Published, Windows: p.pulse.Windows,
+		Load: p.pulse.Load, Arrived: p.arrived, Score: p.score,
+	}
+	if p.pulse.Echo.Boot == ps.Boot {
+		peer.ClockOffset = (p.lag - p.pulse.Lag) / 2 // The two trips cancel.
+	}
+	return peer
 }

@@ -1,0 +1,34 @@
+package message
+
+import (
+	"math"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+)
+
+// A Load is what an operator tells one front door of its room. The zero value has none.
+type Load struct {
+	Room line.Names      // the names that it would check
+	Fit  line.ByStanding // the names for which it has sockets
+	Disk int64           // the bytes that are left of the door's share of its disk
+	// Unable says that it can say yes to no certificate just now.
+	Unable bool
+}
+
+func (l Load) write(w *wire.Writer) {
+	for _, names := range append([]int{l.Room.Requests, l.Room.Challenges}, l.Fit[:]...) {
+		w.U32(min(max(names, 0), math.MaxInt32))
+	}
+	w.U64(uint64(l.Disk))
+	w.Bool(l.Unable)
+}
+
+func readLoad(r *wire.Reader) Load {
+	l := Load{Room: line.Names{Requests: r.U32(), Challenges: r.U32()}}
+	for standing := range l.Fit {
+		l.Fit[standing] = r.U32()
+	}
+	l.Disk, l.Unable = int64(r.U64()), r.Bool()
+	return l
+}

@@ -1,0 +1,72 @@
+package slicer
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A Load is the state of an operator's validator, disk and line. Pulses carry it, and no rule of the core reads it.
+type Load struct {
+	// For is what each front door is told, this operator's own among them.
+	For map[int]message.Load
+	// Arrived counts all the names that this front door has let in, once the other operators have them.
+	Arrived line.Names
+}
+
+// SetLoad sets what the next pulses say. The core keeps the map.
+func (c *Core) SetLoad(l Load) { c.peers.load = l }
+
+// Able returns the operators in force that are up, less any that can store no yes. One that is
+// recovering is among them, since it is worth waiting for.
+func (s *Summary) Able() (able policy.Set) {
+	for _, p := range s.present() {
+		if !p.Load.Unable {
+			able = able.With(p.Operator)
+		}
+	}
+	return able
+}
+
+// Credit returns how many names the front door may have let in so far: what had arrived, and
+// one part in f+1 of the room that a quorum has told it of since.
+func (s *Summary) Credit() (credit line.Credit) {
+	present, parts := s.present(), s.Policy.Faults()+1
+	if len(present) < s.Policy.Quorum {
+		return credit
+	}
+	part := func(names int) int { return (names + parts - 1) / parts }
+	credit.Requests = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Requests + part(p.Load.Room.Requests) })
+	credit.Challenges = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Challenges + part(p.Load.Room.Challenges) })
+	for standing := range credit.Fit {
+		credit.Fit[standing] = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Requests + p.Arrived.Challenges + part(p.Load.Fit[standing]) })
+	}
+	return credit
+}
+
+// DiskLeft returns what a quorum has left of this front door's share of their disks.
+// A peer that is down is taken to have what this operator has.
+func (s *Summary) DiskLeft() int {
+	return s.ofQuorum(append(slices.Clip(s.Peers), s.Self), func(p Peer) int {
+		if !p.Up {
+			p = s.Self
+		}
+		return int(p.Load.Disk)
+	})
+}
+
+func (s *Summary) present() []Peer {
+	return slices.DeleteFunc(append(slices.Clip(s.Peers), s.Self), func(p Peer) bool { return !p.Up })
+}
+
+// ofQuorum returns the most that a quorum of the operators reach, which liars cannot raise or lower past the honest.
+func (s *Summary) ofQuorum(operators []Peer, measure func(Peer) int) int {
+	values := make([]int, len(operators))
+	for i, p := range operators {
+		values[i] = measure(p)
+	}
+	slices.Sort(values)
+	return values[len(values)-s.Policy.Quorum]
+}
