@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
-	"github.com/lantern-trust/lantern/internal/lab/sim"
 	"github.com/lantern-trust/lantern/internal/lab/sim/orders"
 	"github.com/lantern-trust/lantern/internal/lab/slicesim"
 )
@@ -27,36 +26,24 @@ func newSimCommand() *cobra.Command {
 		Short: "Run the protocol from seeds, on a fake clock, network and disk",
 		Long: `Simulate a consortium under faults and liars, once for each seed, and check every
 promise. With the same build, a seed replays exactly.`,
-		Example: "  lantern-lab sim --seeds 1..1000\n  lantern-lab sim --seeds 417 --trace\n  lantern-lab sim --slices --amend --revoke",
+		Example: "  lantern-lab sim --seeds 1..1000\n  lantern-lab sim --seeds 417 --trace\n  lantern-lab sim --amend --revoke",
 		Args:    cobra.NoArgs,
 	}
 	seeds := cmd.Flags().String("seeds", "1..1000", "one seed, or the `range` A..B")
 	workers := cmd.Flags().Uint("workers", uint(runtime.GOMAXPROCS(0)), "run `N` seeds at once")
 	limit := cmd.Flags().Int("max-failures", 1, "stop after `N` failing seeds")
 	trace := cmd.Flags().Bool("trace", false, "print every event of one seed")
-	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the close of batches")
+	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the log")
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
-	load := cmd.Flags().Bool("load", false, "offer more than the operators can check, and give checks a cost")
-	outage := cmd.Flags().Bool("outage", false, "give each run one ordinary fault that takes minutes or hours")
-	flood := cmd.Flags().Bool("flood", false, "have the liars fill their lanes with junk")
-	sliced := cmd.Flags().Bool("slices", false, "simulate the core that issues in slices; takes --amend, --revoke and --outage together")
-	for _, other := range []string{"flood", "acme", "load"} {
-		cmd.MarkFlagsMutuallyExclusive("slices", other)
+	outage := cmd.Flags().Bool("outage", false, "lose the quorum for minutes or hours in each run")
+	for _, other := range []string{"amend", "revoke", "outage"} {
+		cmd.MarkFlagsMutuallyExclusive("acme", other)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run, chosen := seeded.Simulation(sim.Run), 0
-		for flag, simulation := range map[*bool]seeded.Simulation{
-			acme: orders.Run, amend: sim.RunAmendments, revoke: sim.RunRevocations, load: sim.RunLoad, flood: sim.RunFloods, outage: sim.RunOutages,
-		} {
-			if *flag {
-				run, chosen = simulation, chosen+1
-			}
-		}
-		if *sliced {
-			run = slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage}.Run
-		} else if chosen > 1 {
-			return errors.New("without --slices, choose only one of --acme, --amend, --flood, --load, --outage and --revoke")
+		run := seeded.Simulation(slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage}.Run)
+		if *acme {
+			run = orders.Run
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

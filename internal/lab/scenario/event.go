@@ -76,13 +76,13 @@ func Actions() []Action {
 // Folders returns the folders of a data directory that can fill by themselves.
 func Folders() []string { return []string{"log", "acme", "evidence", "observations"} }
 
-// Step is a point on an operator's way from a batch's close to its publication.
+// Step is a point on an operator's way through a batch's close to its publication.
 type Step string
 
 // The steps, in the order in which an operator takes them.
 const (
 	AtClose      Step = "close"        // by the lab's clock
-	Reported     Step = "reported"     // its report has left
+	Endorsed     Step = "endorsed"     // an endorsement of its has left, in the last two ticks of the batch
 	Proposing    Step = "proposing"    // it is the leader, and its proposal has not left
 	Proposed     Step = "proposed"     // its proposal has left
 	Prevoted     Step = "prevoted"     // its prevote has left
@@ -96,7 +96,7 @@ const (
 
 // Steps returns every step, in order.
 func Steps() []Step {
-	return []Step{AtClose, Reported, Proposing, Proposed, Prevoted, Precommitted, Decided, Recorded, Signed, Publishing, Published}
+	return []Step{AtClose, Endorsed, Proposing, Proposed, Prevoted, Precommitted, Decided, Recorded, Signed, Publishing, Published}
 }
 
 // Triggered reports whether e waits for a step of its operators, and not for

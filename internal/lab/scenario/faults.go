@@ -106,7 +106,7 @@ type Liar struct {
 	Operator int      `toml:"operator"`
 	Lies     []Lie    `toml:"lies"`
 	Batches  []uint64 `toml:"batches"` // default: all
-	// MustLead fails a run in which the operator never proposes a cut.
+	// MustLead fails a run in which the operator never proposes a slice.
 	MustLead bool `toml:"must_lead"`
 }
 
@@ -123,7 +123,7 @@ const (
 	AcknowledgeAndDrop Lie = "acknowledge-and-drop"
 	PassAndWithhold    Lie = "pass-and-withhold"
 	Equivocate         Lie = "equivocate"
-	ForkLane           Lie = "fork-lane"
+	SplitVerdicts      Lie = "split-verdicts"
 	Withhold           Lie = "withhold"
 	NeverSign          Lie = "never-sign"
 	Replay             Lie = "replay"
@@ -132,13 +132,14 @@ const (
 	LieToClients       Lie = "lie-to-clients"
 	CutBatches         Lie = "cut-batches"
 	ClaimRoom          Lie = "claim-room"
+	FillMemory         Lie = "fill-memory"
 )
 
 // Lies returns every lie.
 func Lies() []Lie {
 	return []Lie{
 		AddEntry, SwapKey, SwapName, ClaimChecks, RefuseAll, AcknowledgeAndDrop, Equivocate,
-		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold, ClaimRoom,
+		SplitVerdicts, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold, ClaimRoom, FillMemory,
 	}
 }
 

@@ -27,6 +27,7 @@ type Keyring interface {
 	Serves(p *policy.Policy) bool
 	Sign(p *policy.Policy, message []byte) ([]byte, error)
 	Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error)
+	SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error)
 }
 
 // Keys are an operator's two keys, wherever they are kept.
@@ -99,4 +100,12 @@ func (k keyring) Cosign(p *policy.Policy, w *window.Window, now time.Time) (wind
 		return window.Signature{}, err
 	}
 	return window.Sign(p, w, k.self, pair.cosign, now)
+}
+
+func (k keyring) SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error) {
+	pair, err := k.pairIn(p.At(head.Batch))
+	if err != nil {
+		return window.Signature{}, err
+	}
+	return window.SignSlice(p, head, k.self, pair.cosign, now)
 }
