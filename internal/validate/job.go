@@ -30,6 +30,8 @@ type Job struct {
 	Request *request.Request
 	// Account is the thumbprint that ends the account's URL, if that is not its key's own.
 	Account string
+	// Door is the front door that asks.
+	Door int
 	// Batch is the batch that took the request. Earlier batches' jobs go first,
 	// since they are nearer their last chance.
 	Batch uint64

@@ -6,6 +6,11 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
+// Span is how far back the rule looks, and so about the longest that a name waits at a validator. Room takes
+// a pulse and a round trip to become work, which is under a second across continents. With several of those in a
+// span the validators never run dry, whatever the period.
+const Span = 5 * time.Second
+
 const (
 	// minSpan is a few heartbeats, by which front doors learn of room.
 	minSpan = 2 * time.Second

@@ -9,7 +9,7 @@ import (
 
 // A Load is what an operator tells one front door of its room. The zero value has none.
 type Load struct {
-	Room line.Names      // the names that it would check
+	Room int             // the names that it would check
 	Fit  line.ByStanding // the names for which it has sockets
 	Disk int64           // the bytes that are left of the door's share of its disk
 	// Unable says that it can say yes to no certificate just now.
@@ -17,7 +17,7 @@ type Load struct {
 }
 
 func (l Load) write(w *wire.Writer) {
-	for _, names := range append([]int{l.Room.Requests, l.Room.Challenges}, l.Fit[:]...) {
+	for _, names := range append([]int{l.Room}, l.Fit[:]...) {
 		w.U32(min(max(names, 0), math.MaxInt32))
 	}
 	w.U64(uint64(l.Disk))
@@ -25,7 +25,7 @@ func (l Load) write(w *wire.Writer) {
 }
 
 func readLoad(r *wire.Reader) Load {
-	l := Load{Room: line.Names{Requests: r.U32(), Challenges: r.U32()}}
+	l := Load{Room: r.U32()}
 	for standing := range l.Fit {
 		l.Fit[standing] = r.U32()
 	}

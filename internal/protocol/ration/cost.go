@@ -51,7 +51,15 @@ func Of(r *request.Request) Cost {
 		if c.Issues {
 			c.Bytes += 2 + len(name)
 		}
-		if r.Method.IsChallenge() {
+	}
+	return c.Plus(OfChecks(r))
+}
+
+// OfChecks returns the part of a request's cost that is spent once its names have passed.
+func OfChecks(r *request.Request) Cost {
+	c := Cost{Issues: r.Revocation == nil}
+	if r.Method.IsChallenge() {
+		for _, name := range r.Names {
 			c.Bytes += OfChallenge(name).Bytes
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // Nobody is the door that pays for parcels which no honest operator is known to hold. A parcel
@@ -29,6 +30,8 @@ const (
 	leastCapacity, leastWindow = 1_000_000, 336
 	// burstBatches spreads the last of a burst, so that a door slows and does not stop.
 	burstBatches = 4
+	// remembered is how many granted requests a ledger knows, at least: minutes of them at any rate.
+	remembered = 1 << 18
 	// nobodysPart is a door's share over that of Nobody.
 	nobodysPart = 16
 )
@@ -46,6 +49,8 @@ type Ledger struct {
 	book   book
 	steady int // in each batch
 	share  line.ByDoor
+	// granted has the requests that have lately been paid for: the newest, and then those before.
+	granted [2]map[request.ID]struct{}
 }
 
 // A book is what a Ledger must remember across a restart.
@@ -145,7 +150,31 @@ func (l *Ledger) Spent(door int) int {
 // Take charges a door if it can afford the cost, and reports whether it could.
 func (l *Ledger) Take(door int, c Cost) bool { return l.charge(door, c, false) }
 
-// Owe charges a door for what other operators have promised.
+// Grant is Take for a yes to a request. It is charged only at the first, and not for its checks.
+func (l *Ledger) Grant(door int, id request.ID, r *request.Request) bool {
+	if l == nil {
+		return true
+	}
+	c := Of(r)
+	c.Bytes -= OfChecks(r).Bytes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, granted := range l.granted {
+		if _, ok := granted[id]; ok {
+			return true
+		}
+	}
+	if !l.spend(door, c, false) {
+		return false
+	}
+	if l.granted[0] == nil || len(l.granted[0]) == remembered {
+		l.granted = [2]map[request.ID]struct{}{{}, l.granted[0]}
+	}
+	l.granted[0][id] = struct{}{}
+	return true
+}
+
+// Owe charges a door for what is on the disk already.
 func (l *Ledger) Owe(door int, c Cost) { l.charge(door, c, true) }
 
 func (l *Ledger) charge(door int, c Cost, promised bool) bool {
@@ -154,6 +183,11 @@ func (l *Ledger) charge(door int, c Cost, promised bool) bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.spend(door, c, promised)
+}
+
+// spend needs mu.
+func (l *Ledger) spend(door int, c Cost, promised bool) bool {
 	bytes, keys, entries := l.share[door]+underWay-l.book.Bytes[door], KeyRoom, EntryRoom
 	if !c.Issues {
 		bytes += Reserve

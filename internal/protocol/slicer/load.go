@@ -13,7 +13,7 @@ type Load struct {
 	// For is what each front door is told, this operator's own among them.
 	For map[int]message.Load
 	// Arrived counts all the names that this front door has let in, once the other operators have them.
-	Arrived line.Names
+	Arrived int
 }
 
 // SetLoad sets what the next pulses say. The core keeps the map.
@@ -31,19 +31,17 @@ func (s *Summary) Able() (able policy.Set) {
 }
 
 // Credit returns how many names the front door may have let in so far: what had arrived, and
-// one part in f+1 of the room that a quorum has told it of since.
-func (s *Summary) Credit() (credit line.Credit) {
+// one part in f+1 of the room that a quorum has told it of since. fit is the same for sockets.
+func (s *Summary) Credit() (names int, fit line.ByStanding) {
 	present, parts := s.present(), s.Policy.Faults()+1
 	if len(present) < s.Policy.Quorum {
-		return credit
+		return 0, fit
 	}
 	part := func(names int) int { return (names + parts - 1) / parts }
-	credit.Requests = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Requests + part(p.Load.Room.Requests) })
-	credit.Challenges = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Challenges + part(p.Load.Room.Challenges) })
-	for standing := range credit.Fit {
-		credit.Fit[standing] = s.ofQuorum(present, func(p Peer) int { return p.Arrived.Requests + p.Arrived.Challenges + part(p.Load.Fit[standing]) })
+	for standing := range fit {
+		fit[standing] = s.ofQuorum(present, func(p Peer) int { return p.Arrived + part(p.Load.Fit[standing]) })
 	}
-	return credit
+	return s.ofQuorum(present, func(p Peer) int { return p.Arrived + part(p.Load.Room) }), fit
 }
 
 // DiskLeft returns what a quorum has left of this front door's share of their disks.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -41,7 +40,7 @@ type remote struct {
 	body   *apply.Proposal // the last that it sent ahead of a proposal
 
 	lag     time.Duration // its clock less ours, less the trip here
-	arrived line.Names    // Load.Arrived, when it was heard
+	arrived int           // Load.Arrived, when it was heard
 	score   Score
 
 	claim    uint64 // the Next of its first answer to this start, or zero

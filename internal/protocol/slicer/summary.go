@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -56,7 +55,7 @@ type Peer struct {
 	ClockOffset    time.Duration // its clock less ours
 	// Load is what it last told this front door, and Arrived is [Load.Arrived] when that came.
 	Load    message.Load
-	Arrived line.Names
+	Arrived int
 	Score
 }
 
