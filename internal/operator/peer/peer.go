@@ -34,14 +34,15 @@ const (
 	Control Class = iota // small and urgent, such as votes
 	Bulk                 // large, such as parcels
 	ACME                 // about orders and accounts; it goes to Network.ReceiveACME
+	Native               // about all other requests; it goes to Network.ReceiveNative
 	classes
 )
 
-func (c Class) String() string { return [classes]string{"control", "bulk", "acme"}[c] }
+func (c Class) String() string { return [classes]string{"control", "bulk", "acme", "native"}[c] }
 
 // protocol is the class's ALPN name, which carries the version of the messages.
 // Releases that differ in it do not connect, so to each the other is simply down.
-func (c Class) protocol() string { return "lantern/2 " + c.String() }
+func (c Class) protocol() string { return "lantern/3 " + c.String() }
 
 // A Handler takes what peers send.
 type Handler interface {
@@ -55,9 +56,9 @@ type Handler interface {
 
 // A Network is one operator's end of all its connections.
 type Network struct {
-	// ReceiveACME is to the ACME stream what Handler.Receive is to the others. It must
-	// be set before Run, if peers send on that stream.
-	ReceiveACME func(from int, msg []byte)
+	// These are to their streams what Handler.Receive is to the others. Each must be set
+	// before Run, if peers send on its stream.
+	ReceiveACME, ReceiveNative func(from int, msg []byte)
 
 	policy    *policy.Policy // for the consortium's hash
 	self      int

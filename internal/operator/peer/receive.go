@@ -36,7 +36,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 			continue
 		}
 		handshake, end := waiting.Enter(ctx, source.Of(raw.RemoteAddr().String()), handshakeTimeout)
-		config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
+		config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), Native.protocol(), rpcProtocol)
 		wg.Go(func() {
 			defer raw.Close()
 			defer end()
@@ -84,8 +84,11 @@ func greet(conn *tls.Conn) bool {
 func (n *Network) receive(ctx context.Context, conn *tls.Conn, from int, c Class, h Handler) {
 	go pulse(ctx, conn)
 	deliver := h.Receive
-	if c == ACME {
+	switch c {
+	case ACME:
 		deliver = n.ReceiveACME
+	case Native:
+		deliver = n.ReceiveNative
 	}
 	r := bufio.NewReaderSize(liveReader{conn}, bufferSize)
 	for ctx.Err() == nil {

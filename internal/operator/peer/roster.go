@@ -104,8 +104,8 @@ func (n *Network) newLink(number int, addresses []string) *link {
 	l := &link{Number: number, addresses: addresses, rpc: newSlot()}
 	l.retired, l.retire = context.WithCancel(context.Background())
 	l.client = n.newClient(l)
-	l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage)}
-	l.in = [classes]*slot{newSlot(), newSlot(), newSlot()}
+	l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage), Native: newQueue(2 * MaxMessage)}
+	l.in = [classes]*slot{newSlot(), newSlot(), newSlot(), newSlot()}
 	return l
 }
 

@@ -67,7 +67,7 @@ func (n *Network) connect(ctx context.Context, l *link, c Class, log *slog.Logge
 		case err := <-errs:
 			l.out[c].clear()
 			complain := &mismatch
-			if _, other := errors.AsType[*PolicyError](err); !other && !errors.Is(err, ErrWrongKey) {
+			if _, other := errors.AsType[*PolicyError](err); !other && !errors.Is(err, ErrWrongKey) && !errors.Is(err, ErrOtherProtocol) {
 				complain = &unreachable
 				next.Reset(redialAfterFailure)
 			}

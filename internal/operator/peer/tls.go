@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -21,6 +22,15 @@ const handshakeTimeout = 5 * time.Second
 
 // ErrWrongKey means that the other end does not have the expected peer key.
 var ErrWrongKey = errors.New("its key is not the peer key in the policy")
+
+// ErrOtherProtocol means that the other end runs a release with which this one cannot talk.
+var ErrOtherProtocol = errors.New("it runs a release with another peer protocol, and counts as down until both have the same: see docs/upgrading.md")
+
+// refusesProtocol reports whether a handshake ended with the alert no_application_protocol.
+func refusesProtocol(err error) bool {
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == tls.AlertError(120).Error()
+}
 
 // A PolicyError means that the other end says it is on another policy.
 type PolicyError struct{ Theirs, Ours mtc.Hash }
@@ -80,7 +90,9 @@ func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn
 	address := l.addresses[failures%uint32(len(l.addresses))]
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		l.failures.CompareAndSwap(failures, failures+1)
+		if l.failures.CompareAndSwap(failures, failures+1); refusesProtocol(err) {
+			err = ErrOtherProtocol
+		}
 		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, address, err)
 	}
 	return conn.(*tls.Conn), nil

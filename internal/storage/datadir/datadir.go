@@ -25,7 +25,7 @@ import (
 const (
 	// version is raised by Upgrade, so that an earlier release refuses the directory
 	// and does not take messages that it cannot read for damage.
-	version = 2
+	version = 3
 
 	identityFile = "identity.json"
 )
@@ -47,7 +47,9 @@ func (id identity) marshal() []byte {
 
 // A Dir is an open data directory. Its fields are the paths of its folders.
 type Dir struct {
-	WAL          string // holds, votes and what has been signed
+	WAL          string // what has been endorsed, voted and decided
+	Recent       string // the slices of a request's lifetime, and their index
+	Requests     string // the request of each live entry
 	Log          string // the public log
 	ACME         string // accounts, orders and challenge results
 	Observations string // what the validator saw
@@ -59,7 +61,9 @@ type Dir struct {
 // Layout returns the paths in dir, for a reader that takes no lock.
 func Layout(dir string) *Dir {
 	in := func(name string) string { return filepath.Join(dir, name) }
-	return &Dir{WAL: in("wal"), Log: in("log"), ACME: in("acme"), Observations: in("observations")}
+	return &Dir{
+		WAL: in("wal"), Recent: in("recent"), Requests: in("requests"), Log: in("log"), ACME: in("acme"), Observations: in("observations"),
+	}
 }
 
 // Replaceable returns the folders that Open makes again if they are missing. They
