@@ -154,7 +154,7 @@ func newObserveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		found, err := observer.Finish(cmd.Context(), p.scenario.Load.First+uint64(p.scenario.Load.Batches)+*extra)
+		found, err := observer.Finish(cmd.Context(), p.scenario.Load.End()+*extra, judge.Claims{})
 		if err != nil {
 			return err
 		}

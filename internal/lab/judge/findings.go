@@ -41,9 +41,15 @@ type Load struct {
 	CrossChecked int `json:"cross_checked"`
 	Followed     int `json:"followed"`
 
+	// Wait is for good requests of up to ten names, from the first byte to a verified certificate. SoundWait
+	// has those whose front door is honest and is struck by no event, and Finalize the good orders at such doors.
+	Wait      Waits     `json:"wait"`
+	SoundWait Waits     `json:"sound_wait"`
+	Finalize  Histogram `json:"finalize"`
+
 	Ack        Histogram `json:"ack"`          // from the first attempt
 	AckFromDue Histogram `json:"ack_from_due"` // from when the scenario wanted it sent
-	Download   Histogram `json:"download"`     // from the close to a verified certificate
+	Download   Histogram `json:"download"`     // from the close to a verified compact certificate
 	// ReturningAck runs from when a good request was due to its receipt, or its first
 	// valid name, for accounts whose last request passed; and NewAck for those that
 	// have had no outcome. They cover the batches with a flood, if there are any.
@@ -180,6 +186,9 @@ func (l *Load) merge(other Load) {
 	l.HeldUp.merge(other.HeldUp)
 	l.CrossChecked += other.CrossChecked
 	l.Followed += other.Followed
+	l.Wait.merge(other.Wait)
+	l.SoundWait.merge(other.SoundWait)
+	l.Finalize.merge(other.Finalize)
 	l.Ack.merge(other.Ack)
 	l.AckFromDue.merge(other.AckFromDue)
 	l.Download.merge(other.Download)
@@ -206,6 +215,8 @@ type Log struct {
 	// Expired counts the batches with a certificate that was seen to verify in
 	// every window that lists it, and not in the next.
 	Expired int `json:"expired"`
+	// Repeats counts the entries of requests that already had one.
+	Repeats int `json:"repeats"`
 	// LiesDetected counts the wrong answers of declared liars.
 	LiesDetected int `json:"lies_detected"`
 	// LimitedVisits counts each operator's visits to the hosts that have limits.

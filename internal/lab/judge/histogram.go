@@ -54,6 +54,27 @@ func (h *Histogram) Spread() Spread {
 	return Spread{h.count(), seconds(h.quantile(0.5)), seconds(h.quantile(0.99)), seconds(h.Max)}
 }
 
+// Waits has the waits that have ended, of all that began.
+type Waits struct {
+	Began int       `json:"began"`
+	Ended Histogram `json:"ended"`
+}
+
+func (w *Waits) merge(other Waits) {
+	w.Began += other.Began
+	w.Ended.merge(other.Ended)
+}
+
+// Spread counts each wait that did not end as Never.
+func (w *Waits) Spread() Spread {
+	var all Histogram
+	all.merge(w.Ended)
+	for range w.Began - w.Ended.count() {
+		all.Add(Never)
+	}
+	return all.Spread()
+}
+
 func (h *Histogram) count() (total int) {
 	for _, count := range h.Buckets {
 		total += count

@@ -52,6 +52,10 @@ type Report struct {
 	Goodput         float64 `json:"goodput,omitempty"`
 	Overload        float64 `json:"overload,omitempty"` // good requests offered in an overloaded batch, over the best rate
 
+	Wait      Spread `json:"wait_s"`
+	SoundWait Spread `json:"sound_door_wait_s"`
+	Finalize  Spread `json:"finalize_to_certificate_s"`
+
 	// If the observer's first read failed, CloseToPublish ends at the start of the one that worked.
 	CloseToPublish Spread `json:"close_to_publish_s"`
 	CloseToFetched Spread `json:"close_to_fetched_s"` // until the observer had also downloaded and hashed every entry
@@ -59,7 +63,7 @@ type Report struct {
 	// All owners ask at once, 8,000 at a time for each load process.
 	CloseToDownload Spread `json:"close_to_download_s"`
 	Ack             Spread `json:"ack_s"`
-	AckFromDue      Spread `json:"ack_from_due_s"` // from when the scenario wanted the request sent, until it is known to be held
+	AckFromDue      Spread `json:"ack_from_due_s"` // from when the scenario wanted the request sent, until it is acknowledged or is being checked
 	// ReturningAck runs from when a good request was due until its receipt or first valid
 	// name, for accounts whose last request passed. NewAck is for those with no outcome yet.
 	// They cover the floods, if there are any. An owner that got neither counts as 86,400 s.
@@ -155,8 +159,10 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	}
 	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
 	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
+	r.Wait, r.SoundWait, r.Finalize = load.Wait.Spread(), load.SoundWait.Spread(), load.Finalize.Spread()
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()
-	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.Seconds()))
+	_, span := s.Load.Span(0, s.Consortium.Period.Duration)
+	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*span.Seconds()))
 	r.Ack, r.AckFromDue, r.CloseToDownload = load.Ack.Spread(), load.AckFromDue.Spread(), load.Download.Spread()
 	r.PutOff, r.TurnedAway, r.Renewed, r.Unsent = good.PutOff, good.TurnedAway, good.Renewed, all.Unsent
 	r.Orders, r.LostOrders, r.Reasons, r.FalseReasons = load.Orders, load.LostOrders, load.Reasons, load.FalseReasons.Count

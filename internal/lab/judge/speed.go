@@ -39,6 +39,10 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 		}
 	}
 	for _, t := range []timing{
+		{"wait_p50", b.WaitP50, r.SoundWait.Count, r.SoundWait.P50},
+		{"wait_p99", b.WaitP99, r.SoundWait.Count, r.SoundWait.P99},
+		{"finalize_p50", b.FinalizeP50, r.Finalize.Count, r.Finalize.P50},
+		{"finalize_p99", b.FinalizeP99, r.Finalize.Count, r.Finalize.P99},
 		{"ack_p99", b.AckP99, r.Ack.Count, r.Ack.P99},
 		{"ack_from_due", b.AckFromDue, r.AckFromDue.Count, r.AckFromDue.Max},
 		{"returning_p99", b.ReturningP99, r.ReturningAck.Count, r.ReturningAck.P99},

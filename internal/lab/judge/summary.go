@@ -28,13 +28,19 @@ func (r *Report) Summary(w io.Writer) {
 	if len(r.Losses) > 0 {
 		line(true, "lost, with %d names: %s", r.LostNames, r.losses())
 	}
-	line(true, "on time %.3f%%; usable in %v %.3f%%; %d of %d orders invalid; %d of %d reasons false",
-		100*r.OnTime, scenario.UsableWithin, 100*r.Usable, r.LostOrders, r.Orders, r.FalseReasons, r.Reasons)
+	line(true, "on time %.3f%%; usable in %v %.3f%%; %d of %d orders invalid; %d of %d reasons false; %d repeated entries",
+		100*r.OnTime, scenario.UsableWithin, 100*r.Usable, r.LostOrders, r.Orders, r.FalseReasons, r.Reasons, r.Repeats)
 	line(r.WaitingCalls+r.OrderCalls > 0, "calls to a receipt: %.1f if put off, %.1f for an order (%.1f to its end)", r.WaitingCalls, r.OrderCalls, r.AllOrderCalls)
 	line(r.Overload > 0, "at %.1f times the best rate of good requests: %.1f%% of that rate issued", r.Overload, 100*r.Goodput)
 	line(len(r.Batches) > 1 && len(r.Batches) <= 16, "good issued in each batch: %v", r.goodIssued())
+	sound := r.SoundWait
+	if sound == r.Wait {
+		sound = Spread{}
+	}
 	line(true, "seconds, p50/p99/max:%s", spreads(
-		named{"publication", r.CloseToPublish}, named{"then signatures", r.Signature}, named{"download", r.CloseToDownload}, named{"receipt", r.Ack}))
+		named{"wait", r.Wait}, named{"at sound doors", sound}, named{"from finalize", r.Finalize}, named{"receipt", r.Ack}))
+	line(true, " from the close:%s", spreads(
+		named{"publication", r.CloseToPublish}, named{"then signatures", r.Signature}, named{"compact form", r.CloseToDownload}))
 	line(r.Good > 0, " receipt or valid:%s", spreads(
 		named{"returning", r.ReturningAck}, named{"new", r.NewAck}, named{"at a fault", r.FaultAck}, named{"whole order", r.OrderAck}))
 	cores, workers, workerMiB := r.usage()

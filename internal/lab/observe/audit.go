@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,12 +11,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
@@ -38,14 +39,24 @@ type audit struct {
 	next    atomic.Uint64 // the first batch not yet audited
 	lastErr atomic.Value  // the text of its latest setback
 
-	mu      sync.Mutex
+	// These are read once watching has ended.
 	entered *history
 	samples map[uint64][]byte // a certificate from each batch that has one
 	lists   map[uint64]*revocation.List
+	trees   map[uint64]tree
+}
+
+// A tree is what it takes to compute the log's root at any size within a batch.
+type tree struct {
+	before mtc.Edge
+	leaves []mtc.Hash
 }
 
 func newAudit(o *Observer) *audit {
-	a := &audit{Observer: o, entered: newHistory(o.Population), samples: make(map[uint64][]byte), lists: make(map[uint64]*revocation.List)}
+	a := &audit{
+		Observer: o, entered: newHistory(o.Population),
+		samples: make(map[uint64][]byte), lists: make(map[uint64]*revocation.List), trees: make(map[uint64]tree),
+	}
 	a.next.Store(o.first)
 	return a
 }
@@ -78,43 +89,69 @@ func (a *audit) persist(ctx context.Context, n uint64, try func(context.Context,
 }
 
 func (a *audit) check(ctx context.Context, n uint64) {
-	head := a.ledger.batch(n).head()
-	var b *logclient.Batch
-	if !a.persist(ctx, n, func(ctx context.Context, s *source) (err error) {
-		if hash := a.ledger.batch(n).window.RevocationsOf(n); hash != (mtc.Hash{}) {
-			if a.lists[n], err = s.client.Revocations(ctx, n, hash); err != nil {
-				return err
-			}
-			a.Record.Write("list", record.List{Time: time.Now(), Source: s.name, Batch: n, Raw: a.lists[n].Marshal()})
-		}
-		b, err = s.client.Batch(ctx, n, head)
-		return err
-	}) {
+	b, before, ok := a.fetchOutline(ctx, n)
+	if !ok {
 		return
 	}
+	if n > a.first && before.Root() != a.ledger.batch(n-1).window.Root {
+		a.violations.Addf(judge.TwoHeads, "the log of window %d does not extend that of the one before", n)
+	}
+	a.trees[n] = tree{before, make([]mtc.Hash, b.Head.Size())}
+	a.await(ctx, a.ledger.batch(n).published.Add(scenario.UsableWithin), func() bool {
+		return b.Head.Size() == 0 || a.ledger.batch(n).window.Signers() == a.newest().At(n).Members()
+	})
 	var runs errgroup.Group
 	runs.SetLimit(min(runtime.GOMAXPROCS(0), 4))
-	for first := 0; first < bundle.Count(head); first += auditRun {
+	turn := make(chan struct{}) // Entries are noted in the log's order.
+	close(turn)
+	for first := 0; first < bundle.Count(b.Head); first += auditRun {
+		mine, next := turn, make(chan struct{})
+		turn = next
 		runs.Go(func() error {
-			a.checkRun(ctx, b, first, min(first+auditRun, bundle.Count(head)))
+			defer close(next)
+			claims := a.checkRun(ctx, b, first, min(first+auditRun, bundle.Count(b.Head)))
+			<-mine
+			a.note(n, claims)
 			return nil
 		})
 	}
 	_ = runs.Wait()
 }
 
+// fetchOutline returns batch n's outline and the log's edge before it, and keeps its revocation list.
+func (a *audit) fetchOutline(ctx context.Context, n uint64) (b *logclient.Batch, before mtc.Edge, ok bool) {
+	published := a.ledger.batch(n)
+	ok = a.persist(ctx, n, func(ctx context.Context, s *source) (err error) {
+		if hash := published.window.RevocationsOf(n); hash != (mtc.Hash{}) && a.lists[n] == nil {
+			if a.lists[n], err = s.client.Revocations(ctx, n, hash); err != nil {
+				return err
+			}
+			a.Record.Write("list", record.List{Time: time.Now(), Source: s.name, Batch: n, Raw: a.lists[n].Marshal()})
+		}
+		if b, err = s.client.Batch(ctx, n, published.head()); err == nil {
+			before, err = s.client.Edge(ctx, published.window.Window, b.Outline)
+		}
+		return err
+	})
+	return b, before, ok
+}
+
 // A claim is an entry that is, to the byte, what a site asked for.
 type claim struct {
 	site       population.Site
 	validators policy.Set
+	index      uint64
 }
 
-func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int) {
+// checkRun holds the entries of some bundles to what their sites asked for and showed, and returns those that a site asked for.
+func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int) (claims []claim) {
 	entries, ok := a.fetchRun(ctx, b, first, end)
 	if !ok {
-		return
+		return nil
 	}
-	var claims []claim
+	for i, entry := range entries {
+		a.trees[b.Number].leaves[first*bundle.Width+i] = mtc.LeafHash(entry)
+	}
 	var serials []population.Serial
 	for i, entry := range entries {
 		c, err := a.identify(b.Number, entry)
@@ -126,8 +163,9 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 			continue
 		}
 		if first == 0 && i == 0 {
-			a.keepSample(b, entries, &c.site)
+			a.keepSample(b, entry, &c.site)
 		}
+		c.index = b.Head.Start + uint64(first*bundle.Width+i)
 		claims, serials = append(claims, c), append(serials, c.site.Serial)
 	}
 	var shown []sites.Marks
@@ -135,16 +173,23 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 		shown, err = a.Sites.Shown(ctx, serials)
 		return err
 	}) {
-		return
+		return nil
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	for i, c := range claims {
 		if unshown := c.validators &^ shown[i].With(sites.Passed) &^ a.liars; unshown != 0 {
 			a.violations.Addf(judge.Unvalidated, "%s (%s) in batch %d names operators %v, which were not shown the right answer",
 				c.site.Base(), c.site.Class.Name, b.Number, unshown)
 		}
-		if err := a.entered.add(c.site.Serial, c.site.Attempt, entering{b.Number, c.validators}); err != nil {
+	}
+	return claims
+}
+
+// note adds entries of batch n to their requests' stories.
+func (a *audit) note(n uint64, claims []claim) {
+	p := a.newest().At(n)
+	for _, c := range claims {
+		e := entering{n, c.validators, a.ledger.usable(api.Entry{Batch: n, Index: c.index, Validators: c.validators})}
+		if err := a.entered.add(p, c.site.Serial, c.site.Attempt, e); err != nil {
 			a.violations.Addf(judge.EnteredTwice, "%s: %v", c.site.Base(), err)
 		}
 		if c.site.Rivals && a.entered.has(c.site.Serial, c.site.Attempt^1) {
@@ -193,12 +238,12 @@ func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 		return claim{}, fmt.Errorf("no site asked for the names %q", entry.Names)
 	case !a.findAttempt(&site, entry.KeyHash):
 		return claim{}, fmt.Errorf("%s asked for another key", site.Base())
-	case entry.CAID != a.policy.CAID || !entry.NotBefore.Equal(a.policy.Close(n)) || !entry.NotAfter.Equal(a.policy.NotAfter(n)):
+	case entry.CAID != a.policy.CAID || !entry.NotBefore.Equal(a.policy.Opening(n)) || !entry.NotAfter.Equal(a.policy.NotAfter(n)):
 		return claim{}, fmt.Errorf("%s is from CA %s, valid from %v to %v", site.Base(), entry.CAID, entry.NotBefore, entry.NotAfter)
 	case validators.Len() < a.policy.Quorum || validators&^a.newest().At(n).Members() != 0:
 		return claim{}, fmt.Errorf("%s has the validators %v", site.Base(), validators)
 	}
-	return claim{site, validators}, nil
+	return claim{site: site, validators: validators}, nil
 }
 
 // findAttempt moves site on to the attempt that has a key, if there is one.
@@ -209,21 +254,16 @@ func (a *audit) findAttempt(site *population.Site, key mtc.Hash) bool {
 	return site.Attempt < population.MaxAttempts
 }
 
-// keepSample builds the certificate of a batch's first entry.
-func (a *audit) keepSample(b *logclient.Batch, entries [][]byte, site *population.Site) {
-	var leaves []mtc.Hash
-	for _, entry := range entries[:min(len(entries), bundle.Width)] {
-		leaves = append(leaves, mtc.LeafHash(entry))
+// keepSample builds the compact certificate of a batch's first entry.
+func (a *audit) keepSample(b *logclient.Batch, entry []byte, site *population.Site) {
+	t, to := a.trees[b.Number], a.ledger.batch(b.Number).window.CoverOf(b.Number).Of(b.Head.Start)
+	proof, err := b.Prove(t.before, to, b.Head.Start, t.leaves[:min(len(t.leaves), bundle.Width)])
+	if err == nil {
+		a.samples[b.Number], err = mtc.NewCertificate(entry, a.Keys.SPKI(site), b.Head.Start, to, proof)
 	}
-	proof := slices.Concat(mtc.NewTree(leaves).Proof(0), mtc.NewTree(b.Outline.Roots()).Proof(0))
-	der, err := mtc.NewCertificate(entries[0], a.Keys.SPKI(site), b.Head.Start, b.Head, proof)
 	if err != nil {
 		a.violations.Addf(judge.BadCertificate, "the first entry of batch %d makes no certificate: %v", b.Number, err)
-		return
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.samples[b.Number] = der
 }
 
 // usability is when the sites that were first entered in a batch had certificates
@@ -243,7 +283,8 @@ func (a *audit) usable(end uint64) map[uint64]usability {
 		}
 		var times []time.Time
 		for _, e := range story {
-			if t, ok := a.ledger.usable(e.batch, e.validators); ok {
+			last := api.Entry{Batch: e.batch, Index: a.ledger.batch(e.batch).head().End - 1, Validators: e.validators}
+			if t := cmp.Or(e.usable, a.ledger.usable(last)); !t.IsZero() {
 				times = append(times, t)
 			}
 		}

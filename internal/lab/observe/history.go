@@ -3,18 +3,22 @@ package observe
 import (
 	"fmt"
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 // extraBatches is how far past its lifetime a request may be entered again.
 const extraBatches = 2
 
-// An entering is one entry's batch and validators.
+// An entering is one entry, but for its index.
 type entering struct {
 	batch      uint64
 	validators policy.Set
+	usable     time.Time // in compact form, if it was by the time of its audit
 }
 
 // A story is how a request was entered in the log: its last entry, after the
@@ -31,6 +35,7 @@ type history struct {
 	told       []story             // told[0] is that of a request with no entry
 	counts     []int               // of the requests that have each
 	places     map[story]uint32
+	repeats    int // entries that were not their request's first
 }
 
 // A cohort is one attempt of each site of a batch.
@@ -40,17 +45,16 @@ func newHistory(p *population.Population) *history {
 	return &history{population: p, sites: make(map[cohort][]uint32), told: []story{{}}, counts: []int{0}, places: make(map[story]uint32)}
 }
 
-// add notes an entry, and fails if the request should not have it. Each entry
-// after the first is in a later batch, and has a new validator.
-func (h *history) add(serial population.Serial, attempt int, e entering) error {
+// add notes an entry, and fails if the request should not have it. p is the policy in force for it.
+func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e entering) error {
 	c := cohort{serial.Batch(), attempt}
 	if h.sites[c] == nil {
 		h.sites[c] = make([]uint32, h.population.Count(serial.Batch()))
 	}
 	place := &h.sites[c][serial.Index()]
 	if entries := h.entries(*place); entries != nil {
-		last, limit := entries[len(entries)-1], entries[0].batch+h.population.Policy().Lifetime+extraBatches
-		if e.batch <= last.batch || e.batch > limit || e.validators&^last.validators == 0 {
+		h.repeats++
+		if last := entries[len(entries)-1]; !mayFollow(p, entries, e.batch) {
 			return fmt.Errorf("entered in batch %d by %v, and again in batch %d by %v", last.batch, last.validators, e.batch, e.validators)
 		}
 	}
@@ -62,6 +66,15 @@ func (h *history) add(serial population.Serial, attempt int, e entering) error {
 	*place = h.places[s]
 	h.counts[*place]++
 	return nil
+}
+
+// mayFollow reports whether a request with some entries may get another in batch n. It may not if one was surely
+// complete: all are its validators, so that any quorum's signatures do, or its signatures were public before the batch opened.
+func mayFollow(p *policy.Policy, entries []entering, n uint64) bool {
+	complete := func(e entering) bool {
+		return e.validators == p.Members() || !e.usable.IsZero() && e.usable.Before(p.Opening(n))
+	}
+	return n <= entries[0].batch+p.Lifetime+extraBatches && len(entries) < verdict.MaxEntries*len(p.Operators) && !slices.ContainsFunc(entries, complete)
 }
 
 // has reports whether an attempt has an entry.

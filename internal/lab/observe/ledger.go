@@ -28,15 +28,17 @@ const (
 type ledger struct {
 	*Observer
 
-	mu       sync.Mutex
-	windows  map[mtc.Hash]bool // that have been recorded
-	verified map[signatureKey]bool
-	signed   map[place]mtc.Hash    // the window that an operator signed for a number
-	heads    map[place]mtc.Subtree // the head that it signed for a batch, in any window
-	since    map[place]time.Time   // when it was first seen to have signed a batch
-	batches  map[uint64]*batch
-	whole    uint64 // every batch of the run before this has been served whole
-	lies     int
+	mu          sync.Mutex
+	windows     map[mtc.Hash]bool // that have been recorded
+	verified    map[signatureKey]bool
+	signed      map[place]mtc.Hash        // the window that an operator signed for a number
+	heads       map[place]mtc.Subtree     // the head that it signed for a batch, in any window
+	since       map[place]time.Time       // when it was first seen to have signed a batch
+	sizes       map[int][]signedSize      // by operator, ascending
+	checkpoints map[mtc.Subtree]time.Time // when each was first seen
+	batches     map[uint64]*batch
+	whole       uint64 // every batch of the run before this has been served whole
+	lies        int
 }
 
 type signatureKey struct{ window, signature mtc.Hash }
@@ -60,7 +62,7 @@ func newLedger(o *Observer) *ledger {
 		Observer: o, whole: o.first,
 		windows: make(map[mtc.Hash]bool), verified: make(map[signatureKey]bool),
 		signed: make(map[place]mtc.Hash), heads: make(map[place]mtc.Subtree), since: make(map[place]time.Time),
-		batches: make(map[uint64]*batch),
+		sizes: make(map[int][]signedSize), checkpoints: make(map[mtc.Subtree]time.Time), batches: make(map[uint64]*batch),
 	}
 }
 
@@ -225,22 +227,4 @@ func (l *ledger) signedAt(operator int, n uint64) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.since[place{operator, n}]
-}
-
-// usable returns when a quorum of some validators were first seen to have signed
-// batch n, and whether they have been.
-func (l *ledger) usable(n uint64, validators policy.Set) (time.Time, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var times []time.Time
-	for operator := range validators.All() {
-		if t, ok := l.since[place{operator, n}]; ok {
-			times = append(times, t)
-		}
-	}
-	if len(times) < l.policy.Quorum {
-		return time.Time{}, false
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[l.policy.Quorum-1], true
 }

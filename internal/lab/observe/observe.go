@@ -4,8 +4,10 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -25,13 +27,11 @@ import (
 
 const (
 	retryInterval = 50 * time.Millisecond
-	// catchUp is how long, after the last batch, a source may take to serve all.
-	catchUp = time.Minute
-	// lastSignatures is how long it may then take all to sign.
+	// lastSignatures is how long it may take all to sign the last batch, once they serve it.
 	lastSignatures = 10 * time.Second
 )
 
-// Options describe what to observe. Only Mirrors, Record and Published are optional.
+// Options describe what to observe. Scenario, Population, Keys and Sites are required.
 type Options struct {
 	Scenario   *scenario.Scenario
 	Population *population.Population
@@ -44,6 +44,8 @@ type Options struct {
 	Guests bool
 	// Published is told of each batch, in order, when it has been read whole.
 	Published func(judge.Batch)
+	// CatchUp is how long, after the last batch, a source may take to serve all. The default is a minute.
+	CatchUp time.Duration
 }
 
 // An Observer watches one run.
@@ -78,6 +80,7 @@ func Start(ctx context.Context, options Options) (*Observer, error) {
 	o.start = func(s *source) {
 		o.watching.Go(func() { s.watch(ctx) })
 		o.watching.Go(func() { s.readAll(ctx) })
+		o.watching.Go(func() { s.followCheckpoint(ctx) })
 	}
 	if err := o.addFirstSources(); err != nil {
 		o.stop()
@@ -104,11 +107,13 @@ func (o *Observer) addFirstSources() error {
 }
 
 // Finish waits until every batch before end is published, audited and served by
-// every source that should be up, or is overdue. Then it stops watching.
-func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, error) {
+// every source that should be up, or is overdue. Then it stops watching, and holds the
+// log to what the run's clients were told.
+func (o *Observer) Finish(ctx context.Context, end uint64, told judge.Claims) (judge.Findings, error) {
 	overdue := o.policy.Close(end).Add(o.Scenario.Load.Drain.Duration - o.policy.Period)
 	if o.await(ctx, overdue, func() bool { return o.ledger.wholeBefore() >= end }) {
 		o.awaitSources(ctx, end)
+		o.awaitCompact(ctx, told.Standalone, end)
 		o.await(ctx, time.Now().Add(lastSignatures), func() bool { return end == o.first || o.allSigned(end-1) })
 	} else {
 		end = o.ledger.wholeBefore()
@@ -125,11 +130,18 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 		return judge.Findings{}, context.Cause(ctx)
 	}
 	o.checkAmendments(end)
-	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies}
+	o.checkSlices(told.Slices, end)
+	roots := slices.AppendSeq(slices.Clone(told.Roots), maps.Keys(o.ledger.checkpoints))
+	for _, head := range told.Slices {
+		roots = append(roots, head.Log())
+	}
+	o.checkRoots(roots, end)
+	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies, Repeats: o.audit.entered.repeats}
 	log.LimitedVisits = o.limitedVisits(ctx)
 	usable := o.audit.usable(end)
 	for n := o.first; n < end; n++ {
 		o.ledger.checkWhole(n)
+		o.checkUnseen(n)
 		b := o.ledger.summary(n)
 		b.Usable, b.Sites, b.Prompt = max(b.Published, usable[n].last), usable[n].sites, usable[n].prompt
 		b.Signed = o.signatures(n, time.Now())
@@ -155,17 +167,22 @@ func (o *Observer) await(ctx context.Context, deadline time.Time, done func() bo
 	return pace.Poll(ctx, retryInterval, done)
 }
 
-// awaitSources demands every batch before end from each source that is honest,
-// and that the scenario has not put out of action for good.
+func (o *Observer) catchUp() time.Duration { return cmp.Or(o.CatchUp, time.Minute) }
+
+// bound returns the sources that are honest, and that the scenario has not put out of action for good.
+func (o *Observer) bound() []*source {
+	return slices.DeleteFunc(o.serving(), func(s *source) bool {
+		return s.liar || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return disables(e, s.operator) })
+	})
+}
+
+// awaitSources demands every batch before end from each source that is bound to serve.
 func (o *Observer) awaitSources(ctx context.Context, end uint64) {
-	deadline := time.Now().Add(catchUp)
-	for _, s := range o.serving() {
-		if s.liar || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return disables(e, s.operator) }) {
-			continue
-		}
+	deadline := time.Now().Add(o.catchUp())
+	for _, s := range o.bound() {
 		if !o.await(ctx, deadline, func() bool { return s.servedBefore.Load() >= end }) {
 			o.violations.Addf(judge.Stale, "%s does not serve batch %d, %v after the last was published: %v",
-				s.name, s.servedBefore.Load(), catchUp, s.lastErr.Load())
+				s.name, s.servedBefore.Load(), o.catchUp(), s.lastErr.Load())
 		}
 	}
 }

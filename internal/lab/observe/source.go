@@ -90,7 +90,7 @@ func (s *source) fetchChanged(ctx context.Context, tip *api.Tip) (failure error)
 			failure = errors.Join(failure, s.fetchWindow(ctx, claimed.Number))
 		}
 	}
-	return failure
+	return errors.Join(failure, s.fetchSizes(ctx, tip))
 }
 
 func (s *source) sighting(n uint64) sighting {
