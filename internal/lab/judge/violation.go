@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 // A Rule is something that a run must not do. Its name starts with the promise
@@ -40,6 +41,9 @@ const (
 	Slow            Rule = "run/slow"
 	IncompleteTrial Rule = "run/incomplete"
 )
+
+// ClockSlack allows for the difference between two machines' clocks, before anything is Early.
+const ClockSlack = 100 * time.Millisecond
 
 // maxExamples keeps a report small, however bad the run.
 const maxExamples = 10

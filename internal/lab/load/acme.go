@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,16 +28,17 @@ type orderer struct {
 	// began is when the present order was asked for, plus the time that putting
 	// its responses up took, which is the lab's doing.
 	began time.Time
-	// finalized says that this attempt's key has been sent, so another order needs another.
-	finalized  bool
-	moved      bool   // from a door that was out
-	unanswered error  // of its last call that had no answer
-	step       string // that it has got to
+	// finalized is when this attempt's key was first sent, or zero. Another order then needs another key.
+	finalized    time.Time
+	acknowledger int    // the door that answered its finalize
+	moved        bool   // from a door that was out
+	unanswered   error  // of its last call that had no answer
+	step         string // that it has got to
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
-	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy.Period), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
+	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
 	o.Calls = &e.calls
 	ctx = acmeclient.With(ctx, o.Manner)
 	o.recordAttempt(&o.Site)
@@ -50,7 +50,7 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	t := o.acknowledge()
 	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 	der, err := o.collect(ctx, o.door, overdue)
-	if err == nil && !l.roster.has(o.door) && o.lacksSigners(ctx, &t, der) {
+	if err == nil && !l.roster.has(o.door) && !o.verifies(ctx, &t, der) {
 		o.countGood(func() { l.counts.Moved++ })
 		der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
 	}
@@ -58,15 +58,9 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	l.recordObtained(e.Serial, e.Attempt, der, err)
 	switch {
 	case err == nil:
-		l.acceptOrder(ctx, o.door, &e.Site, &t, der)
+		o.take(ctx, &t, der)
 	case errors.Is(err, acmeclient.ErrInvalid):
-		o.lose()
-		o.reject(err)
-		if l.roster.has(o.door) {
-			l.brokeReceipt(&e.Site, t.batch, err.Error())
-		}
-	case ctx.Err() != nil && l.cutShort(t.batch):
-		l.unsettled(&e.Site, t.batch, "processing at the end")
+		o.endedInvalid(&t, err)
 	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
 		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
@@ -74,8 +68,34 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 		l.left(&e.Site, "processing at the end")
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)
 	}
-	if l.Record.Keeps(e.Serial) {
-		l.recordOutcome(ctx, t)
+	l.keep(t)
+}
+
+// take judges the certificate of a valid order, and makes the ticket that of its entry.
+func (o *orderer) take(ctx context.Context, t *ticket, der []byte) {
+	c, ok := o.receive(ctx, o.door, &o.Site, t, der)
+	if !ok {
+		return
+	}
+	if c.Batch > t.batch+1 && o.roster.has(o.acknowledger) {
+		o.violations.Addf(judge.Unsettled, "%s was finalized by batch %d, and its entry is in batch %d", o.Base(), t.batch, c.Batch)
+	}
+	if o.sound(o.acknowledger) {
+		o.countGood(func() { o.counts.Finalize.Add(time.Since(o.finalized)) })
+	}
+	t.told, t.batch, t.index = api.Included, c.Batch, c.Index
+}
+
+// endedInvalid counts an order that became invalid after it was acknowledged. No bound excuses that for a good one.
+func (o *orderer) endedInvalid(t *ticket, err error) {
+	o.lose()
+	o.reject(err)
+	if !o.roster.has(o.door) {
+		return
+	}
+	t.told, t.batch = api.Rejected, t.batch+1
+	if good(&o.Site) {
+		o.violations.Addf(judge.GoodRejected, "%s was finalized, and became invalid: %.1000v", o.Base(), err)
 	}
 }
 
@@ -130,7 +150,7 @@ func (o *orderer) place(ctx context.Context) error {
 		defer cancel()
 	}
 	return o.persist(ctx, o.Door, giveUp, func(door int) error {
-		if o.finalized {
+		if !o.finalized.IsZero() {
 			next := o.Attempt + 1
 			if o.Rivals {
 				next += next % 2
@@ -138,17 +158,18 @@ func (o *orderer) place(ctx context.Context) error {
 			if next == population.MaxAttempts {
 				return errors.New("too many orders were left in doubt")
 			}
-			o.Attempt, o.finalized = next, false
+			o.Attempt, o.finalized = next, time.Time{}
 			o.recordAttempt(&o.Site)
 		}
 		if err := o.validate(ctx, door); err != nil {
 			return err
 		}
-		o.finalized, o.step = true, stepFinalize
-		if err := o.finalize(ctx); err != nil {
+		o.finalized, o.step = time.Now(), stepFinalize
+		if err := o.finalize(ctx); err != nil || o.placed.order.Status != "invalid" {
 			return err
 		}
-		return o.awaitReceipt(ctx)
+		o.lose()
+		return o.placed.order.Err()
 	})
 }
 
@@ -162,20 +183,6 @@ func (o *orderer) finalize(ctx context.Context) error {
 		return o.stock.finalizeAgain(ctx, &o.placed, key, err)
 	}
 	return err
-}
-
-// awaitReceipt is for a door that answers a finalize before it has the receipt.
-func (o *orderer) awaitReceipt(ctx context.Context) error {
-	order := o.placed.order
-	unacknowledged := func() bool { return order.Request == request.ID{} }
-	if err := o.pollOrder(ctx, unacknowledged); err != nil || !unacknowledged() || order.Status == "valid" {
-		return err
-	}
-	o.lose()
-	if order.Error != nil && order.Error.Status >= http.StatusInternalServerError {
-		return order.Error
-	}
-	return order.Err()
 }
 
 // race finalizes the order with two keys at once, and reports whether either call
@@ -238,11 +245,10 @@ func (o *orderer) countGood(update func()) {
 func (o *orderer) acknowledge() ticket {
 	order := o.placed.order
 	o.countGood(func() { o.counts.OrderAck.Add(time.Since(o.began)) })
-	o.recordAck(&o.Site, record.Ack{Operator: o.door, Receipt: order.Receipt, ID: order.Request, Order: order.URL})
-	t := o.acknowledged(o.errand, order.Receipt)
-	t.id, t.key = order.Request, sha256.Sum256(o.Keys.SPKI(&o.Site))
-	order.Receipt = nil // there may be 100,000 of these waiting
-	return t
+	o.recordAck(&o.Site, record.Ack{Operator: o.door, ID: order.Request, Order: order.URL, State: order.Status, Started: o.finalized})
+	o.acknowledged(o.errand)
+	o.acknowledger, o.key = o.door, o.Keys.SPKI(&o.Site)
+	return o.ticket(o.errand, order.Request, api.Pending)
 }
 
 // reject counts an invalid order. ACME gives only the commonest of the reasons.
@@ -263,7 +269,7 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
 		}
-		if err := o.pollOrder(ctx, func() bool { return true }); err != nil {
+		if err := o.pollOrder(ctx); err != nil {
 			return err
 		}
 		if o.placed.order.Status == "valid" {
@@ -278,55 +284,15 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 	return der, err
 }
 
-// lacksSigners checks what a lying door has handed out, as the manual tells owners to. An honest
-// operator's view may be a moment behind the liar's. Any other fault is for the judge.
-func (o *orderer) lacksSigners(ctx context.Context, t *ticket, der []byte) bool {
-	var err error
+// verifies checks what a lying door has handed out, as the manual tells owners to. An honest
+// operator's view may be a moment behind the liar's.
+func (o *orderer) verifies(ctx context.Context, t *ticket, der []byte) bool {
 	ctx, cancel := context.WithTimeout(ctx, o.policy.Period)
 	defer cancel()
-	pace.Poll(ctx, pollInterval, func() bool {
-		_, err = o.check(ctx, o.roster.prefer(o.door), &o.Site, t, der)
-		return !errors.Is(err, errNoView) && !verify.NeedsView(err)
-	})
-	return errors.Is(err, errNoView) || verify.NeedsView(err)
-}
-
-// recordOutcome asks about an order that has ended, as about any other request.
-// The record then has the batch and the verdicts, which ACME does not give.
-func (l *Load) recordOutcome(ctx context.Context, t ticket) {
-	pace.Poll(ctx, pollInterval, func() bool {
-		for _, m := range l.roster.having(t.batch) {
-			for _, a := range l.ask(ctx, m, []ticket{t}) {
-				if a.err == nil && a.status.State != api.Pending || errors.Is(a.err, api.ErrExpired) || errors.Is(a.err, api.ErrUnknown) {
-					return true
-				}
-			}
+	for {
+		c, err := o.check(ctx, o.roster.prefer(o.door), &o.Site, t, der)
+		if c.standalone || !verify.NeedsView(err) || !pace.For(ctx, pollInterval) {
+			return err == nil
 		}
-		return false
-	})
-}
-
-// acceptOrder verifies an order's certificate against the view of the door that served it.
-func (l *Load) acceptOrder(ctx context.Context, door int, site *population.Site, t *ticket, der []byte) {
-	var batch uint64
-	var err error
-	pace.Poll(ctx, pollInterval, func() bool {
-		// If the door is a liar or is down, its stand-in may be a moment behind it.
-		from := l.roster.prefer(door)
-		batch, err = l.verify(ctx, from, site, t, der)
-		return !errors.Is(err, errNoView) && (from.number == door || !verify.NeedsView(err))
-	})
-	if errors.Is(err, errNoView) && l.cutShort(t.batch) {
-		l.left(site, "unverified at the end")
-		return
 	}
-	if err != nil {
-		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), door, err)
-		return
-	}
-	if batch > t.batch+1 { // Only its status shows whether that is a later entry, or a late one.
-		l.queue.add(*t)
-		return
-	}
-	l.issued(site, t, batch)
 }

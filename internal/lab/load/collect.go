@@ -15,18 +15,27 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 const (
 	collectors = 8 // status calls at once
 	maxRest    = 5 * time.Second
-	// crossCheckEvery is the share of certificates, beside all rejections, on
-	// which a second operator is heard.
+	// crossCheckEvery is the share of certificates on which a second operator is heard.
 	crossCheckEvery = 16
-	// signerGrace is how many windows after its second batch a certificate may
+	// signerGrace is how many windows after the one that follows its last entry a certificate may
 	// still get its signers, with no entry to come, before it counts as unusable.
 	signerGrace = 2
 )
+
+// keep has a request asked about once its batch has closed, if the run lasts until then.
+func (l *Load) keep(t ticket) {
+	if l.Scenario.Load.Awaits(t.batch) {
+		l.queue.add(t)
+	} else if !t.issued {
+		l.abandon([]ticket{t})
+	}
+}
 
 // collect asks for outcomes until sent is closed and every ticket has one.
 func (l *Load) collect(ctx context.Context, sent <-chan struct{}) {
@@ -72,19 +81,31 @@ func (l *Load) ask(ctx context.Context, m *member, tickets []ticket) []answer {
 		ids[i] = tickets[i].id
 	}
 	statuses, errs, err := m.api.Statuses(ctx, ids, 0)
-	if err != nil {
+	if err != nil || published <= tickets[0].batch { // It has gone down since it was chosen.
 		return nil
 	}
 	answers := make([]answer, len(tickets))
 	for i := range answers {
 		answers[i] = answer{&tickets[i], m, published, statuses[i], errs[i]}
-		if serial := tickets[i].serial; l.Record.Keeps(serial) {
-			l.Record.Write("status", record.Status{
-				Time: time.Now(), Site: serial, Attempt: int(tickets[i].attempt), Operator: m.number, Published: published, Status: statuses[i], Error: errorType(errs[i]),
-			})
-		}
+		l.recordStatus(record.Status{
+			Site: tickets[i].serial, Attempt: int(tickets[i].attempt), Operator: m.number, Published: published, Status: statuses[i], Error: errorType(errs[i]),
+		})
 	}
 	return answers
+}
+
+// recordStatus moves any inclusion out of the status, so that its slice is written once.
+func (l *Load) recordStatus(line record.Status) {
+	if !l.Record.Keeps(line.Site) {
+		return
+	}
+	if line.Status != nil && line.Status.Inclusion != nil {
+		line.Status = new(*line.Status)
+		line.Inclusion, _ = l.claims.admit(l.client.Policy(), line.Operator, line.Status.Inclusion) // It may be under a later policy.
+		line.Status.Inclusion = nil
+	}
+	line.Time = time.Now()
+	l.Record.Write("status", line)
 }
 
 func errorType(err error) string {
@@ -122,10 +143,7 @@ func (l *Load) settle(ctx context.Context, g *group) (soon, later *group) {
 		case askAtNextWindow:
 			later.tickets, later.window = append(later.tickets, *a.ticket), max(a.published, g.window+1)
 		case done:
-			if a.status != nil {
-				l.doubt(a.serial, a.status.Verdicts...)
-			}
-			if a.status != nil && (a.status.State == api.Rejected || a.serial.Index()%crossCheckEvery == 0) {
+			if a.status != nil && a.told == api.Included && a.serial.Index()%crossCheckEvery == 0 {
 				doubted = append(doubted, a)
 			}
 		}
@@ -136,99 +154,84 @@ func (l *Load) settle(ctx context.Context, g *group) (soon, later *group) {
 	return soon, later
 }
 
-// hear holds an answer to P4, and counts the outcome if there is one.
+// hear holds an answer to what the owner was told, and counts the outcome if it is the first.
 func (l *Load) hear(ctx context.Context, a answer) step {
 	site := l.Population.Site(a.serial)
 	switch {
 	case l.breach(&site, a):
 		return done
-	case a.err != nil:
+	case a.err != nil && (a.told == api.Included || !errors.Is(a.err, api.ErrUnknown) && !errors.Is(a.err, api.ErrExpired)):
 		return askSoon
-	case a.status.State == api.Pending && l.cutShort(a.batch):
-		l.unsettled(&site, a.batch, "pending")
+	case a.told != api.Included, a.status.Certificate != nil && l.accept(ctx, &site, a):
 		return done
-	case a.status.State == api.Pending:
-		return askAtNextWindow
-	case a.status.State == api.Rejected:
-		l.count(&site, func(*judge.Outcomes) { l.lastBatch = max(l.lastBatch, *a.status.Batch) })
-		if l.Scenario.Bounds.Lapses && l.lapsed(&site, a) {
-			l.followers.note(site.Serial, byAudit, endRejected)
-			l.failed(&site, "lapsed", reasons(a.status), func(c *judge.Outcomes) { c.Refused++ })
-			return done
-		}
-		l.rejected(&site, "rejected", reasons(a.status))
-		l.brokeReceipt(&site, a.batch, reasons(a.status))
+	case a.published <= a.status.Entries[len(a.status.Entries)-1].Batch+1+signerGrace:
+	case a.issued && a.status.Certificate == nil:
+		l.neverCompact(&site, a.ticket)
 		return done
-	case a.status.Certificate != nil:
-		return l.accept(ctx, &site, a)
-	case a.status.LastChancePassed && a.published > a.batch+1+signerGrace:
+	case a.status.LastChancePassed && a.status.Certificate == nil:
 		l.unusable(&site)
 		return done
 	}
-	a.included = true
+	if a.issued && !l.Scenario.Load.Awaits(a.status.Entries[len(a.status.Entries)-1].Batch) {
+		return done
+	}
 	return askSoon
 }
 
-// lapsed reports whether a good native request was rejected before any receipt, with no honest operator's no.
-func (l *Load) lapsed(site *population.Site, a answer) bool {
-	return good(site) && !site.ACME && !a.receipt &&
-		!slices.ContainsFunc(a.status.Verdicts, func(v api.Verdict) bool { return !v.Yes && l.roster.has(v.Operator) })
-}
-
-// brokeReceipt is for a request that was rejected after its receipt. No bound excuses that for a good one.
-func (l *Load) brokeReceipt(site *population.Site, batch uint64, reason string) {
-	if good(site) {
-		l.violations.Addf(judge.GoodRejected, "%s has a receipt for batch %d, and was rejected: %.1000s", site.Base(), batch, reason)
-	}
-}
-
-// unsettled counts an acknowledged request that had no outcome when the run ended.
-// Only a bad one may still need the second chance that a run with stop_after leaves out.
-func (l *Load) unsettled(site *population.Site, batch uint64, cause string) {
+// unsettled counts a request that a door had taken, and that had no outcome when the run ended.
+// Only a bad one may need more time than a run that stops early gives it.
+func (l *Load) unsettled(site *population.Site, cause string) {
 	l.left(site, cause)
-	if good(site) || !l.cutShort(batch) {
-		l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome: %s", site.Base(), batch, cause)
+	if plan := &l.Scenario.Load; good(site) || plan.Awaits(plan.End()) {
+		l.violations.Addf(judge.Unsettled, "%s (%s) has no outcome: %s", site.Base(), site.Class.Name, cause)
 	}
 }
 
-// breach reports whether an honest operator has said what none may.
+// breach reports whether an honest operator, which has published the ticket's batch, has said what none may.
 func (l *Load) breach(site *population.Site, a answer) bool {
 	var rule judge.Rule
 	var what string
 	switch s := a.status; {
-	case errors.Is(a.err, api.ErrUnknown) && a.published > a.batch:
+	case a.told == api.Rejected && a.err == nil && s.State == api.Included:
+		rule, what = judge.OutcomesDiffer, "has it "+outcome(s)
+	case a.told != api.Included:
+		return false
+	case errors.Is(a.err, api.ErrUnknown):
 		rule, what = judge.Forgotten, "does not know it"
 	case errors.Is(a.err, api.ErrExpired):
 		rule, what = judge.Forgotten, "no longer remembers it, though no run lasts the 7 days for which it must"
-	case a.err != nil, s.State == api.Pending && a.published <= a.batch+1:
+	case a.err != nil:
 		return false
-	case s.State != api.Included && s.State != api.Rejected || s.Batch == nil:
-		rule, what = judge.Unsettled, "has no outcome"
-	case *s.Batch > a.batch+1:
-		rule, what = judge.Unsettled, "has it "+outcome(s)
-	case s.State == api.Rejected && a.included:
-		rule, what = judge.OutcomesDiffer, "has it rejected, after it was said to be included"
-	case s.State == api.Rejected && reasons(s) == "":
-		rule, what = judge.NoReason, "has it rejected for no reason"
+	case s.State != api.Included:
+		rule, what = judge.Forgotten, "has it "+outcome(s)
+	case !slices.ContainsFunc(s.Entries, func(e api.Entry) bool { return e.Batch == a.batch && e.Index == a.index }):
+		rule, what = judge.Misplaced, fmt.Sprintf("has it in the entries %v, and not at index %d", s.Entries, a.index)
 	default:
 		return false
 	}
-	l.violations.Addf(rule, "%s (%v) has a receipt for batch %d; with %d windows published, operator %d %s",
-		site.Base(), a.id, a.batch, a.published, a.from.number, what)
+	l.violations.Addf(rule, "%s (%v) was said to be %s in batch %d; with %d windows published, operator %d %s",
+		site.Base(), a.id, a.told, a.batch, a.published, a.from.number, what)
 	return true
 }
 
-func (l *Load) accept(ctx context.Context, site *population.Site, a answer) step {
-	batch, err := l.verify(ctx, a.from, site, a.ticket, a.status.Certificate)
+// accept judges the certificate in a status, and reports whether that settles the ticket.
+func (l *Load) accept(ctx context.Context, site *population.Site, a answer) bool {
+	c, err := l.check(ctx, a.from, site, a.ticket, a.status.Certificate)
 	switch {
 	case errors.Is(err, errNoView):
-		return askSoon
+		return false
+	case errors.Is(err, verify.ErrRevoked) && len(l.Scenario.Revocations) > 0:
+		return true // Package revoker judges that.
 	case err != nil:
 		l.violations.Addf(judge.BadCertificate, "%s, from operator %d: %v", site.Base(), a.from.number, err)
-	default:
-		l.issued(site, a.ticket, batch)
+		return true
+	case !a.issued:
+		l.issued(a.from.number, site, a.ticket, c)
 	}
-	return done
+	if !c.standalone {
+		l.count(site, func(*judge.Outcomes) { l.counts.Download.Add(time.Since(l.policy.Close(c.Batch))) })
+	}
+	return !c.standalone
 }
 
 // crossCheck compares settled outcomes with another operator's, if one is up.
@@ -248,8 +251,8 @@ func (l *Load) crossCheck(ctx context.Context, window uint64, first []answer) {
 	}
 	for i, b := range second {
 		a, site := first[i], l.Population.Site(b.serial)
-		if l.breach(&site, b) || b.err != nil || b.status.State == api.Pending {
-			continue // it is behind, and within its promise
+		if l.breach(&site, b) || b.err != nil {
+			continue
 		}
 		l.count(&site, func(*judge.Outcomes) { l.counts.CrossChecked++ })
 		if outcome(a.status) != outcome(b.status) {

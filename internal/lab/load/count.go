@@ -1,11 +1,15 @@
 package load
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -15,6 +19,9 @@ import (
 // timelyMargin is how long before a close an owner must begin, to be owed a
 // certificate in that batch.
 const timelyMargin = 30 * time.Second
+
+// maxTimedNames is the most names of a request whose wait is timed. Some clients take seconds for each.
+const maxTimedNames = 10
 
 // noticeable is the least delay of the load's own making that is counted.
 const noticeable = 250 * time.Millisecond
@@ -55,6 +62,7 @@ func (l *Load) failed(site *population.Site, cause, reason string, update func(*
 // An errand is one owner's effort to get a receipt for one site.
 type errand struct {
 	population.Site
+	key     []byte // of its present attempt, once that has been sent
 	started time.Time
 	// served is when it had its receipt, or its first valid name; or zero.
 	served time.Time
@@ -64,6 +72,7 @@ type errand struct {
 	turnedAway atomic.Bool
 	calls      atomic.Int32
 	taken      atomic.Pointer[taking]
+	rejectedAt atomic.Uint64 // the set of doors that have rejected its present attempt
 }
 
 // A taking is a door's first word that a request is being checked.
@@ -130,66 +139,93 @@ func (l *Load) refused(e *errand, cause string, err error) {
 	l.failed(&e.Site, cause, "refused: "+err.Error(), func(c *judge.Outcomes) { c.Refused++ })
 }
 
-// acknowledged starts a request's ticket. With no receipt, which ACME need not
-// give, the promise runs from the batch that is open, or in which its checks began.
-func (l *Load) acknowledged(e *errand, receipt *request.HeldReceipt) ticket {
+// ticket starts the ticket of an errand's present attempt, whose owner has just been told something.
+func (l *Load) ticket(e *errand, id request.ID, told api.State) ticket {
+	return ticket{
+		serial: e.Serial, attempt: uint8(e.Attempt), id: id, key: sha256.Sum256(e.key),
+		batch: l.policy.OpenBatch(time.Now()), started: e.started, told: told,
+	}
+}
+
+// acknowledged counts a request that is in the log, or an order that is finalized.
+func (l *Load) acknowledged(e *errand) {
 	e.serve()
 	l.offered(e)
-	now, site := time.Now(), &e.Site
-	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now), owed: l.policy.OpenBatch(e.started.Add(timelyMargin))}
-	t.spare = t.owed > l.policy.OpenBatch(e.started)
-	taken := now
-	if first := e.taken.Load(); first != nil {
-		taken, t.batch = first.at, l.policy.OpenBatch(first.at)
-	}
-	if receipt != nil {
-		t.batch, t.receipt = receipt.Batch, true
-	}
-	l.count(site, func(c *judge.Outcomes) {
-		if e.Flood && receipt == nil { // It has not waited for one.
-			return
-		}
+	now := time.Now()
+	l.count(&e.Site, func(c *judge.Outcomes) {
 		l.counts.Ack.Add(now.Sub(e.started))
-		l.counts.AckFromDue.Add(taken.Sub(site.Due))
+		l.counts.AckFromDue.Add(cmp.Or(e.taken.Load(), &taking{at: now}).at.Sub(e.Due))
 		switch calls := int(e.calls.Load()); {
 		case c.Good && e.ACME:
 			l.counts.OrderCalls.Add(calls)
-			l.passed[site.Owner] = true // its names are valid
 		case c.Good && e.putOff.Load():
 			l.counts.WaitingCalls.Add(calls)
 		}
+		l.passed[e.Owner] = true
 	})
-	return t
 }
 
-// issued counts a verified certificate from the given batch.
-func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
+// waits returns the counts that a site's wait for its certificate belongs in.
+func (l *Load) waits(site *population.Site) []*judge.Waits {
+	switch {
+	case !good(site) || site.Names > maxTimedNames:
+		return nil
+	case l.sound(site.Door):
+		return []*judge.Waits{&l.counts.Wait, &l.counts.SoundWait}
+	}
+	return []*judge.Waits{&l.counts.Wait}
+}
+
+// sound reports whether a front door is honest, and is named by no event.
+func (l *Load) sound(door int) bool {
+	return l.roster.has(door) && !slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool { return slices.Contains(e.Operators, door) })
+}
+
+// issued counts a request's first certificate, which a door gave.
+func (l *Load) issued(door int, site *population.Site, t *ticket, c certificate) {
 	if site.Class.Expect == scenario.Rejected {
 		l.violations.Addf(judge.WronglyIssued, "%s, of class %s, has a certificate", site.Base(), site.Class.Name)
 	}
+	if early := time.Until(l.policy.Close(c.Batch)); early > judge.ClockSlack && !l.verifier.Policy().At(c.Batch).Instant {
+		l.violations.Addf(judge.Early, "batch %d is not instant, and %s has its certificate %v before the close", c.Batch, site.Base(), early)
+	}
+	if t.issued, t.owed = true, c.standalone && l.roster.has(door); t.owed {
+		l.claims.addStandalone(c.Entry)
+	}
+	if !l.Scenario.Load.Awaits(c.Batch) { // so no observer will read the entry
+		l.reasons.add(blame{serial: site.Serial, yeses: c.Validators})
+	}
+	if l.Verified != nil {
+		l.Verified(site, c.der)
+	}
 	l.followers.note(site.Serial, byAudit, endIssued)
-	l.count(site, func(c *judge.Outcomes) {
-		c.Issued++
-		l.passed[site.Owner] = true
-		if first := l.Scenario.Load.First; c.Good && batch >= first {
-			*l.counts.GoodIssued.At(int(batch - first))++
-		}
+	l.count(site, func(counts *judge.Outcomes) { l.countIssued(counts, site, t, c.Batch) })
+}
+
+func (l *Load) countIssued(c *judge.Outcomes, site *population.Site, t *ticket, batch uint64) {
+	c.Issued++
+	l.passed[site.Owner] = true
+	for _, waits := range l.waits(site) {
+		waits.Ended.Add(time.Since(t.started))
+	}
+	if first := l.Scenario.Load.First; c.Good && batch >= first {
+		*l.counts.GoodIssued.At(int(batch - first))++
+	}
+	if l.Scenario.Load.Awaits(batch) {
 		l.lastBatch = max(l.lastBatch, batch)
-		l.counts.Download.Add(time.Since(l.policy.Close(batch)))
-		if batch > t.batch {
-			c.Deferred++
+	}
+	if batch > t.batch {
+		c.Deferred++
+	}
+	if owed := l.policy.OpenBatch(t.started.Add(timelyMargin)); c.Good && batch <= owed {
+		l.counts.OnTime++
+		if owed > l.policy.OpenBatch(t.started) {
+			l.counts.Spare++
 		}
-		if c.Good && batch <= t.owed {
-			l.counts.OnTime++
-			if t.spare {
-				l.counts.Spare++
-			}
-		}
-	})
+	}
 }
 
 func (l *Load) rejected(site *population.Site, cause, reason string) {
-	l.followers.note(site.Serial, byAudit, endRejected)
 	l.failed(site, cause, reason, func(c *judge.Outcomes) {
 		c.Rejected++
 		l.passed[site.Owner] = false
@@ -209,12 +245,19 @@ func (l *Load) left(site *population.Site, cause string) {
 func (l *Load) abandon(tickets []ticket) {
 	for i := range tickets {
 		t := &tickets[i]
-		if site := l.Population.Site(t.serial); t.included {
+		switch site := l.Population.Site(t.serial); {
+		case t.told != api.Included:
+		case t.issued:
+			l.neverCompact(&site, t)
+		default:
 			l.unusable(&site)
-		} else if l.cutShort(t.batch) {
-			l.unsettled(&site, t.batch, "pending")
-		} else {
-			l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome at the end of the run", site.Base(), t.batch)
 		}
+	}
+}
+
+// neverCompact is for a request that has a certificate, and whose status never had a compact one.
+func (l *Load) neverCompact(site *population.Site, t *ticket) {
+	if t.owed {
+		l.violations.Addf(judge.Stranded, "%s has a standalone certificate of batch %d from an honest door, and never had a compact one", site.Base(), t.batch)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // errOutOfPatience means that a client has reached its own limit on polls or time.
-var errOutOfPatience = errors.New("the client stopped waiting for a challenge")
+var errOutOfPatience = errors.New("the client stopped waiting")
 
 // persist calls try until it succeeds, the CA finds fault with the order itself,
 // or the owner's client would exit. It begins no new try after giveUp.

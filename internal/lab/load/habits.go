@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // habits are how one ACME client paces itself, as read from its source.
@@ -33,6 +34,8 @@ type habits struct {
 	maxTime  time.Duration
 	// ownPace is the wait between polls of the order, for clients that ignore Retry-After there.
 	ownPace time.Duration
+	// maxProcessing is how long it polls an order that is processing; zero is no limit.
+	maxProcessing time.Duration
 
 	acmeclient.Manner
 	// again has the waits before each new order, after one that failed. With none it exits.
@@ -41,29 +44,41 @@ type habits struct {
 	patient bool
 }
 
-func habitsOf(c scenario.Client, period time.Duration) habits {
+// habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/acme.md says.
+func habitsOf(c scenario.Client, p *policy.Policy) habits {
+	h := defaultHabits(c)
+	if !p.Instant {
+		h.maxProcessing = 0
+	}
+	if !p.Instant && c == scenario.Lego {
+		h.ownPace = p.Period * 140 / 3600
+	}
+	return h
+}
+
+func defaultHabits(c scenario.Client) habits {
 	const certbotsRead = 45 * time.Second
 	switch c {
 	case scenario.Certbot:
 		return habits{
-			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second,
-			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", EachRead: certbotsRead},
+			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second, maxProcessing: 90 * time.Second,
+			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead},
 		}
 	case scenario.Lego:
-		// A sixtieth of the timeout that docs/acme.md gives for a period of an hour.
+		// It polls an order at a sixtieth of its timeout.
 		return habits{
-			oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: period * 140 / 3600,
+			oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: 500 * time.Millisecond, maxProcessing: 30 * time.Second,
 			Manner: acmeclient.Manner{Agent: "lego-cli/4.9.1 xenolf-acme/4.9.1"},
 		}
 	case scenario.Dehydrated:
 		return habits{
 			oneByOne: true, tidy: true, firstPoll: time.Second, poll: time.Second, ownPace: 2 * time.Second,
 			deaf: true, pollsChallenge: true,
-			Manner: acmeclient.Manner{Agent: "dehydrated/0.7.0", EachRead: certbotsRead, FreshNonces: true}, // It has no limit at all.
+			Manner: acmeclient.Manner{Agent: "dehydrated/0.7.0", Timeout: certbotsRead, FreshNonces: true}, // It has no limit at all.
 		}
 	case scenario.Caddy:
 		return habits{
-			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute,
+			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute, maxProcessing: 5 * time.Minute,
 			Manner: acmeclient.Manner{Retries: 2}, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
 		}
 	}
@@ -224,9 +239,12 @@ func (o *orderer) pollTask(ctx context.Context, t task) (authz acmeclient.Author
 	return authz, resp.RetryAfter(), nil
 }
 
-// pollOrder polls a finalized order for as long as it is processing, and while says to.
-func (o *orderer) pollOrder(ctx context.Context, while func() bool) error {
-	for order := o.placed.order; order.Status == "processing" && while(); {
+// pollOrder polls a finalized order for as long as it is processing.
+func (o *orderer) pollOrder(ctx context.Context) error {
+	for order, began := o.placed.order, time.Now(); order.Status == "processing"; {
+		if o.maxProcessing > 0 && time.Since(began) > o.maxProcessing {
+			return errOutOfPatience
+		}
 		if !pace.For(ctx, cmp.Or(o.ownPace, order.RetryAfter, o.poll)) {
 			return ctx.Err()
 		}

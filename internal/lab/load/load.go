@@ -1,6 +1,6 @@
 // Package load plays the owners of a scenario's sites. It sends their requests
 // through the public client, follows each to its outcome, verifies every
-// certificate, and holds the operators to their receipts.
+// certificate, and holds the operators to their acknowledgements once the batch has closed.
 package load
 
 import (
@@ -53,12 +53,13 @@ type Load struct {
 	reasons    reasonCheck
 	submitting sync.Map // by request.ID: *errand
 	roster     roster
-	receipts   sync.Map // by policy: *request.ReceiptVerifier
+	claims     *claims
 	queue      queue
 	followers  followers
 	violations judge.Violations
 
 	verifier *verify.Verifier
+	cosigned sync.Map   // each cosigning that is good
 	updating sync.Mutex // held while a view is fetched for the verifier
 
 	mu        sync.Mutex
@@ -71,7 +72,7 @@ type Load struct {
 func New(o Options) (*Load, error) {
 	p := o.Population.Policy()
 	l := &Load{
-		Options: o, policy: p, verifier: verify.New(p), passed: make(map[population.Owner]bool),
+		Options: o, policy: p, verifier: verify.New(p), claims: newClaims(o.Record), passed: make(map[population.Owner]bool),
 		waiting: make(chan struct{}, maxWaiting), workers: balance.New(o.Doors, o.Admins),
 	}
 	l.counts.Planned = o.Population.Total()
@@ -84,24 +85,15 @@ func New(o Options) (*Load, error) {
 	return l, err
 }
 
-// lastOfLoad returns the policy's number for the load's last batch.
-func (l *Load) lastOfLoad() uint64 {
-	return l.Scenario.Load.First + uint64(l.Scenario.Load.Batches) - 1
-}
-
-// cutShort reports whether the run stops before the last chance of a request
-// with a receipt for the given batch.
-func (l *Load) cutShort(batch uint64) bool {
-	return l.Scenario.Load.StopAfter.Duration > 0 && batch >= l.lastOfLoad()
-}
-
 // Overdue returns when the load stops waiting for outcomes.
 func (l *Load) Overdue() time.Time {
 	plan := &l.Scenario.Load
+	closed := l.policy.Opening(plan.End())
 	if plan.StopAfter.Duration > 0 {
-		return l.policy.Close(l.lastOfLoad()).Add(plan.StopAfter.Duration)
+		return closed.Add(plan.StopAfter.Duration)
 	}
-	return l.policy.Close(l.lastOfLoad() + 1).Add(plan.Drain.Duration)
+	_, span := plan.Span(1, l.policy.Period)
+	return closed.Add(span + plan.Drain.Duration)
 }
 
 // Run sends the requests, and returns when each has its outcome or is overdue.
@@ -144,7 +136,7 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	return judge.Findings{Version: judge.Version, Violations: l.violations.List(), Load: l.counts}, nil
 }
 
-// LastBatch returns the highest batch in which a request has been settled.
+// LastBatch returns the highest batch in which a request has been settled, of those that the run waits for.
 func (l *Load) LastBatch() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

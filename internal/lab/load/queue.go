@@ -11,17 +11,19 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A ticket is all that is kept of an acknowledged request. Millions wait at once.
+// A ticket is all that is kept of a request until its batch has closed. Millions wait at once.
 type ticket struct {
-	serial   population.Serial
-	batch    uint64 // of its receipt
-	owed     uint64 // the last batch in which its certificate is on time
-	id       request.ID
-	key      mtc.Hash
-	attempt  uint8
-	receipt  bool // or else it has only been told that it is being checked
-	included bool
-	spare    bool // it began so late in a period that it is owed no place in that batch
+	serial  population.Serial
+	batch   uint64 // of its acknowledgement, or else that was open when its owner was told
+	index   uint64 // of its entry, if it is included
+	id      request.ID
+	key     mtc.Hash
+	started time.Time
+	// told is what its owner heard last. Pending stands for an order that was processing.
+	told    api.State
+	attempt uint8
+	issued  bool // its owner has a certificate
+	owed    bool // that is standalone and from an honest door, so a compact one must follow
 }
 
 // A group is the tickets of one status call.

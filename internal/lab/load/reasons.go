@@ -10,16 +10,18 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // reasonsEachCall is how many sites' logs are asked for at once.
 const reasonsEachCall = 8192
 
-// A blame is the noes that honest operators gave one site's request.
+// A blame is the noes that honest operators gave one site's request, or the yeses that its certificate names.
 type blame struct {
 	serial population.Serial
 	// An operator of 0 stands for any, as when ACME gives only the commonest reason.
-	noes []api.Verdict
+	noes  []api.Verdict
+	yeses policy.Set
 }
 
 // A reasonCheck holds blames until they are compared with the sites' log.
@@ -49,7 +51,7 @@ func (l *Load) doubt(serial population.Serial, verdicts ...api.Verdict) {
 		return v.Yes || sites.Grounds(v.Problem) == 0 || v.Operator != 0 && !l.roster.has(v.Operator)
 	})
 	if len(noes) > 0 {
-		l.reasons.add(blame{serial, noes})
+		l.reasons.add(blame{serial: serial, noes: noes})
 	}
 }
 
@@ -74,6 +76,11 @@ func (l *Load) checkReasons(ctx context.Context) error {
 
 func (l *Load) checkBlame(b blame, shown sites.Marks) {
 	site := l.Population.Site(b.serial)
+	for operator := range (b.yeses &^ shown.With(sites.Passed)).All() {
+		if l.roster.has(operator) {
+			l.violations.Addf(judge.Unvalidated, "the certificate of %s (%s) names operator %d, which was not shown the right answer", site.Base(), site.Class.Name, operator)
+		}
+	}
 	var wrong judge.Violation
 	for _, v := range b.noes {
 		if !grounded(&site, v, shown) {

@@ -1,8 +1,8 @@
 package load
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
@@ -24,34 +25,33 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 	ids := make([]request.ID, len(reqs))
 	for i, e := range errands {
 		l.recordRequest(&e.Site, reqs[i])
-		ids[i] = reqs[i].ID(l.policy)
+		ids[i], e.key = reqs[i].ID(l.policy), reqs[i].Key
 		l.submitting.Store(ids[i], e)
 	}
 	var (
 		mu       sync.Mutex
 		checking []int
-		repeats  sync.WaitGroup
+		later    sync.WaitGroup
 	)
-	defer repeats.Wait()
+	defer later.Wait()
 	end := func(i int, ack client.Ack) {
 		e := errands[i]
-		line := record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err), Lapsed: saidLapsed(ack.Err)}
-		if first := e.taken.Load(); first != nil {
-			line.Checking, line.CheckingAt = first.at, first.door
-		}
-		l.recordAck(&e.Site, line)
 		l.submitting.Delete(ids[i])
-		switch {
-		// What a door has begun to check is held to all that a receipt promises. A
-		// rejection then counts as one, and is not hidden by a new request.
-		case ack.Err == nil || e.taken.Load() != nil:
-			t := l.acknowledged(e, ack.Receipt)
-			t.id, t.key = ids[i], sha256.Sum256(reqs[i].Key)
-			l.follow(ctx, &e.Site, reqs[i])
-			l.queue.add(t)
+		switch rejection, rejected := errors.AsType[*client.RejectedError](ack.Err); {
+		case !l.checkAck(e, reqs[i], ack):
+		case ack.Err == nil:
+			l.acknowledged(e)
+			later.Go(func() { l.obtain(ctx, e, reqs[i], ack) })
 			if e.Resend { // Whatever the answer to a repeat, the log must not have the request twice.
-				repeats.Go(func() { l.client.Submit(trying, 0, reqs[i]) })
+				later.Go(func() { l.client.Submit(trying, 0, reqs[i]) })
 			}
+		case rejected:
+			l.offered(e)
+			l.rejected(&e.Site, "rejected", reasons(rejection.Status))
+			l.keep(l.ticket(e, ids[i], api.Rejected))
+		case e.taken.Load() != nil && ctx.Err() != nil && !e.Flood:
+			l.offered(e)
+			l.unsettled(&e.Site, "being checked at the end")
 		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
 			mu.Lock()
 			defer mu.Unlock()
@@ -61,13 +61,13 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		}
 	}
 	if errands[0].Flood {
-		for i, ack := range l.submitOnce(trying, errands[0].Door, reqs...) {
+		for i, ack := range l.submitOnce(trying, errands[0].Door, ids, reqs) {
 			end(i, ack)
 		}
 		return nil
 	}
 	l.client.SubmitEach(trying, errands[0].Door, reqs, func(i int, ack client.Ack) {
-		if !ack.Checked || ack.Awaitable() || trying.Err() == nil {
+		if !errors.Is(ack.Err, context.DeadlineExceeded) || trying.Err() == nil || errands[i].taken.Load() == nil {
 			end(i, ack)
 			return
 		}
@@ -86,6 +86,40 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 	return stale
 }
 
+// checkAck records the end of a submission, and reports whether any acknowledgement is as good as the client says.
+func (l *Load) checkAck(e *errand, r *request.Request, ack client.Ack) bool {
+	line := record.Ack{Operator: ack.Operator, Error: record.Text(ack.Err)}
+	_, line.Rejected = errors.AsType[*client.RejectedError](ack.Err)
+	var err error
+	if in, p := ack.Inclusion, l.client.Policy(); in != nil {
+		line.Inclusion, err = l.claims.admit(p, ack.Operator, in)
+		err = errors.Join(err, in.VerifyPath(p, r))
+	} else {
+		line.Certificate = ack.Certificate
+	}
+	l.recordAck(&e.Site, line)
+	if err != nil {
+		l.violations.Addf(judge.BadCertificate, "the client of %s took an acknowledgement from operator %d: %v", e.Base(), ack.Operator, err)
+	}
+	return err == nil
+}
+
+// obtain gets the certificate of an acknowledged request, unless that must wait for the close.
+func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack client.Ack) {
+	t := l.ticket(e, r.ID(l.policy), api.Included)
+	t.batch, t.index = ack.Receipt.Batch, ack.Receipt.Index
+	l.follow(ctx, &e.Site, r)
+	if ack.Certificate == nil && l.client.Policy().At(t.batch).Instant {
+		ack.Operator, ack.Certificate = 0, l.client.Wait(ctx, r)[0].Certificate // Its status will tell of any failure.
+	}
+	if ack.Certificate != nil {
+		if _, ok := l.receive(ctx, ack.Operator, &e.Site, &t, ack.Certificate); !ok {
+			return
+		}
+	}
+	l.keep(t)
+}
+
 // tooOld reports whether a request was refused for its age alone.
 func tooOld(err error) bool {
 	refusal, ok := errors.AsType[*client.RefusedError](err)
@@ -93,74 +127,70 @@ func tooOld(err error) bool {
 		return errors.Is(err, api.ErrExpired)
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Values(refusal.Problems)), func(p *api.Problem) bool {
-		return p.Type == api.TypeExpired || p.Type == api.TypeLapsed
+		return p.Type == api.TypeExpired
 	})
 }
 
-// saidLapsed returns the operators that refused a request as lapsed.
-func saidLapsed(err error) (operators []int) {
-	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
-		for operator, p := range refusal.Problems {
-			if p.Type == api.TypeLapsed {
-				operators = append(operators, operator)
-			}
-		}
-	}
-	return operators
-}
+var errUnanswered = errors.New("a flood does not wait for its outcomes")
 
 // submitOnce is Submit as a flood does it: one call, whatever comes of it.
-func (l *Load) submitOnce(ctx context.Context, door int, reqs ...*request.Request) []client.Ack {
-	receipts, errs, err := client.NewOperator(l.policy.Operator(door).URL, l.flooding).Submit(ctx, reqs...)
+func (l *Load) submitOnce(ctx context.Context, door int, ids []request.ID, reqs []*request.Request) []client.Ack {
+	x := client.Exchange{Operator: door, Submission: true, IDs: ids}
+	x.Statuses, x.Errs, x.Err = client.NewOperator(l.policy.Operator(door).URL, l.flooding).Submit(ctx, reqs...)
+	x.End = time.Now()
+	l.noteCall(x)
 	acks := make([]client.Ack, len(reqs))
-	for i, r := range reqs {
-		id := r.ID(l.policy)
-		if acks[i].Err = err; err == nil && errs[i] != nil {
-			acks[i].Err = errs[i]
-		} else if err == nil {
-			acks[i].Err = l.verifyReceipt(receipts[i], id)
-		}
-		if acks[i].Err == nil {
-			acks[i].Receipt, acks[i].Operator = receipts[i], door
-		} else if retry, ok := errors.AsType[*api.RetryError](acks[i].Err); ok && retry.Checking {
-			l.noteCall(client.Exchange{Operator: door, End: time.Now(), IDs: []request.ID{id}, Err: retry})
+	for i := range acks {
+		switch {
+		case x.Err != nil:
+			acks[i].Err = x.Err
+		case x.Errs[i] == nil && x.Statuses[i].State == api.Rejected && l.roster.has(door):
+			acks[i].Err = &client.RejectedError{Status: x.Statuses[i]}
+		default:
+			acks[i].Err = cmp.Or(x.Errs[i], errUnanswered)
 		}
 	}
 	return acks
 }
 
-// verifyReceipt goes by the policy that the client has come to know.
-func (l *Load) verifyReceipt(r *request.HeldReceipt, id request.ID) error {
-	p := l.client.Policy()
-	v, _ := remember(&l.receipts, p, func() (*request.ReceiptVerifier, error) { return request.NewReceiptVerifier(p), nil })
-	return v.Verify(r, id)
-}
-
-// noteCall counts a call for each request that has not had its turn, and marks
-// those that were told to come back for it.
+// noteCall takes a door's answers to a submission.
 func (l *Load) noteCall(x client.Exchange) {
-	if x.Statuses != nil {
-		return
-	}
 	for i, id := range x.IDs {
 		found, ok := l.submitting.Load(id)
-		if !ok {
+		if !ok || !x.Submission {
 			continue
 		}
-		e, err := found.(*errand), x.Err
-		if e.taken.Load() != nil {
-			continue
-		}
-		e.calls.Add(1)
+		e, status, err := found.(*errand), (*api.Status)(nil), x.Err
 		if err == nil {
-			err = x.Errs[i]
+			status, err = x.Statuses[i], x.Errs[i]
 		}
-		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.Checking {
-			e.taken.Store(&taking{x.Operator, x.End})
-		} else if ok {
-			e.putOff.Store(true)
-			e.turnedAway.CompareAndSwap(false, !retry.InLine)
+		e.noteAnswer(taking{x.Operator, x.End}, status, err)
+		if door := uint64(1) << x.Operator; status != nil && status.State == api.Rejected && l.roster.has(x.Operator) && e.rejectedAt.Or(door)&door == 0 {
+			l.checkRejection(e, x.Operator, status)
 		}
+	}
+}
+
+// noteAnswer counts a call, until the request has had its turn, and notes whether it was told to come back for that.
+func (e *errand) noteAnswer(from taking, status *api.Status, err error) {
+	if e.taken.Load() != nil {
+		return
+	}
+	e.calls.Add(1)
+	if retry, ok := errors.AsType[*api.RetryError](err); ok {
+		e.putOff.Store(true)
+		e.turnedAway.CompareAndSwap(false, !retry.InLine)
+	} else if status != nil {
+		e.taken.Store(&from)
+	}
+}
+
+// checkRejection demands true reasons of an honest door.
+func (l *Load) checkRejection(e *errand, door int, status *api.Status) {
+	l.recordStatus(record.Status{Site: e.Serial, Attempt: e.Attempt, Operator: door, Status: status})
+	l.doubt(e.Serial, status.Verdicts...)
+	if reasons(status) == "" {
+		l.violations.Addf(judge.NoReason, "operator %d has rejected %s for no reason", door, e.Base())
 	}
 }
 
@@ -178,6 +208,8 @@ func (l *Load) requests(errands []*errand) []*request.Request {
 func (l *Load) renew(ctx context.Context, errands []*errand) []*request.Request {
 	for _, e := range errands {
 		e.Attempt++
+		e.taken.Store(nil)
+		e.rejectedAt.Store(0)
 	}
 	reqs, up := l.requests(errands), []<-chan struct{}{}
 	for i, e := range errands {

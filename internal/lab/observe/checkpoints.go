@@ -40,7 +40,7 @@ func (s *source) takeCheckpoint(ctx context.Context, note []byte) {
 	if s.ledger.noteCheckpoint(log, now) {
 		s.Record.Write("checkpoint", record.Document{Time: now, Source: s.name, Raw: note})
 	}
-	last := api.Tile{Level: api.EntriesLevel, Index: log.End / bundle.Width, Width: int(log.End % bundle.Width)}
+	last := api.Tile{Level: api.EntryLevel, Index: log.End / bundle.Width, Width: int(log.End % bundle.Width)}
 	if s.liar || last.Width == 0 {
 		return
 	}
@@ -88,7 +88,7 @@ func (o *Observer) checkUnseen(n uint64) {
 	}
 	head := o.ledger.batch(n).head()
 	for log, seen := range o.ledger.checkpoints {
-		if early := o.policy.Close(n).Sub(seen); head.Start < log.End && log.End <= head.End && early > clockSlack {
+		if early := o.policy.Close(n).Sub(seen); head.Start < log.End && log.End <= head.End && early > judge.ClockSlack {
 			o.violations.Addf(judge.Early, "batch %d is not instant, and a checkpoint had its entries %v before its close", n, early)
 		}
 	}

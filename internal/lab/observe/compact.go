@@ -109,7 +109,7 @@ func (s *source) vouchesFor(ctx context.Context, entries []api.Entry) error {
 		return err
 	}
 	for _, e := range entries {
-		if signers := view.SignersOf(s.newest(), e.Index) & e.Validators; e.Batch >= view[0].First() && signers.Len() < s.policy.Quorum {
+		if signers := view.SignersOf(s.Observer.newest(), e.Index) & e.Validators; e.Batch >= view[0].First() && signers.Len() < s.policy.Quorum {
 			return fmt.Errorf("entry %d of batch %d had a standalone certificate, but of its validators %v the view has only %v", e.Index, e.Batch, e.Validators, signers)
 		}
 	}

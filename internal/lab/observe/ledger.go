@@ -12,17 +12,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
-const (
-	// clockSlack allows for the difference between two machines' clocks.
-	clockSlack = 100 * time.Millisecond
-	// partialSlack allows for an operator that has taken a window from its peers
-	// being heard just before those that have the entries.
-	partialSlack = time.Second
-)
+// partialSlack allows for an operator that has taken a window from its peers
+// being heard just before those that have the entries.
+const partialSlack = time.Second
 
 // A ledger pools all that any source has shown. It is safe for concurrent use.
 type ledger struct {
@@ -144,7 +139,7 @@ func (l *ledger) publish(w *window.Signed, hash mtc.Hash, now time.Time) {
 		l.batches[w.Number] = b
 		l.checkChain(l.batches[w.Number-1], b)
 		l.checkChain(b, l.batches[w.Number+1])
-		if early := l.policy.Close(w.Number).Sub(now); early > clockSlack {
+		if early := l.policy.Close(w.Number).Sub(now); early > judge.ClockSlack {
 			l.violations.Addf(judge.Early, "window %d was published %v before its close", w.Number, early)
 		}
 	case b.window.Hash() != hash:

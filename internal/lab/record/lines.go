@@ -65,6 +65,8 @@ type Ack struct {
 	Inclusion *Inclusion        `json:"inclusion,omitempty"`
 	Error     string            `json:"error,omitempty"`
 	Rejected  bool              `json:"rejected,omitempty"`
+	// Certificate stands in for Inclusion, if the batch had closed by then.
+	Certificate []byte `json:"certificate,omitempty"`
 	// The rest is for an ACME order.
 	ID      request.ID `json:"id,omitzero"`
 	Order   string     `json:"order,omitempty"`  // its URL

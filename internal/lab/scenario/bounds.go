@@ -15,9 +15,6 @@ type Bounds struct {
 	Failed float64 `toml:"failed"`
 	// Refused is the share of good requests that may be refused beside those.
 	Refused float64 `toml:"refused"`
-	// Lapses counts a good native request as refused if it is rejected with no
-	// receipt, and with no honest operator's no.
-	Lapses bool `toml:"lapses"`
 	// OnTime is the least share of good requests that must be issued by the first
 	// batch that closes 30 s or more after their first attempt.
 	OnTime float64 `toml:"on_time"`

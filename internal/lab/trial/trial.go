@@ -43,6 +43,7 @@ type Options struct {
 // A Share is what became of one shard of the load.
 type Share struct {
 	Findings  judge.Findings `json:"findings"`
+	Claims    judge.Claims   `json:"claims"`
 	LastBatch uint64         `json:"last_batch"`
 }
 
@@ -60,7 +61,7 @@ func Send(ctx context.Context, o Options) (Share, error) {
 		return Share{}, err
 	}
 	sent, err := owners.Run(ctx)
-	return Share{sent, owners.LastBatch()}, err
+	return Share{sent, owners.Claims(), owners.LastBatch()}, err
 }
 
 // Run returns when the load's batches have passed, every request has its
@@ -95,13 +96,14 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 	sent, loadErr := owners.Run(ctx)
 	revoking.Wait()
 	sent, last := judge.Merge(sent, revoked.Findings), max(owners.LastBatch(), revoked.LastBatch)
+	told := owners.Claims()
 	if o.Others != nil && loadErr == nil {
 		for _, share := range o.Others(ctx, owners.Overdue()) {
 			sent, last = judge.Merge(sent, share.Findings), max(last, share.LastBatch)
+			told.Add(share.Claims)
 		}
 	}
-	plan := &o.Scenario.Load
-	seen, observeErr := observer.Finish(ctx, max(plan.First+uint64(plan.Batches), last+1))
+	seen, observeErr := observer.Finish(ctx, max(o.Scenario.Load.End(), last+1), told)
 	if loadErr != nil || observeErr != nil {
 		return judge.Findings{}, cmp.Or(loadErr, observeErr)
 	}
