@@ -28,6 +28,7 @@ const (
 	Unsettled       Rule = "P4/unsettled"
 	GoodRejected    Rule = "P4/good-rejected"
 	Forgotten       Rule = "P4/forgotten"
+	Misplaced       Rule = "P4/misplaced"
 	Stranded        Rule = "P4/stranded"
 	NoReason        Rule = "P4/no-reason"
 	FalseReason     Rule = "P4/false-reason"

@@ -181,7 +181,7 @@ func (l *Load) sound(door int) bool {
 	return l.roster.has(door) && !slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool { return slices.Contains(e.Operators, door) })
 }
 
-// issued counts a request's first certificate, which a door gave.
+// issued counts a request's first certificate, which a door gave; 0 stands for any.
 func (l *Load) issued(door int, site *population.Site, t *ticket, c certificate) {
 	if site.Class.Expect == scenario.Rejected {
 		l.violations.Addf(judge.WronglyIssued, "%s, of class %s, has a certificate", site.Base(), site.Class.Name)
@@ -189,7 +189,7 @@ func (l *Load) issued(door int, site *population.Site, t *ticket, c certificate)
 	if early := time.Until(l.policy.Close(c.Batch)); early > judge.ClockSlack && !l.verifier.Policy().At(c.Batch).Instant {
 		l.violations.Addf(judge.Early, "batch %d is not instant, and %s has its certificate %v before the close", c.Batch, site.Base(), early)
 	}
-	if t.issued, t.owed = true, c.standalone && l.roster.has(door); t.owed {
+	if t.issued, t.owed = true, c.standalone && (l.roster.has(door) || len(l.Scenario.Liars) == 0); t.owed {
 		l.claims.addStandalone(c.Entry)
 	}
 	if !l.Scenario.Load.Awaits(c.Batch) { // so no observer will read the entry

@@ -256,7 +256,8 @@ func (a *audit) findAttempt(site *population.Site, key mtc.Hash) bool {
 
 // keepSample builds the compact certificate of a batch's first entry.
 func (a *audit) keepSample(b *logclient.Batch, entry []byte, site *population.Site) {
-	t, to := a.trees[b.Number], a.ledger.batch(b.Number).window.CoverOf(b.Number).Of(b.Head.Start)
+	covers := a.ledger.batch(b.Number).window.Covers
+	t, to := a.trees[b.Number], covers[len(covers)-1].Of(b.Head.Start)
 	proof, err := b.Prove(t.before, to, b.Head.Start, t.leaves[:min(len(t.leaves), bundle.Width)])
 	if err == nil {
 		a.samples[b.Number], err = mtc.NewCertificate(entry, a.Keys.SPKI(site), b.Head.Start, to, proof)
