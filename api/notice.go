@@ -3,9 +3,12 @@ package api
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sort"
 	"time"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
@@ -54,16 +57,22 @@ func (n *Notice) VerifyEver(p *policy.Policy) (d *request.Decision, err error) {
 
 // RenewAt is [request.Decision.RenewAt] for any entry of a request. A notice names those that
 // exist at its draft, and a revocation takes in the later ones too. It looks up the origin only
-// for an index of the few batches of w that can have such an entry. notice and w may be nil.
+// for an index of the few batches, of w or after it, that can have such an entry. notice and w may be nil.
 func RenewAt(p *policy.Policy, w *window.Window, notice *request.Decision, index uint64, originOf func(uint64) (*Origin, error)) (at time.Time, named bool, _ error) {
-	if at, named = notice.RenewAt(index); named || notice == nil || w == nil {
+	if at, named = notice.RenewAt(index); named || notice == nil {
 		return at, named, nil
 	}
+	var first uint64
+	batches := []mtc.Subtree{{End: math.MaxUint64}} // The last is the open one.
+	if w != nil {
+		batches[0].Start = mtc.DenseStart(w.Size)
+		first, batches = w.First(), slices.Concat(w.Batches, batches)
+	}
 	place := func(index uint64) int { // A notice may end in the padding after a batch.
-		return sort.Search(len(w.Batches), func(i int) bool { return index < w.Batches[i].Start }) - 1
+		return sort.Search(len(batches), func(i int) bool { return index < batches[i].Start }) - 1
 	}
 	last, own := place(notice.List.End()-1), place(index)
-	if last < 0 || own < last || index >= w.Batches[own].End || uint64(own-last) > p.At(w.First()+uint64(last)).Lifetime+2 {
+	if last < 0 || own < last || index >= batches[own].End || uint64(own-last) > p.At(first+uint64(last)).Lifetime+2 {
 		return at, false, nil
 	}
 	origin, err := originOf(index)

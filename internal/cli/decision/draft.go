@@ -3,6 +3,7 @@
 package decision
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,16 +17,12 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // maxNoticeSize leaves room for approvals, and for base64, in one call.
@@ -50,22 +47,24 @@ type Draft struct {
 }
 
 // Make returns the decision, with no approvals.
-func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
-	store, err := openLog(p, d.Data)
+func (d Draft) Make(p *policy.Policy) (decision *request.Decision, refusal error) {
+	err := readData(p, d.Data, func(h *held) error {
+		decision, refusal = d.from(h)
+		return nil
+	})
+	return decision, cmp.Or(err, refusal)
+}
+
+func (d Draft) from(h *held) (*request.Decision, error) {
+	list, err := d.read(h)
 	if err != nil {
 		return nil, err
 	}
-	latest := store.Latest()
-	list, err := d.read(latest.Window)
-	if err == nil {
-		list, err = d.addReentries(store, latest.Window, list)
-	}
+	list, store := d.addReentries(h, list), h.store
 	switch {
-	case err != nil:
-		return nil, err
 	case list == nil:
 		return nil, errors.New("there is nothing to decide: what was named has no live entry")
-	case store.Revoked().Includes(list):
+	case h.hasRevoked(list):
 		return nil, errors.New("there is nothing to decide: all of it is already revoked")
 	case d.Notice:
 		notice, err := d.notice(store.Policy(), list)
@@ -78,28 +77,6 @@ func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
 		return nil, fmt.Errorf("the list takes %d bytes: split it among decisions of up to %d", list.Size(), request.MaxDecisionSize*7/8)
 	}
 	return &request.Decision{List: list}, nil
-}
-
-// openLog reads the log in an operator's data directory. It has a window.
-func openLog(p *policy.Policy, data string) (*logstore.Store, error) {
-	store, err := logstore.OpenSnapshot(datadir.Layout(data).Log, p, slog.New(slog.DiscardHandler))
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("--data wants an operator's data directory: %w", err)
-	case store.Latest() == nil:
-		return nil, errors.New("the log has no batch yet")
-	}
-	return store, nil
-}
-
-// firstBatch returns the first of w's batches that can have an entry of the list, or the one after them.
-func firstBatch(w *window.Window, list *revocation.List) uint64 {
-	for r := range list.Ranges() {
-		if i := slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return r.Start < b.End }); i >= 0 {
-			return w.First() + uint64(i)
-		}
-	}
-	return w.Number + 1
 }
 
 func (d Draft) notice(p *policy.Policy, list *revocation.List) (*request.Decision, error) {
@@ -121,7 +98,7 @@ func (d Draft) notice(p *policy.Policy, list *revocation.List) (*request.Decisio
 	return &request.Decision{List: list, RenewFrom: from, RenewBy: from.Add(time.Duration(batches) * p.Period)}, nil
 }
 
-func (d Draft) read(w *window.Window) (*revocation.List, error) {
+func (d Draft) read(h *held) (*revocation.List, error) {
 	batches, err := parseRanges(d.Batches)
 	if err != nil {
 		return nil, fmt.Errorf("--batch: %w", err)
@@ -138,19 +115,21 @@ func (d Draft) read(w *window.Window) (*revocation.List, error) {
 		ranges = append(ranges, more...)
 	}
 	for _, span := range batches {
-		if span.Start < w.First() || span.End-1 > w.Number {
-			return nil, fmt.Errorf("--batch: only batches %d to %d are live", w.First(), w.Number)
+		if span.Start < h.first || span.End-1 > h.open() {
+			return nil, fmt.Errorf("--batch: only batches %d to %d are live or open", h.first, h.open())
 		}
 		for n := span.Start; n < span.End; n++ {
-			head, _ := w.Batch(n)
-			ranges = append(ranges, revocation.Range{Start: head.Start, End: head.End})
+			ranges = append(ranges, h.batch(n))
+		}
+		if open := h.batch(h.open()); span.End-1 == h.open() {
+			_, _ = fmt.Fprintf(d.Notes, "Batch %d is still open: this covers only the %d entries that it has so far.\n", h.open(), open.End-open.Start)
 		}
 	}
 	for i, r := range ranges {
-		if r.End > w.Size {
-			return nil, fmt.Errorf("the log has no index %d: it ends at %d", r.End-1, w.Size-1)
+		if size := h.batch(h.open()).End; r.End > size {
+			return nil, fmt.Errorf("the log has no index %d: it ends at %d", r.End-1, max(size, 1)-1)
 		}
-		ranges[i].Start = max(r.Start, w.Batches[0].Start)
+		ranges[i].Start = max(r.Start, h.batches[0].Start)
 	}
 	var keys []mtc.Hash
 	for _, path := range d.KeyFiles {
@@ -199,26 +178,14 @@ func parseRanges(words []string) (ranges []revocation.Range, _ error) {
 	return ranges, nil
 }
 
-// addReentries adds the other entries of each request that the list has one of.
-func (d Draft) addReentries(store *logstore.Store, w *window.Window, list *revocation.List) (*revocation.List, error) {
-	groups, unread, err := archive.Reentered(filepath.Join(d.Data, archive.Folder), store, w, firstBatch(w, list))
-	if err != nil {
-		return nil, err
-	}
-	var others []revocation.Range
-	for _, group := range groups {
-		if slices.ContainsFunc(group, list.HasIndex) {
-			for _, index := range group {
-				others = append(others, revocation.One(index))
-			}
-		}
-	}
-	whole := revocation.Merge(list, revocation.New(others, nil))
+// addReentries is [held.withRepeats], with notes.
+func (d Draft) addReentries(h *held, list *revocation.List) *revocation.List {
+	whole := h.withRepeats(list)
 	if added := whole.Count() - list.Count(); added > 0 {
-		_, _ = fmt.Fprintf(d.Notes, "Added %d entries that the same requests have in other batches.\n", added)
+		_, _ = fmt.Fprintf(d.Notes, "Added %d other entries of the same requests.\n", added)
 	}
-	if unread = slices.DeleteFunc(unread, func(n uint64) bool { return n == w.Number }); len(unread) > 0 {
-		_, _ = fmt.Fprintf(d.Notes, "This operator lacks the outcomes of %d batches, from %d on, so second entries there are not included.\n", len(unread), unread[0])
+	if from, _ := slices.BinarySearch(h.unread, h.firstWith(list)); from < len(h.unread) {
+		_, _ = fmt.Fprintf(d.Notes, "This operator lacks the outcomes of %d batches, from %d on, so second entries there are not included.\n", len(h.unread)-from, h.unread[from])
 	}
-	return whole, nil
+	return whole
 }

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -17,8 +19,9 @@ import (
 // A census follows the sites that a list names through the log, oldest entry first. A site
 // is a set of names, and has renewed if its newest entry is neither on the list nor revoked.
 type census struct {
-	list, revoked *revocation.List
-	most          int // entries to spell out
+	list    *revocation.List
+	revoked origins.Revoked
+	most    int // entries to spell out
 
 	seed    maphash.Seed
 	renewed map[uint64]bool // by site
@@ -33,31 +36,40 @@ type namedEntry struct {
 
 // Sites says whose certificates a decision covers, and how many of them have renewed, by the
 // log in an operator's data directory. With all, it spells out every entry.
-func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (string, error) {
-	store, err := openLog(p, data)
-	if err != nil {
-		return "", err
-	}
-	// A request's later entry is no renewal, and a revocation would take it in.
-	list, err := Draft{Data: data, Notes: io.Discard}.addReentries(store, store.Latest().Window, d.List)
-	if err != nil {
-		return "", err
-	}
-	c := &census{list: list, revoked: store.Revoked(), most: shown, seed: maphash.MakeSeed(), renewed: map[uint64]bool{}}
-	if all {
-		c.most = -1
-	}
-	w := store.Latest().Window
-	from := firstBatch(w, list)
-	if len(d.List.Keys()) > 0 {
-		from = w.First()
-	}
-	for n := from; n <= w.Number; n++ {
-		if err := c.readBatch(store, n); err != nil {
-			return "", fmt.Errorf("reading batch %d in %s: %w", n, data, err)
+func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (report string, _ error) {
+	err := readData(p, data, func(h *held) error {
+		// A request's later entry is no renewal, and a revocation would take it in.
+		c := &census{list: h.withRepeats(d.List), revoked: h.revoked, most: shown, seed: maphash.MakeSeed(), renewed: map[uint64]bool{}}
+		if all {
+			c.most = -1
 		}
+		from := h.firstWith(c.list)
+		if len(d.List.Keys()) > 0 {
+			from = h.first
+		}
+		for n := from; n < h.open(); n++ {
+			if err := c.readBatch(h.store, n); err != nil {
+				return fmt.Errorf("reading batch %d in %s: %w", n, data, err)
+			}
+		}
+		if err := c.readOpen(h); err != nil {
+			return fmt.Errorf("reading the open batch in %s: %w", data, err)
+		}
+		report = c.report(h.open())
+		return nil
+	})
+	return report, err
+}
+
+func (c *census) readOpen(h *held) error {
+	for open := h.batch(h.open()); open.Start < open.End; open.Start++ {
+		record, err := h.origins.RequestOf(open.Start)
+		if err != nil {
+			return err
+		}
+		c.count(open.Start, &mtc.Entry{Names: record.Request.Names, KeyHash: sha256.Sum256(record.Request.Key)})
 	}
-	return c.report(w.Number), nil
+	return nil
 }
 
 func (c *census) readBatch(store *logstore.Store, n uint64) error {

@@ -156,6 +156,7 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 	for err == nil {
 		_, err = e.client.Extend(ctx, e.client.Chain())
 	}
+	_, noCheckpoint := e.client.UncheckedCheckpoint(ctx)
 	var n, batch uint64
 	_, notList := fmt.Sscanf(path, api.PathBatches+"/%d/revocations", &batch)
 	switch _, notWindow := fmt.Sscanf(path, api.PathWindows+"/%d", &n); {
@@ -165,8 +166,8 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 		err = e.checkPolicy(ctx)
 	case path == api.PathTip:
 		_, _, err = e.client.Tip(ctx, "", 0)
-	case path == api.PathCheckpoint:
-		_, err = e.client.Checkpoint(ctx, windows...)
+	case path == api.PathCheckpoint, noCheckpoint == nil:
+		err = e.replayCheckpoint(ctx, windows)
 	case path == api.PathLandmarks:
 		err = e.checkLandmarks(ctx)
 	case strings.HasPrefix(path, api.PathUpdate):
@@ -179,6 +180,19 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 		err = e.replayEntries(ctx, path, windows[0], windows[len(windows)-1])
 	}
 	return err
+}
+
+// replayCheckpoint checks a checkpoint, and the open batch's tiles if it has those.
+func (e *exam) replayCheckpoint(ctx context.Context, windows []*window.Signed) error {
+	note, err := e.client.UncheckedCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	log, err := e.client.CheckCheckpoint(note, windows...)
+	if err != nil || log.End == 0 || len(windows) > 0 && log.End <= windows[0].Size {
+		return err
+	}
+	return e.checkOpen(ctx, note, log, windows...)
 }
 
 // replayEntries checks a tile against top, and what is of w's own batch against

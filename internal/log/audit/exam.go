@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -180,8 +181,10 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err := e.note(e.ask(ctx, e.checkPolicy)); err != nil {
 		return err
 	}
-	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil {
+	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil && !e.Policy.At(0).Instant {
 		return err
+	} else if e.top == nil {
+		return e.checkFirstBatch(ctx)
 	}
 	if err := e.note(e.ask(ctx, e.checkAmendments)); err != nil {
 		return err
@@ -197,7 +200,7 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err := e.checkLiveLists(ctx); err != nil {
 		return err
 	}
-	return e.ask(ctx, e.checkCheckpoint)
+	return e.checkCheckpoint(ctx)
 }
 
 // checkAmendments checks the record of each amendment that the source's view has.
@@ -215,38 +218,59 @@ func (e *exam) checkAmendments(ctx context.Context) error {
 	return nil
 }
 
-// checkCheckpoint holds the checkpoint to a window that is as new, since a batch may have
-// come since the exam began. A view could take longer to arrive than the next batch does.
+// checkCheckpoint holds the checkpoint to the newest window. It may be ahead of that if the next batch is instant.
 func (e *exam) checkCheckpoint(ctx context.Context) error {
-	tip, _, err := e.client.Tip(ctx, "", 0)
-	if err != nil {
-		return err
-	}
-	note, err := e.client.UncheckedCheckpoint(ctx)
-	if err != nil {
-		return err
-	}
-	newest := e.top
-	if len(tip.Windows) > 0 && tip.Windows[0].Number > newest.Number {
-		if newest, err = e.client.Window(ctx, tip.Windows[0].Number); err != nil {
+	var c checkpoint
+	err := e.ask(ctx, func(ctx context.Context) (err error) {
+		if c, err = e.fetchCheckpoint(ctx); err != nil {
 			return err
 		}
+		instant := c.newest.Newest(e.Policy).At(c.newest.Number + 1).Instant
+		if c.log.End < c.newest.Size || c.log.End > c.newest.Size && !instant {
+			return stalef("its checkpoint has size %d, and its newest window %d", c.log.End, c.newest.Size)
+		}
+		return nil
+	})
+	if err != nil || c.log.End == c.newest.Size {
+		return err
 	}
-	size, err := e.client.CheckCheckpoint(note, newest)
-	for err == nil && size > newest.Size { // A batch may have come since the tip, too.
-		next, missing := e.client.Window(ctx, newest.Number+1)
+	return e.checkOpen(ctx, c.note, c.log, c.newest)
+}
+
+// A checkpoint is one that a quorum has signed, and its source's newest window.
+type checkpoint struct {
+	note   []byte
+	log    mtc.Subtree
+	newest *window.Signed
+}
+
+// fetchCheckpoint also gets a window that is as new, since a batch may have come since
+// the exam began. A view could take longer to arrive than the next batch does.
+func (e *exam) fetchCheckpoint(ctx context.Context) (c checkpoint, _ error) {
+	tip, _, err := e.client.Tip(ctx, "", 0)
+	if err != nil {
+		return c, err
+	}
+	if c.note, err = e.client.UncheckedCheckpoint(ctx); err != nil {
+		return c, err
+	}
+	if c.newest = e.top; len(tip.Windows) > 0 && tip.Windows[0].Number > e.top.Number {
+		if c.newest, err = e.client.Window(ctx, tip.Windows[0].Number); err != nil {
+			return c, err
+		}
+	}
+	c.log, err = e.client.CheckCheckpoint(c.note, c.newest)
+	for err == nil && c.log.End > c.newest.Size { // A batch may have come since the tip, too.
+		next, missing := e.client.Window(ctx, c.newest.Number+1)
 		if isAbsent(missing) {
 			break
 		} else if missing != nil {
-			return missing
+			return c, missing
 		}
-		newest = next
-		size, err = e.client.CheckCheckpoint(note, newest)
+		c.newest = next
+		c.log, err = e.client.CheckCheckpoint(c.note, next)
 	}
-	if err == nil && size != newest.Size {
-		return stalef("its checkpoint has size %d, and its newest window %d", size, newest.Size)
-	}
-	return e.accuse(err, nil, newest)
+	return c, e.accuse(err, nil, c.newest)
 }
 
 func (e *exam) checkTip(ctx context.Context) error {

@@ -15,22 +15,27 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A tree checks a source's tiles against the root in one window, as a stock
+// A tree checks a source's tiles against the root in one window or checkpoint, as a stock
 // tile client would: the partial tiles together give the root, and each full
 // tile is a hash in the tile above.
 type tree struct {
 	exam *exam
-	top  *window.Signed
+	log  mtc.Subtree
+	// Evidence rests on these.
+	windows    []*window.Signed
+	checkpoint []byte // nil if the root is a window's
 
 	mu    sync.Mutex
 	upper map[api.Tile][]byte // checked: the partial tiles, and some full ones above level 0
 }
 
-func newTree(e *exam, top *window.Signed) *tree { return &tree{exam: e, top: top} }
+func newTree(e *exam, top *window.Signed) *tree {
+	return &tree{exam: e, log: mtc.Subtree{End: top.Size, Hash: top.Root}, windows: []*window.Signed{top}}
+}
 
 // tile returns the tile of the tree at a level and index, with its width.
 func (t *tree) tile(level int, index uint64) api.Tile {
-	hashes := t.top.Size >> (8 * max(level, 0))
+	hashes := t.log.End >> (8 * max(level, 0))
 	return api.Tile{Level: level, Index: index, Width: int(min(hashes-min(hashes, index*bundle.Width), bundle.Width))}
 }
 
@@ -69,10 +74,10 @@ type chain map[string][]byte
 // rightEdge fetches and checks the partial tiles, if that has not been done,
 // and adds them to c. It needs mu.
 func (t *tree) rightEdge(ctx context.Context, c chain) (err error) {
-	edge, tiles := mtc.Edge{Size: t.top.Size}, make(map[api.Tile][]byte)
+	edge, tiles := mtc.Edge{Size: t.log.End}, make(map[api.Tile][]byte)
 	var last string
-	for level := (bits.Len64(t.top.Size) - 1) / 8; level >= 0; level-- {
-		tile := t.tile(level, t.top.Size>>(8*level)/bundle.Width)
+	for level := (bits.Len64(t.log.End) - 1) / 8; level >= 0; level-- {
+		tile := t.tile(level, t.log.End>>(8*level)/bundle.Width)
 		if tile.Width == 0 {
 			continue
 		}
@@ -89,7 +94,7 @@ func (t *tree) rightEdge(ctx context.Context, c chain) (err error) {
 			edge.Hashes, hashes = append(edge.Hashes, mtc.Root(hashes[:subtree])), hashes[subtree:]
 		}
 	}
-	if last != "" && edge.Root() != t.top.Root {
+	if last != "" && edge.Root() != t.log.Hash {
 		return &logclient.WrongError{Path: last, Served: c[last], Err: errors.New("the partial tiles do not give the signed root")}
 	}
 	const mostKept = 256
@@ -148,6 +153,9 @@ func (t *tree) leaves(ctx context.Context, c chain, index uint64) (hashes []mtc.
 // checkEntries checks an entry tile and the tiles above it, and returns them.
 func (t *tree) checkEntries(ctx context.Context, index uint64) (chain, error) {
 	c := make(chain)
+	if t.checkpoint != nil {
+		c[api.PathCheckpoint] = t.checkpoint
+	}
 	leaves, err := t.leaves(ctx, c, index)
 	if err == nil {
 		tile := t.tile(api.EntryLevel, index)
@@ -159,7 +167,7 @@ func (t *tree) checkEntries(ctx context.Context, index uint64) (chain, error) {
 			return err
 		})
 	}
-	return c, t.exam.accuse(err, c, t.top)
+	return c, t.exam.accuse(err, c, t.windows...)
 }
 
 // checkBundle checks the tiles of bundle i of w's own batch, and that they
@@ -176,7 +184,7 @@ func (t *tree) checkBundle(ctx context.Context, w *window.Signed, b *logclient.B
 	if count, root := b.Outline.Bundle(i); count > len(leaves) || mtc.Root(leaves[:count]) != root {
 		c[api.OutlinePath(b.Number)] = b.Outline.Marshal()
 		err := fmt.Errorf("the signed root of the log does not contain the signed head of batch %d", b.Number)
-		return t.exam.accuse(&logclient.WrongError{Path: path, Served: c[path], Err: err}, c, t.top, w)
+		return t.exam.accuse(&logclient.WrongError{Path: path, Served: c[path], Err: err}, c, t.windows[0], w)
 	}
 	return nil
 }

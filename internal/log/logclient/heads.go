@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -148,7 +149,8 @@ func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uin
 	if err != nil {
 		return 0, err
 	}
-	return c.CheckCheckpoint(note, windows...)
+	log, err := c.CheckCheckpoint(note, windows...)
+	return log.End, err
 }
 
 // UncheckedCheckpoint is for a caller that has yet to fetch the windows for CheckCheckpoint.
@@ -157,38 +159,38 @@ func (c *Client) UncheckedCheckpoint(ctx context.Context) ([]byte, error) {
 	return fetch(ctx, c, api.PathCheckpoint, (1+c.policy.Seats()+witnesses)*lineSize, unchecked)
 }
 
-// CheckCheckpoint is Checkpoint for one that has been fetched.
-func (c *Client) CheckCheckpoint(note []byte, windows ...*window.Signed) (uint64, error) {
+// CheckCheckpoint is Checkpoint for one that has been fetched. It returns the whole log.
+func (c *Client) CheckCheckpoint(note []byte, windows ...*window.Signed) (mtc.Subtree, error) {
 	for _, w := range windows {
 		c.known.add(w.Chain(c.policy))
 	}
-	size, err := checkCheckpoint(c.Chain().Newest(c.policy), note, windows)
+	log, err := checkCheckpoint(c.Chain().Newest(c.policy), note, windows)
 	if err != nil {
-		return 0, &WrongError{Path: api.PathCheckpoint, Served: note, Err: err}
+		return log, &WrongError{Path: api.PathCheckpoint, Served: note, Err: err}
 	}
-	return size, nil
+	return log, nil
 }
 
 // checkCheckpoint tries each policy in turn, since a checkpoint names none. One that
 // a window shows to have been replaced can vouch only for a smaller log.
-func checkCheckpoint(newest *policy.Policy, note []byte, windows []*window.Signed) (size uint64, firstErr error) {
+func checkCheckpoint(newest *policy.Policy, note []byte, windows []*window.Signed) (none mtc.Subtree, firstErr error) {
 	for p := range newest.History() {
 		size, root, err := window.VerifyCheckpoint(p, note)
 		for _, w := range windows {
 			switch {
 			case err != nil:
 			case w.Size == size && w.Root != root:
-				return 0, fmt.Errorf("a quorum cosigned it, but it has another root than window %d", w.Number)
+				return none, fmt.Errorf("a quorum cosigned it, but it has another root than window %d", w.Number)
 			case w.Size <= size && w.Under(newest).Revision() > p.Revision():
 				err = fmt.Errorf("its signers are not those in force since window %d", w.Number)
 			}
 		}
 		if err == nil {
-			return size, nil
+			return mtc.Subtree{End: size, Hash: root}, nil
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return 0, firstErr
+	return none, firstErr
 }
 
 // Raw returns the document at path, of at most limit bytes, if check passes it.

@@ -63,9 +63,20 @@ func (c cosigned) addsTo(kept map[seat]cosigned) bool {
 	return c.replaces(kept[c.seat()]) && (!c.ahead || seen.window != c.window || seen.Size < c.Size)
 }
 
-// SignersOf returns the operators that count as signers of an entry's compact certificate.
-func (s *Store) SignersOf(batch, index uint64) policy.Set {
-	return s.Signers(batch) | s.View().SignersOf(s.Policy(), index)
+// SignersOf returns the operators that count as signers of an entry's compact certificate, or that
+// will once its batch closes.
+func (s *Store) SignersOf(batch, index uint64) (signers policy.Set) {
+	if !s.Shown().Has(index) {
+		return s.Signers(batch) | s.View().SignersOf(s.Policy(), index)
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, c := range s.cosigned {
+		if !c.ahead && c.Size > index {
+			signers = signers.With(c.Operator)
+		}
+	}
+	return signers
 }
 
 // Cosign keeps those of some cosignatures that are their operators' largest. The caller has

@@ -81,17 +81,23 @@ func (s *Store) openBundleOf(b *openBatch, tile uint64) (*openedBundle, error) {
 	})
 }
 
-func (s *Store) readGrowing(b *openBatch, tile uint64, d *bundle.Decoder) (*bundle.Contents, error) {
+// readPage returns a full bundle of the open batch as it is stored, and its root.
+func (s *Store) readPage(b *openBatch, tile uint64) (_ []byte, root mtc.Hash, _ error) {
 	f, err := os.Open(s.growingPath(b.number))
 	if now := s.growing.Load(); err != nil && now != nil && now.number == b.number && now.closed != nil {
 		f, err = os.Open(s.batchPath(b.number, *now.closed))
 	}
 	if err != nil {
-		return nil, err
+		return nil, root, err
 	}
 	defer f.Close()
-	root, _ := b.part.Node(logtree.BundleHeight, tile)
+	root, _ = b.part.Node(logtree.BundleHeight, tile)
 	data, err := b.pages.slots[tile-b.start()/bundle.Width].read(f, root, nil)
+	return data, root, err
+}
+
+func (s *Store) readGrowing(b *openBatch, tile uint64, d *bundle.Decoder) (*bundle.Contents, error) {
+	data, root, err := s.readPage(b, tile)
 	if err != nil {
 		return nil, err
 	}

@@ -108,6 +108,11 @@ func (s *Store) openEntryTile(open *openBatch, tile uint64, width int) ([]byte, 
 	if tile*bundle.Width < open.start() {
 		return s.resize(nil, width), nil
 	}
+	if width == bundle.Width && tile*bundle.Width < open.tailStart() {
+		if data, _, err := s.readPage(open, tile); err == nil { // or the longer way says what is wrong
+			return data, nil
+		}
+	}
 	o, err := s.openBundleOf(open, tile)
 	if err != nil {
 		return nil, err

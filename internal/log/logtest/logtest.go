@@ -76,6 +76,9 @@ func FlipBit(t testing.TB, path string, fromEnd int) {
 type Log struct {
 	*Copy
 	Author *history.Author
+
+	open   *logstore.Log
+	slices uint64 // how many Grow has made
 }
 
 // New returns a log with batches of the given sizes, signed by all. The last

@@ -48,12 +48,13 @@ func (l *lookUp) certificate(der []byte) *result {
 	case err == nil && contradicted:
 		r.State = state{"bad", "Signed, but not in the log"}
 		r.Next = []string{"A quorum has signed it, but the log has another entry in its place, so too many operators are faulty. Keep it as evidence."}
+	case (err == nil || isUnsigned) && l.revoking(cert.Index):
+		l.revoked(r, window.Revocation{Batch: l.now.held})
 	case err == nil:
-		l.good(r, "Valid")
-		if batch >= l.now.held {
-			r.Next = append(r.Next, fmt.Sprintf("It verifies by its own signatures. Its entry shows here, and browsers accept its compact form, once batch %d is published. That closes at %s.",
-				batch, utc(l.now.policy.Close(batch))))
+		if l.good(r, "Valid"); batch >= l.now.held && r.Proof == nil {
+			r.Next = append(r.Next, "It verifies by its own signatures. Its entry is not in this copy of the log yet.")
 		}
+		l.awaitClose(r, batch)
 	case isUnsigned:
 		l.unusable(r, unsigned.Batch, unsigned.Validators, unsigned.Signers)
 	case errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid):
@@ -79,7 +80,7 @@ func (l *lookUp) place(cert *mtc.Certificate) (_ *result, contradicted bool) {
 			return l.describe(&cert.Entry, batch, draw(entry, cert.Index, head, cert.Proof)), false
 		}
 		if len(cert.Signatures) > 0 {
-			logged, head, proof, err := l.Store.Prove(batch, cert.Index)
+			logged, proof, err := l.prove(batch, head, cert.Index)
 			if contradicted = err == nil && !bytes.Equal(logged, entry); err == nil && !contradicted {
 				return l.describe(&cert.Entry, batch, draw(entry, cert.Index, head, proof)), false
 			}
@@ -91,13 +92,13 @@ func (l *lookUp) place(cert *mtc.Certificate) (_ *result, contradicted bool) {
 // entry shows the live entry at an index of the log.
 func (l *lookUp) entry(index uint64) *result {
 	lacking := &result{code: http.StatusServiceUnavailable, Heading: "Log entry"}
-	batch, _, ok := l.subtreeOf(index)
+	batch, head, ok := l.subtreeOf(index)
 	if w := l.Store.Latest(); !ok && l.now.behind() && (w == nil || index >= w.Size) {
 		return l.cannotTell(lacking, l.now.lag())
 	} else if !ok {
-		return failure(http.StatusNotFound, fmt.Sprintf("No live batch has an entry %d", index))
+		return failure(http.StatusNotFound, fmt.Sprintf("No live batch has an entry %d", index), l.unseen()...)
 	}
-	b, head, proof, err := l.Store.Prove(batch, index)
+	b, proof, err := l.prove(batch, head, index)
 	if err != nil {
 		return l.cannotTell(lacking, fmt.Sprintf("It has yet to copy batch %d.", batch))
 	}
@@ -116,7 +117,8 @@ func (l *lookUp) entry(index uint64) *result {
 		r.State = state{"bad", "Expired"}
 	} else {
 		l.good(r, "In the log, and signed by its validators")
-		if w := l.Store.Latest(); l.KeyOf == nil && w.FormatOf(w.First()) != window.Format3 && len(w.Revoked().Keys()) > 0 {
+		l.awaitClose(r, batch)
+		if w := l.Store.Latest(); l.KeyOf == nil && w != nil && w.FormatOf(w.First()) != window.Format3 && len(w.Revoked().Keys()) > 0 {
 			r.Next = append(r.Next, "The log has only a hash of its key, which cannot show that the key's negation is listed as compromised. Paste the certificate to check that too.")
 		}
 	}
@@ -125,12 +127,37 @@ func (l *lookUp) entry(index uint64) *result {
 
 // revocation reports whether an entry is revoked, and how.
 func (o *Options) revocation(index uint64, entry *mtc.Entry) (window.Revocation, bool) {
-	return o.Store.Latest().RevocationOfEither(index, entry.KeyHash, func() []byte {
-		if o.KeyOf == nil {
-			return nil
+	var open uint64
+	if w := o.Store.Latest(); w != nil {
+		how, revoked := w.RevocationOfEither(index, entry.KeyHash, func() []byte {
+			if o.KeyOf == nil {
+				return nil
+			}
+			return o.KeyOf(index)
+		})
+		if open = w.Number + 1; revoked {
+			return how, true
 		}
-		return o.KeyOf(index)
-	})
+	}
+	return window.Revocation{Batch: open}, o.revoking(index)
+}
+
+func (o *Options) revoking(index uint64) bool { return o.Revoking != nil && o.Revoking(index) }
+
+// awaitClose says when an entry of the open batch gets its compact form.
+func (l *lookUp) awaitClose(r *result, batch uint64) {
+	if batch >= l.now.held {
+		r.Next = append(r.Next, fmt.Sprintf("Browsers need its compact form, which it has once batch %d is published. That closes at %s.", batch, utc(l.now.policy.Close(batch))))
+	}
+}
+
+// unseen says, at a mirror, that valid certificates may be in no batch here.
+func (l *lookUp) unseen() []string {
+	if l.Operator != nil || !l.now.policy.Instant {
+		return nil
+	}
+	return []string{fmt.Sprintf("Certificates issued since %s show here once batch %d has closed. An operator's page has them now.",
+		utc(l.now.policy.Opening(l.now.held)), l.now.held)}
 }
 
 // good gives a certificate the answer that only the newest window of a sound log can bear out.
@@ -149,7 +176,10 @@ func (l *lookUp) good(r *result, text string) {
 func (l *lookUp) revoked(r *result, how window.Revocation) {
 	when := fmt.Sprintf("batch %d, which closed at %s", how.Batch, utc(l.now.policy.Close(how.Batch)))
 	r.State, r.Next = state{"bad", "Revoked"}, []string{"It was revoked in " + when + ". That is final: request a new certificate."}
-	if how.Key {
+	if how.Batch >= l.now.held {
+		r.Next = []string{fmt.Sprintf("The operators have revoked it, and relying parties refuse it once batch %d closes at %s. That is final: request a new certificate.",
+			how.Batch, utc(l.now.policy.Close(how.Batch)))}
+	} else if how.Key {
 		r.Next = []string{"Its key was listed as compromised in " + when + ". Make a new key, and request a certificate for that."}
 	}
 }
@@ -171,12 +201,23 @@ func (l *lookUp) unusable(r *result, batch uint64, validators, signers policy.Se
 	r.Next = []string{why, "An operator signs as soon as it is back. Until then, keep serving the site's last certificate."}
 }
 
-// subtreeOf returns the live batch that holds an index of the log, and where the entry's proof leads.
+// subtreeOf returns the live or open batch that holds an index of the log, and where the entry's proof leads.
 func (l *lookUp) subtreeOf(index uint64) (batch uint64, head mtc.Subtree, ok bool) {
+	if open := l.Store.Shown(); open.Has(index) {
+		return open.Batch, open.Log(), true
+	}
 	if w := l.Store.Latest(); w != nil {
 		return w.SubtreeOf(index)
 	}
 	return 0, head, false
+}
+
+// prove returns an entry, and its proof to the head that subtreeOf gave.
+func (l *lookUp) prove(batch uint64, head mtc.Subtree, index uint64) ([]byte, []mtc.Hash, error) {
+	if entry, to, proof, err := l.Store.Prove(batch, index); to == head || head.Start > 0 {
+		return entry, proof, err
+	}
+	return l.Store.ProveIn(index, head.End)
 }
 
 // describe shows an entry whose proof leads to the head of batch.
@@ -187,6 +228,7 @@ func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 		{Label: "Place", Value: fmt.Sprintf("entry %d, in batch %d", proof.Index, batch)},
 		{Label: "Key SHA-256", Value: entry.KeyHash.String(), Code: true},
 	}}
+	proof.Open = batch >= l.now.held
 	signers := l.Store.SignersOf(batch, proof.Index)
 	for _, op := range l.now.newest.At(batch).Operators {
 		row := verdictRow{Operator: op, Verdict: state{"plain", "not a validator"}, Signed: state{"bad", "not signed"}}

@@ -70,10 +70,7 @@ func (now *situation) whyStopped() []string {
 	if now.own != nil && now.heard == 1 && running <= 1 {
 		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
 	}
-	if now.those(up, impaired, failing).Len() >= p.Quorum {
-		return append(why, "Certificates that are already issued stay valid. Batches may still close, and reject requests with a receipt for lack of verdicts.")
-	}
-	return append(why, "Certificates that are already issued stay valid, and requests with a receipt are kept.")
+	return append(why, "Certificates that are already issued stay valid. Clients that keep running get theirs once it resumes.")
 }
 
 // age ends a sentence on how long something has lasted.

@@ -90,7 +90,13 @@ func (l *lookUp) name(ctx context.Context) *result {
 		r.State = state{"plain", "No older entry for this name"}
 	default:
 		r.State = state{"plain", "No entry for this name"}
-		r.Next = []string{"No certificate that is still valid covers it. A request that is pending or was rejected is not in the log: look it up by its ID."}
+		r.Next = []string{"A request that is pending or was rejected is not in the log: look it up by its ID, at the operator that it was sent to."}
+		if l.unseen() == nil {
+			r.Next[0] = "No certificate that is still valid covers it. " + r.Next[0]
+		}
+	}
+	if unseen := l.unseen(); unseen != nil && l.query.before == nil {
+		r.Next, r.Elsewhere = append(unseen, r.Next...), l.now.elsewhere(l.query.link())
 	}
 	return r
 }

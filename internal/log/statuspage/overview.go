@@ -16,6 +16,7 @@ type overview struct {
 	Close   time.Time // the next
 	Left    float64   // seconds until then
 	Stopped bool      // so that close will bring nothing
+	Open    *openRow  // nil unless readers see entries of the open batch
 
 	// The rest is empty before the first batch.
 	Newest      *batchRow
@@ -38,6 +39,13 @@ type batchRow struct {
 	Signers []signer // every operator
 }
 
+// An openRow is the open batch, as of its newest slice.
+type openRow struct {
+	Batch, Size uint64
+	Time        time.Time
+	Signers     policy.Set
+}
+
 type signer struct {
 	policy.Operator
 	Signed bool
@@ -47,6 +55,9 @@ func (s *Page) overview(now *situation) *overview {
 	p, latest := now.policy, s.Store.Latest()
 	o := &overview{Close: p.Close(p.OpenBatch(now.time)), Stopped: now.stopped() || now.heard == 0}
 	o.Left = o.Close.Sub(now.time).Seconds()
+	if open := s.Store.Shown(); open != nil {
+		o.Open = &openRow{open.Batch, open.Size - open.Start, time.UnixMilli(open.Time), open.Signers()}
+	}
 	if latest == nil {
 		return o
 	}

@@ -19,6 +19,7 @@ type drawing struct {
 	Index  uint64
 	Height int
 	Head   mtc.Hash
+	Open   bool   // the head is a slice's
 	Steps  []step // from the top
 }
 

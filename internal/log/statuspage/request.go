@@ -23,7 +23,7 @@ const (
 	askTimeout = 6 * time.Second
 )
 
-const needsReceipt = "A request with no receipt may be forgotten. Keep your client running until it has one, or send the request again."
+const keepRunning = "Nothing is promised until the request is in the log. Keep your client running, or send the request again."
 
 // An account is one operator's word on a request.
 type account struct {
@@ -38,24 +38,27 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 	switch {
 	case errors.Is(a.err, api.ErrUnknown):
 		r = failure(http.StatusNotFound, "No such request is known",
-			"If it was refused, the reason is in your client's output or log, and nowhere else: a request that got no receipt is not kept. Fix the cause, and send it again.",
+			"It is not in the log. Only the operator that it was sent to knows a request that is pending or was rejected, and only for a while. The reason is also in your client's output or log: fix the cause, and send it again.",
 			"A key that is listed as compromised is refused every time: make a new one.", "If it has a receipt, check the ID.")
+		if l.Operator != nil {
+			r.Elsewhere = l.now.elsewhere(l.query.link())
+		}
 	case errors.Is(a.err, api.ErrExpired):
 		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
 	case a.err != nil:
 		r = &result{code: http.StatusServiceUnavailable, State: state{"wait", "No operator can answer just now"}, Elsewhere: l.now.elsewhere(l.query.link())}
-		r.Next = []string{"Only operators know requests. This page will ask again.", needsReceipt}
+		r.Next = []string{"Only operators know requests. This page will ask again.", keepRunning}
 		if l.Operator != nil {
 			r.State.Text, r.Next[0] = "This operator cannot answer just now", "Why: "+api.NewProblem(a.err).Detail+". This page will ask again."
 		}
 	default:
-		r = l.outcome(id, a)
+		r = l.outcome(a)
 	}
 	r.Heading, r.Facts = "Request", append(r.Facts, fact{Label: "Request ID", Value: id.String(), Code: true})
 	return r
 }
 
-func (l *lookUp) outcome(id request.ID, a account) *result {
+func (l *lookUp) outcome(a account) *result {
 	status, r := a.status, &result{code: http.StatusOK}
 	switch {
 	case len(status.Certificate) > 0:
@@ -63,7 +66,7 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 	case status.State == api.Included && len(status.Entries) > 0:
 		r = l.entry(status.Entries[len(status.Entries)-1].Index)
 		if r.Elsewhere == nil && r.State.Class == "wait" {
-			r.Next = append(r.Next[:1], l.nextForUnusable(status))
+			r.Next = append(r.Next[:1], nextForUnusable(status))
 		}
 	case status.State == api.Revoked:
 		r.State, r.Next = state{"good", "The revocation is done"}, []string{status.Detail}
@@ -72,9 +75,9 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 	case status.State == api.Rejected:
 		r.State, r.Next = state{"bad", "Rejected"}, l.nextForRejected(status)
 	default:
-		r.State, r.Next = state{"wait", "Pending"}, l.nextForPending(id, status)
+		r.State, r.Next = state{"wait", "Pending"}, l.nextForPending(status)
 		if l.now.stopped() {
-			r.Next = append(r.Next, needsReceipt)
+			r.Next = append(r.Next, keepRunning)
 		}
 	}
 	if r.Proof == nil {
@@ -88,8 +91,8 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 	return r
 }
 
-func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
-	p, batch := l.now.policy, max(l.now.published, id.Batch())
+func (l *lookUp) nextForPending(status *api.Status) []string {
+	p := l.now.policy
 	var yes, no int
 	for _, v := range status.Verdicts {
 		if v.Yes {
@@ -98,11 +101,11 @@ func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
 			no++
 		}
 	}
-	when := fmt.Sprintf("when batch %d is published, just after it closes at %s (in %s)", batch, utc(p.Close(batch)), about(p.Close(batch).Sub(l.now.time)))
+	when, batch := "within seconds", p.OpenBatch(l.now.time)
 	if l.now.stopped() {
 		when = "once issuance resumes"
-	} else if p.Close(batch).Before(l.now.time) {
-		when = fmt.Sprintf("when batch %d, which has closed, is published", batch)
+	} else if !p.Instant && !status.Revokes {
+		when = fmt.Sprintf("when batch %d is published, just after it closes at %s (in %s)", batch, utc(p.Close(batch)), about(p.Close(batch).Sub(l.now.time)))
 	}
 	due, leave := "certificate", "Leave the challenge responses up until you have it."
 	if status.Revokes {
@@ -110,13 +113,13 @@ func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
 	}
 	switch {
 	case no > p.Faults():
-		return append([]string{fmt.Sprintf("%d operators have said no, so it will be rejected %s.", no, when)}, fixes(status.Verdicts)...)
+		return append([]string{fmt.Sprintf("%d operators have said no, so it will be rejected.", no)}, fixes(status.Verdicts)...)
 	case yes >= p.Quorum:
 		return []string{fmt.Sprintf("%d operators have validated it, and it takes %d. The %s is due %s.", yes, p.Quorum, due, when), leave}
 	}
 	return append([]string{
 		fmt.Sprintf("It takes %d operators to validate it, and %d have so far. With enough, the %s is due %s.", p.Quorum, yes, due, when),
-		"A request gets two batches, and is then rejected. Leave the challenge responses up.",
+		"The operators try again for some minutes, and then it is rejected. Leave the challenge responses up.",
 	}, fixes(status.Verdicts)...)
 }
 
@@ -131,17 +134,16 @@ func (l *lookUp) nextForRejected(status *api.Status) []string {
 	return slices.Concat([]string{status.Detail}, next, []string{"Then send a new request. This one is not tried again."})
 }
 
-func (l *lookUp) nextForUnusable(status *api.Status) string {
+func nextForUnusable(status *api.Status) string {
 	if status.LastChancePassed {
 		return "It will not be entered again. Send a new request, unless one of them is about to return."
 	}
-	next := l.now.policy.Close(l.now.policy.OpenBatch(l.now.time))
-	return fmt.Sprintf("Or, if another operator validates the site, it is entered again at the next close, %s. Leave the challenge responses up.", utc(next))
+	return "Or it is entered again, if another operator validates the site. Keep your client running, and leave the challenge responses up."
 }
 
-// ask returns an operator's account. Outcomes are not in the log, so a mirror asks
-// every operator if need be, those that are up first. It takes the first status,
-// and believes that there is none only from more than may be lying.
+// ask returns an operator's account. Requests are not in the log, so a mirror asks
+// every operator if need be, those that are up first. It takes the first status. Only one
+// may have that, so it believes that there is none once all have had their time, and more than may be lying say so.
 func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 	if l.Operator != nil {
 		statuses, errs := l.Operator.Status(ctx, id)
@@ -154,7 +156,8 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
 	queue := append(first, rest...)
 
-	accounts, denials := make(chan account, len(queue)), 0
+	accounts := make(chan account, len(queue))
+	var denials []account
 	for waiting := 0; waiting+len(queue) > 0; {
 		var again <-chan time.Time
 		if len(queue) > 0 {
@@ -169,12 +172,15 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 		case a := <-accounts:
 			waiting--
 			if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
-				denials++
+				denials = append(denials, a)
 			}
-			if a.err == nil || denials > l.now.policy.Faults() {
+			if a.err == nil {
 				return a
 			}
 		}
+	}
+	if f := l.now.policy.Faults(); len(denials) > f {
+		return denials[f]
 	}
 	return account{err: &api.RetryError{}}
 }

@@ -88,19 +88,15 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 	found := &search{Name: name, wanted: nameindex.Covering(name), left: allowed}
 	defer func() { s.budget.ReserveN(time.Now(), allowed-found.left) }()
 
-	w := s.store.Latest()
-	if w == nil {
-		return found, nil
-	}
-	for i, head := range slices.Backward(w.Batches) {
-		if head.Start >= before {
+	for _, b := range slices.Backward(s.shelves()) {
+		if b.Start >= before {
 			continue
 		}
-		found.Oldest = w.First() + uint64(i)
+		found.Oldest = b.number
 		if !found.Read {
 			found.Read, found.Newest = true, found.Oldest
 		}
-		if err := s.searchBatch(found, found.Oldest, head, before); err != nil {
+		if err := s.searchBatch(found, b, before); err != nil {
 			found.Unread++
 		}
 		if found.Before > 0 || ctx.Err() != nil {
@@ -110,22 +106,53 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 	return found, ctx.Err()
 }
 
+// A shelf is a batch that can be searched. The open one has no hash.
+type shelf struct {
+	mtc.Subtree
+	number uint64
+	open   *logstore.Shown
+}
+
+// shelves returns the live batches and the open one, oldest first.
+func (s *searcher) shelves() (all []shelf) {
+	open, w := s.store.Shown(), s.store.Latest() // in this order, or a close between them would hide a batch
+	if w != nil {
+		for i, head := range w.Batches {
+			all = append(all, shelf{Subtree: head, number: w.First() + uint64(i)})
+		}
+	}
+	if open != nil && (w == nil || open.Batch > w.Number) {
+		all = append(all, shelf{mtc.Subtree{Start: open.Start, End: open.Size}, open.Batch, open})
+	}
+	return all
+}
+
 // searchBatch sets found.Before if the page fills up.
-func (s *searcher) searchBatch(found *search, number uint64, head mtc.Subtree, before uint64) error {
-	bundles, indexed := s.index.Bundles(number, head, found.wanted[:]...)
-	for i := 0; !indexed && i < bundle.Count(head); i++ {
+func (s *searcher) searchBatch(found *search, b shelf, before uint64) error {
+	if b.open != nil {
+		return s.searchBundles(found, b, before, s.index.OpenBundles(b.open, found.wanted[:]...), func(_ []byte, i int) ([]byte, error) {
+			first := b.Start + uint64(i)*bundle.Width
+			return s.store.EntryTile(first/bundle.Width, int(min(b.End-first, bundle.Width)))
+		})
+	}
+	bundles, indexed := s.index.Bundles(b.number, b.Subtree, found.wanted[:]...)
+	for i := 0; !indexed && i < bundle.Count(b.Subtree); i++ {
 		bundles = append(bundles, i)
 	}
 	if len(bundles) == 0 {
 		return nil
 	}
-	batch, err := s.store.OpenBatch(number)
+	batch, err := s.store.OpenBatch(b.number)
 	if err != nil {
 		return err
 	}
 	defer batch.Close()
+	return s.searchBundles(found, b, before, bundles, batch.Append)
+}
+
+func (s *searcher) searchBundles(found *search, b shelf, before uint64, bundles []int, read func(to []byte, i int) ([]byte, error)) (err error) {
 	for _, i := range slices.Backward(bundles) {
-		first := batch.Head.Start + uint64(i)*bundle.Width
+		first := b.Start + uint64(i)*bundle.Width
 		if first >= before || found.Before > 0 {
 			continue
 		}
@@ -134,10 +161,10 @@ func (s *searcher) searchBatch(found *search, number uint64, head mtc.Subtree, b
 			return nil
 		}
 		found.left--
-		if s.data, err = batch.Append(s.data[:0], i); err != nil {
+		if s.data, err = read(s.data[:0], i); err != nil {
 			return err
 		}
-		if err := s.searchBundle(found, number, first, before); err != nil {
+		if err := s.searchBundle(found, b.number, first, before); err != nil {
 			return err
 		}
 	}

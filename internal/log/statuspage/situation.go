@@ -58,7 +58,7 @@ type situation struct {
 }
 
 // survey asks the operators how they are. An operator's links do not tell it that:
-// a peer that can give no verdict still sends heartbeats.
+// a peer that can give no verdict is still heard from.
 // It uses no report that was asked for before since.
 func (s *Page) survey(since time.Time) *situation {
 	now := &situation{policy: s.inForce(), newest: s.Store.Policy(), published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}

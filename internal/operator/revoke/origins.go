@@ -33,7 +33,7 @@ type issuance struct {
 type tracer struct {
 	window  *window.Window
 	slices  *origins.Origins
-	archive *archive.Reader // nil if the log was founded in format 3
+	archive *archive.Reader // nil once every live batch is of format 3
 }
 
 // trace returns a tracer, which the caller must close.
@@ -42,7 +42,7 @@ func (o Origins) trace(w *window.Window) (*tracer, error) {
 	if t.slices == nil {
 		return nil, logstore.ErrNotYet
 	}
-	if firstSliced(w) > 0 {
+	if hasArchived(w) {
 		t.archive = o.Archive.NewReader()
 	}
 	return t, nil
@@ -64,6 +64,9 @@ func firstSliced(w *window.Window) uint64 {
 	}
 	return w.Number + 1
 }
+
+// hasArchived reports whether a live batch is of an earlier format.
+func hasArchived(w *window.Window) bool { return w != nil && w.First() < firstSliced(w) }
 
 // live returns the first index that has not expired, and the first that no window has.
 func (t *tracer) live() (first, open uint64) {
@@ -151,7 +154,7 @@ func (t *tracer) byID(id request.ID) (*request.Request, error) {
 		record, err := t.slices.RequestOf(found.Entries[0].Index)
 		return record.Request, err
 	}
-	if err != nil || id.Batch() >= firstSliced(t.window) {
+	if err != nil || t.archive == nil || id.Batch() >= firstSliced(t.window) {
 		return nil, err
 	}
 	of := &issuance{id: id}
@@ -164,7 +167,7 @@ func (t *tracer) byID(id request.ID) (*request.Request, error) {
 // repeated returns the indexes of each request that has several entries, of which some may have
 // expired, and the batches for which it cannot tell. A request may come twice, once with all.
 func (t *tracer) repeated() (groups [][]uint64, unread []uint64, err error) {
-	if t.archive != nil && t.window.First() < firstSliced(t.window) {
+	if t.archive != nil {
 		if groups, unread, err = t.archive.Reentered(t.window, t.window.First()); err != nil {
 			return nil, nil, err
 		}
@@ -182,21 +185,13 @@ func withSliced(w *window.Window, o *origins.Origins, groups [][]uint64, unread 
 	return slices.Concat(groups, more), unread, err
 }
 
-// Folders are where a data directory has its [Origins].
-type Folders struct{ Archive, Recent, Requests string }
-
-// Repeated reads folders that may be in use. It returns the indexes of each request that has several
-// entries, and the batches for which it cannot tell. w is the log's newest window, or nil.
-func (f Folders) Repeated(log *logstore.Store, w *window.Window) (groups [][]uint64, unread []uint64, err error) {
-	if firstSliced(w) > 0 && w.First() < firstSliced(w) {
-		if groups, unread, err = archive.Reentered(f.Archive, log, w, w.First()); err != nil {
+// Repeated returns the indexes of each request that has several entries, and the batches for which
+// it cannot tell. The archive's folder may be in use. w is the log's newest window, or nil.
+func Repeated(log *logstore.Store, w *window.Window, archived string, o *origins.Origins) (groups [][]uint64, unread []uint64, err error) {
+	if hasArchived(w) {
+		if groups, unread, err = archive.Reentered(archived, log, w, w.First()); err != nil {
 			return nil, nil, err
 		}
 	}
-	archived, lacking := groups, unread
-	err = origins.Inspect(log.Policy(), f.Recent, f.Requests, func(o *origins.Origins) (err error) {
-		groups, unread, err = withSliced(w, o, archived, lacking)
-		return err
-	})
-	return groups, unread, err
+	return withSliced(w, o, groups, unread)
 }
