@@ -2,18 +2,14 @@ package decision
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
-	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -33,25 +29,25 @@ func TestANoticeLeavesTimeForEveryTimer(t *testing.T) {
 	}
 }
 
+func order(script *originstest.Script, name string) *request.Request {
+	key := ordertest.NewKey(fmt.Sprint(script.State.Size())).SPKI
+	return &request.Request{Batch: script.State.Batch(), Method: request.HTTP01, Account: key, Key: key, Names: []string{name}}
+}
+
 func TestSitesAreNamedAndRenewalsCounted(t *testing.T) {
-	p, keys := policytest.New(policy.Policy{}, 7)
-	data, script, author := t.TempDir(), tallytest.New(p), &history.Author{Policy: p, Keys: keys}
-	logtest.Must(t, os.Mkdir(datadir.Layout(data).Log, 0o700))
-	log := logtest.Open(t, datadir.Layout(data).Log, p, logstore.Config{})
+	p, _ := policytest.New(policy.Policy{}, 7)
+	script := originstest.New(t, p)
 	issue := func(name string) uint64 {
-		key := ordertest.NewKey(fmt.Sprint(script.Open())).SPKI
-		script.Say(&request.Request{Batch: script.Open(), Method: request.HTTP01, Account: key, Key: key, Names: []string{name}}, p.Members())
-		r := script.Close()
-		logtest.Must(t, author.Publish(log.Store, r.Window, r.Bundles, p.Members()))
-		return r.Window.Head().Start
+		defer script.Close()
+		return script.Enter(order(script, name))
 	}
 	issue("absent.test") // An older certificate is no renewal.
 	prompt, absent := issue("prompt.test"), issue("absent.test")
 	issue("sound.test")
-	issue("prompt.test")
+	script.Enter(order(script, "prompt.test")) // The open batch counts.
 
 	d := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(prompt), revocation.One(absent)}, nil)}
-	got, err := Sites(p, d, data, false)
+	got, err := Sites(p, d, script.Data, false)
 	want := fmt.Sprintf(`Live certificates that it covers: 2
   %d prompt.test (renewed)
   %d absent.test

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -14,20 +13,23 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func TestALaterNoticeReplacesOneThatStartsAfterIt(t *testing.T) {
-	l, data := logtest.New(t, 2), t.TempDir()
-	logtest.Must(t, os.Symlink(l.Dir, datadir.Layout(data).Log))
-	board := revoke.OpenBoard(nil, filepath.Join(data, revoke.NoticeFile), l.Store, logtest.Logger(t))
+	p, _ := policytest.New(policy.Policy{}, 7)
+	l := originstest.New(t, p)
+	l.Enter(order(l, "a.test"))
+	l.Close()
+	board := revoke.OpenBoard(nil, filepath.Join(l.Data, revoke.NoticeFile), l.Store, logtest.Logger(t))
 	draft := func(startIn time.Duration) *request.Decision {
-		d, err := Draft{Data: data, Batches: []string{"0"}, Notice: true, Start: time.Now().Add(startIn), Notes: io.Discard}.Make(l.Policy())
+		d, err := Draft{Data: l.Data, Batches: []string{"0"}, Notice: true, Start: time.Now().Add(startIn), Notes: io.Discard}.Make(p)
 		logtest.Must(t, err)
 		for number := 1; number <= 5; number++ {
-			logtest.Must(t, d.Approve(l.Policy(), number, policytest.Keys(number, 0).Cosign))
+			logtest.Must(t, d.Approve(p, number, policytest.Keys(number, 0).Cosign))
 		}
 		return d
 	}
@@ -40,17 +42,11 @@ func TestALaterNoticeReplacesOneThatStartsAfterIt(t *testing.T) {
 	}
 	planned := draft(72 * time.Hour)
 	if !takes(planned) || !planned.Outranks.IsZero() {
-		t.Fatal("the first notice is refused, or earlier releases cannot read it")
-	}
-	if !revoke.EarlierReleasesRead(filepath.Join(data, revoke.NoticeFile)) {
-		t.Error("the first notice would stop a downgrade")
+		t.Fatal("the first notice is refused, or claims to outrank another")
 	}
 	urgent := draft(time.Hour)
 	if !takes(urgent) || takes(planned) || !takes(draft(0)) || takes(urgent) {
 		t.Fatal("a later notice is refused, or an earlier one comes back")
-	}
-	if revoke.EarlierReleasesRead(filepath.Join(data, revoke.NoticeFile)) {
-		t.Error("a downgrade would drop the third notice")
 	}
 	answer := httptest.NewRecorder()
 	if board.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, api.NoticePath(urgent), nil)); answer.Body.String() == "{}" {

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"strings"
 
 	"github.com/lantern-trust/lantern/bundle"

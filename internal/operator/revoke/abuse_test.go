@@ -10,7 +10,6 @@ import (
 	"math/big"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -20,13 +19,8 @@ func TestARevocationCannotBePadded(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, strangers := w.issue("other", "other", "b.test")
 		_, another := w.issue("other", "other", "c.test")
-		twice := w.order("owner", "site", "a.test")
-		w.Say(twice, five)
-		one := w.next()
-		w.Absent = 1 << 1
-		w.Say(twice, seven)
-		two := w.next()
-		w.Absent = 0
+		twice, one := w.issue("owner", "site", "a.test")
+		two := w.Enter(twice)
 		for w.Judge.Log.Latest().Batches[0].Start < two {
 			w.next()
 		}
@@ -61,10 +55,7 @@ func TestAListedKeyIsRefusedInEveryForm(t *testing.T) {
 
 		list := revocation.New(nil, []mtc.Hash{sha256.Sum256(usual), sha256.Sum256(listedPoint)})
 		decision := &request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}
-		w.Say(decision, seven)
-		for w.next(); tally.FirstUnseen(subject(usual).ID(w.Policy)) <= decision.Batch; {
-			w.next()
-		}
+		w.Grant(decision)
 		w.want(subject(negated), "compromised")
 		for _, key := range [][]byte{usual, unusual, listedPoint, negated} {
 			if v := w.ScreenKey(key); v.Problem != request.BadPublicKey {

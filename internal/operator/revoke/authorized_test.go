@@ -49,28 +49,10 @@ func TestValidAuthorizationsShowControl(t *testing.T) {
 	})
 }
 
-func TestRevocationIsPendingUntilItsBatchesAreOut(t *testing.T) {
-	inWorld(t, func(w *world) {
-		screened, first := w.issue("owner", "site", "a.test")
-		held, second := w.issue("owner", "site", "b.test")
-		w.Screen(w.revocation("owner", screened, first))
-		if !w.IsPending(first) || w.IsPending(second) {
-			t.Errorf("at the front door: %v and %v", w.IsPending(first), w.IsPending(second))
-		}
-		w.want(w.revocation("owner", held, second), "")
-		for batch := range 4 {
-			if w.IsPending(second) != (batch < 3) {
-				t.Errorf("after %d batches it is %v", batch, w.IsPending(second))
-			}
-			w.next()
-		}
-	})
-}
-
 func TestListedKeyAsksForNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, index := w.issue("owner", "site", "a.test")
-		w.Say(w.revocation("site", site, index, sha256.Sum256(key("site"))), seven)
+		w.Grant(w.revocation("site", site, index, sha256.Sum256(key("site"))))
 		w.next()
 		r := w.order("site", "fresh", "b.test")
 		r.Method = request.HTTP01
@@ -102,17 +84,5 @@ func TestSignerThatTheCopyLacksIsAskedAbout(t *testing.T) {
 		}
 		w.Accounts = &staleRecords{records: records{}, missed: missed}
 		w.want(w.revocation("heir", site, index), "")
-	})
-}
-
-func TestEveryCertificateOfAKeyThatIsToBeListedIsPending(t *testing.T) {
-	inWorld(t, func(w *world) {
-		site, index := w.issue("owner", "site", "a.test")
-		_, same := w.issue("owner", "site", "b.test")
-		_, other := w.issue("owner", "other", "c.test")
-		w.want(w.revocation("site", site, index, sha256.Sum256(key("site"))), "")
-		if !w.IsPending(same) || w.IsPending(other) {
-			t.Errorf("with that key: %v; with another: %v", w.IsPending(same), w.IsPending(other))
-		}
 	})
 }

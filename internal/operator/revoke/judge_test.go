@@ -18,34 +18,26 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
-	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
-	"github.com/lantern-trust/lantern/window"
 )
 
-const five, seven policy.Set = 0b111110, 0b11111110
-
-// A world is a judge with a real log and archive, on fake time.
+// A world is a judge with real stores, on fake time.
 type world struct {
 	*testing.T
 	*Judge
-	*tallytest.Script
+	*originstest.Script
 	author  *history.Author
-	dir     string
 	records records
 	site    request.Verdict // what every challenge comes to
-	mu      sync.Mutex      // for Stored
 }
 
 type records map[string]account.Record
@@ -69,27 +61,25 @@ func must[T any](value T, err error) T {
 func key(name string) []byte { return ordertest.NewKey(name).SPKI }
 
 func inWorld(t *testing.T, test func(*world)) {
-	inWorldOf(t, policy.Policy{Period: time.Minute, WindowLength: 32}, test)
+	inWorldOf(t, policy.Policy{Period: time.Minute, WindowLength: 32, Instant: true}, test)
 }
 
 func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		p, keys := policytest.New(policy.Policy{Lifetime: 3, Start: time.Now(), Period: shape.Period, WindowLength: shape.WindowLength}, 7)
-		w := &world{T: t, Script: tallytest.New(p), author: &history.Author{Policy: p, Keys: keys}, dir: t.TempDir(), records: records{}}
-		logger := slog.New(slog.DiscardHandler)
-		store := must(logstore.Open(t.TempDir(), p, logstore.Config{}, logger))
+		shape.Start = time.Now()
+		p, keys := policytest.New(shape, 7)
+		w := &world{T: t, Script: originstest.New(t, p), author: &history.Author{Policy: p, Keys: keys}, records: records{}}
+		store, logger := w.Store, slog.New(slog.DiscardHandler)
 		w.Judge = New(Options{
 			Log: store, Accounts: w.records, Now: time.Now, Logger: logger,
 			Names:    must(nameindex.Open(t.TempDir(), true, store, logger)),
 			Board:    sure(OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger)),
 			Validate: func(job validate.Job) { job.Done(w.site) },
-			Archive: must(archive.Open(archive.Options{
-				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
-			})),
+			Origins:  Origins{Slices: func() *origins.Origins { return w.Slices }},
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		for _, run := range []func(context.Context) error{w.Judge.Run, w.Archive.Run, w.Names.Run} {
+		for _, run := range []func(context.Context) error{w.Judge.Run, w.Names.Run} {
 			running.Go(func() { _ = run(ctx) })
 		}
 		defer running.Wait()
@@ -99,40 +89,17 @@ func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 	})
 }
 
-func (w *world) read(name mtc.Hash) ([]byte, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.Stored[name] == nil {
-		return nil, wal.ErrNotFound
-	}
-	return w.Stored[name], nil
-}
+func (w *world) Open() uint64 { return w.Store.Count() }
 
-func (w *world) Say(r *request.Request, yes policy.Set) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.Script.Say(r, yes)
-}
-
-func (w *world) tally() *tally.Result {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.Close()
-}
-
-func (w *world) publish(r *tally.Result) {
-	if err := errors.Join(w.Judge.Log.StageRevocations(r.Window.Number, r.Revocations), w.author.Publish(w.Judge.Log, r.Window, r.Bundles, seven)); err != nil {
-		w.Fatal(err)
-	}
-}
-
-// next publishes a batch, and returns the index of its first entry.
-func (w *world) next() uint64 {
-	r := w.tally()
+// next publishes the open batch at its close.
+func (w *world) next() {
 	time.Sleep(w.Policy.Period / 2)
-	w.publish(r)
+	w.Close()
 	time.Sleep(w.Policy.Period / 2)
-	return r.Window.Head().Start
+}
+
+func (w *world) decision(indexes ...uint64) *request.Request {
+	return naming(&request.Request{Batch: w.Open(), Method: request.Approval, Revocation: new(request.Revocation)}, indexes...)
 }
 
 func (w *world) order(owner, subject string, names ...string) *request.Request {
@@ -141,8 +108,8 @@ func (w *world) order(owner, subject string, names ...string) *request.Request {
 
 func (w *world) issue(owner, subject string, names ...string) (*request.Request, uint64) {
 	r := w.order(owner, subject, names...)
-	w.Say(r, seven)
-	return r, w.next()
+	defer w.next()
+	return r, w.Enter(r)
 }
 
 // revocation returns what an honest client would send.
@@ -184,8 +151,9 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.want(w.revocation("site", site, index), "")
 		w.want(w.revocation("owner", site, index), "")
 		w.want(w.revocation("thief", site, index), "neither")
-		w.want(naming(w.revocation("thief", thief, thiefs), index, thiefs), "not made for the origin")
-		w.want(naming(w.revocation("thief", thief, thiefs), 1<<20), "no entry")
+		w.want(naming(w.revocation("thief", thief, thiefs), index, thiefs), "not made for one request")
+		w.want(naming(w.revocation("thief", thief, thiefs), index), "not made for the origin")
+		w.want(naming(w.revocation("thief", thief, thiefs), 1<<21), "no entry")
 
 		forged := w.revocation("thief", site, index)
 		forged.Key = key("thief")
@@ -198,7 +166,7 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.site = request.Refusal(request.Unauthorized, 0, "404")
 		w.want(forged, "404")
 		forged.Revocation.Origin = request.ID{}
-		w.want(forged, "the origin must be")
+		w.want(forged, "404")
 
 		old, successor := must(request.Thumbprint(key("owner"))), must(request.Thumbprint(key("heir")))
 		w.records[old] = account.Record{Ends: []account.End{{Next: key("heir")}}}
@@ -206,22 +174,6 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.want(w.revocation("owner", site, index), "another key")
 		w.records[successor] = account.Record{Ends: []account.End{{}}}
 		w.want(w.revocation("heir", site, index), "deactivated")
-
-		renew := func(r *request.Request) (verdict request.Verdict) {
-			verdict = request.Refusal(request.ServerInternal, 0, "no verdict")
-			must(0, w.decide(validate.Job{ID: r.ID(w.Policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict = v }}))
-			return verdict
-		}
-		for signer, want := range map[string]bool{"owner": true, "heir": true, "thief": false} {
-			if v := renew(w.revocation(signer, site, index)); v.Yes() != want {
-				w.Errorf("asked to renew a yes for %s, it says %+v", signer, v)
-			}
-		}
-		forged.Revocation = w.revocation("thief", site, index).Revocation
-		if v := renew(forged); !v.Yes() {
-			w.Errorf("asked to renew a yes for a challenge that has since been taken down, it says %+v", v)
-		}
-		w.want(w.revocation("thief", site, index), "neither")
 	})
 }
 
@@ -231,7 +183,6 @@ func TestAWarrantShowsRecentControlOfAllNames(t *testing.T) {
 		site, index := w.issue("owner", "site", "a.test", "b.test")
 		part, _ := w.issue("heir", "two", "a.test")
 		failed := w.order("heir", "three", "a.test", "b.test")
-		w.Say(failed, 0)
 		whole, _ := w.issue("heir", "four", "a.test", "b.test", "c.test")
 		with := func(signer string, warrant *request.Request) *request.Request {
 			r := w.revocation(signer, site, index)
@@ -247,6 +198,8 @@ func TestAWarrantShowsRecentControlOfAllNames(t *testing.T) {
 		for range WarrantLife - 1 {
 			w.next()
 		}
+		w.want(with("heir", whole), "") // long after the index of IDs has dropped it
+		w.want(with("heir", failed), "has no certificate")
 		if found("heir") != whole.ID(w.Policy) || found("thief") != (request.ID{}) {
 			w.Errorf("the log has the warrants %v and %v", found("heir"), found("thief"))
 		}
@@ -256,39 +209,26 @@ func TestAWarrantShowsRecentControlOfAllNames(t *testing.T) {
 }
 
 func TestARevocationNamesEveryOldEntry(t *testing.T) {
-	for _, format := range []window.Format{window.Format1, window.Format2} {
-		inWorld(t, func(w *world) {
-			w.Format = format
-			site := w.order("owner", "site", "a.test")
-			w.Say(site, five)
-			one := w.next()
-			w.Absent = 1 << 1
-			w.Say(site, seven)
-			two := w.next()
-			if format == window.Format1 {
-				w.want(w.revocation("site", site, one), "upgraded")
-			}
-			w.Format = window.Format2
-			other, others := w.issue("owner", "other", "a.test")
-			for _, index := range []uint64{one, two} {
-				if got := must(w.Origin(index)).Indexes; !slices.Equal(got, []uint64{one, two}) {
-					w.Errorf("in format %d, entry %d leads to %v", format, index, got)
-				}
-			}
-			w.want(w.revocation("site", site, two), "")
-			if format == window.Format1 {
-				w.want(w.revocation("owner", site, one), "no account is on record")
-				stranger := naming(w.revocation("other", other, others), one)
-				stranger.Revocation.Origin = request.ID{}
-				w.want(stranger, "for another key")
-				return
-			}
-			w.want(naming(w.revocation("site", site, one), one), "leaves out")
-			groups, unread, err := archive.Reentered(w.dir, w.Judge.Log, w.Judge.Log.Latest().Window, 0)
-			if len(groups) != 1 || !slices.Equal(groups[0], []uint64{one, two}) || unread != nil || err != nil {
-				w.Errorf("a draft finds %v, %v, %v", groups, unread, err)
-			}
-		})
+	inWorld(t, func(w *world) {
+		site, one := w.issue("owner", "site", "a.test")
+		two := w.Enter(site)
+		w.want(naming(w.revocation("site", site, one), one), "") // The core adds one that is so new.
+		for range 2 * w.Policy.Lifetime {
+			w.wantTogether(one, two)
+			w.next()
+		}
+		w.want(w.revocation("site", site, two), "")
+		w.want(naming(w.revocation("site", site, one), one), "leaves out")
+	})
+}
+
+// wantTogether checks that each of some entries leads to them all.
+func (w *world) wantTogether(indexes ...uint64) {
+	w.Helper()
+	for _, index := range indexes {
+		if got := must(w.Origin(index)).Indexes; !slices.Equal(got, indexes) {
+			w.Errorf("entry %d leads to %v, want %v", index, got, indexes)
+		}
 	}
 }
 
@@ -296,11 +236,10 @@ func TestACertificateForAListedKeysNegatedPointIsToBeRenewed(t *testing.T) {
 	inWorld(t, func(w *world) {
 		negated := w.order("other", "site", "b.test")
 		negated.Key = revocation.Negated(negated.Key)
-		w.Say(negated, seven)
-		twin := w.next()
+		twin := w.Enter(negated)
 		_, sound := w.issue("other", "sound", "c.test")
 		site, index := w.issue("owner", "site", "a.test")
-		w.Say(w.revocation("site", site, index, sha256.Sum256(site.Key)), seven)
+		w.Grant(w.revocation("site", site, index, sha256.Sum256(site.Key)))
 		w.next()
 		if must(w.RenewEarly(twin)).IsZero() || !must(w.RenewEarly(sound)).IsZero() {
 			w.Errorf("it is to be renewed at %v, and a sound one at %v", must(w.RenewEarly(twin)), must(w.RenewEarly(sound)))
@@ -312,7 +251,7 @@ func TestAListedKeyIsRefusedForEver(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, twin := w.issue("other", "site", "b.test")
 		site, index := w.issue("owner", "site", "a.test")
-		w.Say(w.revocation("site", site, index), seven)
+		w.Grant(w.revocation("site", site, index))
 		w.next()
 		w.want(w.revocation("site", site, index), "already revoked")
 		if !must(w.RenewEarly(twin)).IsZero() {
@@ -320,20 +259,8 @@ func TestAListedKeyIsRefusedForEver(t *testing.T) {
 		}
 		listing := w.revocation("site", site, index, sha256.Sum256(site.Key))
 		w.want(listing, "")
-		w.Say(listing, seven)
-
-		// The operator is three windows behind, and must not say yes until it has the list.
-		missed := []*tally.Result{w.tally(), w.tally(), w.tally()}
-		verdicts := w.submit(w.order("owner", "site", "c.test"))
-		if time.Sleep(3 * w.Policy.Period); len(verdicts) > 0 {
-			w.Fatalf("without the list it says %+v", <-verdicts)
-		}
-		for _, r := range missed {
-			w.publish(r)
-		}
-		if v := <-verdicts; v.Problem != request.BadPublicKey {
-			w.Errorf("with the list it says %+v", v)
-		}
+		w.Grant(listing)
+		w.next()
 		if at := must(w.RenewEarly(twin)); at.IsZero() || at.After(time.Now()) {
 			w.Error("another certificate of the key is not to be renewed now")
 		}
@@ -377,9 +304,8 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 
 func TestADecisionGetsAYes(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.Say(w.order("owner", "site", "a.test"), five)
-		list := revocation.New([]revocation.Range{revocation.One(w.next())}, nil)
-		w.want(&request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}, "")
+		_, index := w.issue("owner", "site", "a.test")
+		w.want(w.decision(index), "")
 	})
 }
 
@@ -387,29 +313,27 @@ func TestADecisionGetsAYes(t *testing.T) {
 func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, spared := w.order("owner", "site", "a.test"), w.order("owner", "spared", "b.test")
-		w.Say(site, five)
-		w.Say(spared, five)
-		one := w.next()
-		list := revocation.New([]revocation.Range{revocation.One(one)}, nil)
-		w.Absent = 1 << 1
-		w.Say(site, seven)
-		w.Say(spared, seven)
-		two := w.next()
+		one := w.Enter(site)
+		w.Enter(spared)
+		w.next()
+		two := w.Enter(site)
+		w.Enter(spared)
+		w.next()
 		for range 6 {
 			w.next()
 		}
 		submitted := make(chan *request.Request, 10)
 		go func() {
-			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.HeldReceipt, error) {
+			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.Receipt, error) {
 				for _, r := range requests {
 					submitted <- r
 				}
 				return nil, nil
 			})
 		}()
-		decision := &request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}
-		w.Say(decision, seven)
-		w.next()
+		time.Sleep(w.Policy.Period/4 + time.Second)
+		w.Grant(w.decision(one))
+		time.Sleep(w.Policy.Period / 4) // and no window comes
 		if len(submitted) != 1 {
 			w.Fatalf("%d revocations follow the decision", len(submitted))
 		}
@@ -418,7 +342,7 @@ func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 			w.Error("the proof is bad")
 		}
 		w.want(w.revocation("thief", spared, two+1), "neither")
-		w.Say(r, seven)
+		w.Grant(r)
 		w.next()
 		w.next()
 		if revoked := w.Judge.Log.Revoked(); !revoked.HasIndex(two) || revoked.Count() != 2 || len(submitted) > 0 {
@@ -434,8 +358,10 @@ func TestAnAccountRevokesLongAfterItsOutcomeWasOwed(t *testing.T) {
 			w.next()
 		}
 		w.want(w.revocation("owner", site, index), "")
-		untold := w.revocation("site", site, index)
-		untold.Revocation.Origin = request.ID{}
-		w.want(untold, "the origin must be")
+		for signer, want := range map[string]string{"owner": "", "thief": "neither"} {
+			untold := w.revocation(signer, site, index)
+			untold.Revocation.Origin = request.ID{}
+			w.want(untold, want)
+		}
 	})
 }

@@ -11,17 +11,16 @@ import (
 func TestANoticeReachesALaterEntryOfItsRequest(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, spared := w.order("owner", "site", "a.test"), w.order("owner", "spared", "b.test")
-		w.Say(site, five)
-		w.Say(spared, five)
-		one := w.next()
+		one := w.Enter(site)
+		w.Enter(spared)
+		w.next()
 		notice := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(one)}, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
 		if err := w.Board.post(notice); err != nil {
 			w.Fatal(err)
 		}
-		w.Absent = 1 << 1
-		w.Say(site, seven)
-		w.Say(spared, seven)
-		two := w.next()
+		two := w.Enter(site)
+		w.Enter(spared)
+		w.next()
 		w.next()
 		early := !must(w.RenewEarly(two)).IsZero()
 		if other := !must(w.RenewEarly(two + 1)).IsZero(); !early || other {

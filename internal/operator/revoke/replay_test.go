@@ -9,7 +9,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // askToRevoke returns an ACME client's request to revoke the newest batch's entry at index.
@@ -19,7 +18,7 @@ func (w *world) askToRevoke(signer string, of *request.Request, index uint64) []
 	if err != nil {
 		w.Fatal(err)
 	}
-	der := must(mtc.NewCertificate(entry, of.Key, index, latest.Head(), proof))
+	der := must(latest.Compact(must(mtc.CertificateOf(entry, of.Key, index)), proof))
 	return ordertest.NewKey(signer).Sign(order.PathRevoke, fmt.Sprintf(`{"certificate":%q,"reason":4}`, base64.RawURLEncoding.EncodeToString(der)))
 }
 
@@ -58,21 +57,6 @@ func TestAnOldACMERevocationEndsNoLaterCertificate(t *testing.T) {
 			w.want(r, "")
 			r.Revocation.Origin = request.ID{}
 			w.wantRefused(naming(r, asked, index))
-		})
-	})
-	t.Run("format 1", func(t *testing.T) {
-		inWorld(t, func(w *world) {
-			w.Format = window.Format1
-			old, unrecorded := w.issue("owner", "site", "a.test")
-			signed := w.askToRevoke("site", old, unrecorded)
-			w.Format = window.Format2
-			for range 5 {
-				w.next()
-			}
-			_, index := w.issue("owner", "site", "a.test")
-			r := naming(w.revocation("site", old, unrecorded), unrecorded, index)
-			r.Method, r.Proof = request.ACME, signed
-			w.wantRefused(r)
 		})
 	})
 }
