@@ -46,7 +46,7 @@ func (f *falseFront) answer(r *http.Request) any {
 	_ = json.NewDecoder(io.LimitReader(r.Body, api.MaxBodySize)).Decode(&question)
 	switch r.URL.Path {
 	case api.PathRequests:
-		return f.liar.FalseReceipts(turn, question.Requests)
+		return f.liar.FalseAnswers(turn, question.Requests)
 	case api.PathStatus:
 		var answer api.StatusResponse
 		for _, id := range question.IDs {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -19,8 +20,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -29,15 +31,19 @@ const confession = 500 * time.Millisecond
 
 // faults is the state that an operator's faulty parts share.
 type faults struct {
-	policy *policy.Policy
-	self   int
-	liar   *liar.Liar // nil if it is honest
-	disk   *volatile.Tree
+	policy     *policy.Policy
+	self       int
+	liar       *liar.Script // nil if it is honest
+	accomplice *accomplice
+	disk       *volatile.Tree
+	operator   atomic.Pointer[operator.Operator] // nil until it is open
 
 	mu      sync.Mutex
 	changed sync.Cond // of current
 	current Settings
-	led     map[uint64]int // the first round in which it has proposed, by batch
+	led     map[uint64]int         // the first round in which it has proposed a close, by batch
+	empty   map[mtc.Hash]time.Time // the times of the bodies that list no seal, by name
+	toldOf  map[uint64]bool        // the batches in which a liar has said that it led a slice
 	notices *json.Encoder
 }
 
@@ -48,14 +54,15 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 	if err != nil {
 		return err
 	}
-	f := &faults{policy: id.Policy, self: id.Number, led: map[uint64]int{}, notices: json.NewEncoder(notices)}
+	f := &faults{policy: id.Policy, self: id.Number, led: map[uint64]int{}, toldOf: map[uint64]bool{}, empty: map[mtc.Hash]time.Time{}, notices: json.NewEncoder(notices)}
 	f.changed.L = &f.mu
 	decoder := json.NewDecoder(orders)
 	if err := decoder.Decode(&f.current); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("reading the first settings: %w", err)
 	}
 	if len(f.current.Liars) > 0 {
-		f.liar = liar.New(id.Policy, id.Number, id.Keyring(), f.current.Liars)
+		f.accomplice = &accomplice{faults: f, ctx: ctx}
+		f.liar = liar.NewScript(id.Number, f.accomplice, id.Keyring(), f.current.Liars)
 		go pace.Poll(ctx, confession, f.confess)
 	}
 	if f.disk, err = volatile.New(c.Data, f.diskFault); err != nil {
@@ -65,6 +72,7 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 	if err != nil {
 		return err
 	}
+	f.operator.Store(o)
 	if err := f.apply(f.settings()); err != nil {
 		return err
 	}
@@ -81,32 +89,36 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 
 func (f *faults) parts() operator.Parts {
 	parts := operator.Parts{
-		Now:   f.now,
-		Disk:  f.disk.Open,
-		Space: f.space,
-		Keyring: func(keys message.Keyring) message.Keyring {
-			if f.liar != nil {
-				keys = f.liar.Keyring()
-			}
-			return steppingKeys{keys, f}
-		},
+		Now:        f.now,
+		Disk:       f.disk.Open,
+		Space:      f.space,
 		Validator:  func(v operator.Validator) operator.Validator { return validator{dating{v, f}, f} },
 		Challenges: func(v runner.Validator) runner.Validator { return challenges{v, f} },
-		Log:        func(l operator.Log) operator.Log { return publicLog{l, f} },
+		Log:        func(l slicedriver.Log) slicedriver.Log { return publicLog{l, f} },
 	}
-	lying := &lyingLink{faults: f}
 	parts.Link = func(link operator.Link) operator.Link {
 		if f.liar != nil {
-			lying.Link, link = link, lying
+			f.accomplice.link, link = link, lyingLink{link, f.liar}
 		}
 		peers := slices.DeleteFunc(slices.Collect(f.policy.Members().All()), func(n int) bool { return n == f.self })
 		return steppingLink{link, f, peers[0], peers[len(peers)-1]}
 	}
+	parts.Inbox = func(h peer.Handler) peer.Handler { return inbox{h, f} }
 	if f.liar != nil {
-		parts.Inbox = func(h peer.Handler) peer.Handler { return lyingInbox{h, lying} }
-		parts.Public = func(h http.Handler) http.Handler { return &falseFront{honest: h, faults: f} }
+		parts.Public = func(h http.Handler) http.Handler {
+			f.accomplice.door = h
+			return &falseFront{honest: h, faults: f}
+		}
 	}
 	return parts
+}
+
+// newest returns the policy with the amendments that the operator knows.
+func (f *faults) newest() *policy.Policy {
+	if o := f.operator.Load(); o != nil {
+		return o.Newest()
+	}
+	return f.policy
 }
 
 func (f *faults) settings() Settings {

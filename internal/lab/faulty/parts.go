@@ -1,18 +1,11 @@
 package faulty
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/lab/liar"
-	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator"
-	"github.com/lantern-trust/lantern/internal/operator/driver"
-	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // A validator may be slow, or may not check at all.
@@ -23,7 +16,7 @@ type validator struct {
 
 func (v validator) Submit(job validate.Job) {
 	if v.liar != nil {
-		if verdict, lying, silent := v.liar.Verdict(job.Request); lying {
+		if verdict, lying, silent := v.liar.Verdict(job.Request.Batch); lying {
 			if !silent {
 				job.Done(verdict)
 			}
@@ -45,7 +38,7 @@ type challenges struct {
 
 func (v challenges) SubmitChallenge(c validate.Challenge) {
 	if v.liar != nil {
-		if verdict, lying, silent := v.liar.Verdict(&request.Request{Batch: c.Batch, Names: []string{c.Name}}); lying {
+		if verdict, lying, silent := v.liar.Verdict(c.Batch); lying {
 			if !silent {
 				c.Done(verdict)
 			}
@@ -55,73 +48,4 @@ func (v challenges) SubmitChallenge(c validate.Challenge) {
 	delay := v.settings().ValidationDelay
 	c.Deadline = c.Deadline.Add(delay)
 	time.AfterFunc(delay, func() { v.Validator.SubmitChallenge(c) })
-}
-
-// A publicLog has the last two steps.
-type publicLog struct {
-	operator.Log
-	*faults
-}
-
-func (l publicLog) Publish(w *window.Signed) error {
-	l.take(scenario.Publishing, w.Number)
-	if err := l.Log.Publish(w); err != nil {
-		return err
-	}
-	l.take(scenario.Published, w.Number)
-	return nil
-}
-
-// A lyingLink sends what the liar makes of each message.
-type lyingLink struct {
-	operator.Link
-	*faults
-}
-
-func (l *lyingLink) Send(to int, class peer.Class, raw []byte) {
-	for _, p := range l.liar.Outgoing(l.now(), to, raw) {
-		if bytes.Equal(p.Raw, raw) {
-			l.post(p, class)
-		} else {
-			l.post(p, driver.ClassOf(p.Raw))
-		}
-	}
-}
-
-// SendLazy stays lazy if the message goes out as it is.
-func (l *lyingLink) SendLazy(to int, load func() []byte) {
-	l.Link.SendLazy(to, func() (unchanged []byte) {
-		raw := load()
-		for _, p := range l.liar.Outgoing(l.now(), to, raw) {
-			if p.To == to && p.After == 0 && bytes.Equal(p.Raw, raw) {
-				unchanged = raw
-			} else {
-				l.post(p, peer.Bulk)
-			}
-		}
-		return unchanged
-	})
-}
-
-func (l *lyingLink) post(p liar.Packet, class peer.Class) {
-	if p.After == 0 {
-		l.Link.Send(p.To, class, p.Raw)
-		return
-	}
-	time.AfterFunc(p.After, func() { l.Link.Send(p.To, class, p.Raw) })
-}
-
-// A lyingInbox lets the liar answer peers behind the operator's back.
-type lyingInbox struct {
-	peer.Handler
-	link *lyingLink
-}
-
-func (in lyingInbox) Receive(from int, raw []byte) {
-	for _, p := range in.link.liar.Incoming(in.link.now(), from, raw) {
-		in.link.post(p, driver.ClassOf(p.Raw))
-	}
-	if !in.link.liar.IsBackwash(raw) {
-		in.Handler.Receive(from, raw)
-	}
 }

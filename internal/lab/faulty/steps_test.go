@@ -13,7 +13,7 @@ func TestBreakpoints(t *testing.T) {
 		led   bool
 		stops bool
 	}{
-		{Breakpoint{Step: scenario.Prevoted}, scenario.Reported, false, false},
+		{Breakpoint{Step: scenario.Prevoted}, scenario.Endorsed, false, false},
 		{Breakpoint{Step: scenario.Prevoted}, scenario.Prevoted, false, true},
 		{Breakpoint{Step: scenario.Prevoted}, scenario.Decided, false, true},
 		{Breakpoint{Step: scenario.Prevoted, Batch: 1}, scenario.Prevoted, false, false},

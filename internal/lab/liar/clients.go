@@ -1,65 +1,71 @@
 package liar
 
 import (
-	"time"
+	"slices"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
-// FalseReceipts answers a submission that will never be passed on. By turns it
-// refuses for good, gives receipts with its own hold over and over, and gives
-// receipts with its own signature under the others' names.
-func (l *Liar) FalseReceipts(turn int, encoded [][]byte) *api.SubmitResponse {
-	answer := &api.SubmitResponse{Results: make([]api.SubmitResult, len(encoded))}
+// FalseAnswers answers a submission that will never be passed on. By turns it refuses for good, shows a slice
+// with its own signature over and over, and shows one with its own signature under the others' names.
+func (s *Script) FalseAnswers(turn int, encoded [][]byte) *api.StatusResponse {
+	p, slice := s.operator.Policy(), s.falseSlice(turn%3 == 1)
+	answer := &api.StatusResponse{Results: make([]api.StatusResult, len(encoded))}
+	var packer api.Packer
 	for i, b := range encoded {
 		r, err := request.Parse(b)
-		if err != nil || turn%3 == 0 {
+		if err != nil || turn%3 == 0 || slice == nil {
 			answer.Results[i].Problem = &api.Problem{Type: request.Malformed.String(), Detail: refusal().Detail}
 			continue
 		}
-		answer.Results[i].ID = r.ID(l.policy)
-		answer.SetReceipt(i, l.falseReceipt(r, turn%3 == 1))
+		entry := api.Entry{Batch: slice.Batch, Index: slice.Size - 1, Validators: p.Members()}
+		answer.Results[i] = packer.Next(p, &api.Status{
+			ID: r.ID(p), State: api.Included, Batch: &entry.Batch, Entries: []api.Entry{entry}, Inclusion: &api.Inclusion{Entry: entry, Slice: slice},
+		}, nil)
 	}
 	return answer
 }
 
-func (l *Liar) falseReceipt(r *request.Request, repeated bool) *request.HeldReceipt {
-	body, _ := lane.Pack(l.self, r.Batch, time.Unix(0, 0), []*request.Request{r})
-	receipt := &request.HeldReceipt{Batch: r.Batch, Count: 1}
-	parcel, _, err := lane.ParseParcel(l.policy, body)
-	if err != nil {
-		return receipt
+// falseSlice returns the last head with one more entry, or nil if there is none.
+func (s *Script) falseSlice(repeated bool) *window.SignedSlice {
+	s.mu.Lock()
+	last := s.head
+	s.mu.Unlock()
+	if last == nil {
+		return nil
 	}
-	receipt.Digest = parcel.Digest
-	hold := request.Hold{Operator: l.self, Batch: r.Batch, Parcels: []mtc.Hash{parcel.Name}}
-	hold.Signature = l.sign(hold.Message(l.policy))
-	for _, o := range l.policy.Operators[:l.policy.Quorum] {
+	p, head := s.operator.Policy(), *last
+	head.Size++
+	own, ok := stage{s}.Cosign(&head)
+	if !ok {
+		return nil
+	}
+	signatures := slices.Repeat([]window.Signature{own}, p.Quorum)
+	for i := range signatures {
 		if !repeated {
-			hold.Operator = o.Number
+			signatures[i].Operator = p.Operators[i].Number
 		}
-		receipt.Holds = append(receipt.Holds, hold)
 	}
-	return receipt
+	return &window.SignedSlice{Slice: &head, Signatures: signatures}
 }
 
 // FalseStatus says by turns that all operators have rejected a request, that it
 // is included and will never be usable, and that some noise is its certificate.
-func (l *Liar) FalseStatus(turn int, id request.ID) *api.Status {
-	batch, all := id.Batch(), l.policy.Members()
-	s := &api.Status{ID: id, State: api.Included, Batch: &batch, Entries: []api.Entry{{Batch: batch, Validators: all}}}
+func (s *Script) FalseStatus(turn int, id request.ID) *api.Status {
+	batch, all := id.Batch(), s.operator.Policy().Members()
+	status := &api.Status{ID: id, State: api.Included, Batch: &batch, Entries: []api.Entry{{Batch: batch, Validators: all}}}
 	switch turn % 3 {
 	case 0:
-		s.State, s.Entries = api.Rejected, nil
+		status.State, status.Entries = api.Rejected, nil
 		for operator := range all.All() {
-			s.Verdicts = append(s.Verdicts, api.NewVerdict(operator, refusal(), nil))
+			status.Verdicts = append(status.Verdicts, api.NewVerdict(operator, refusal(), nil))
 		}
 	case 1:
-		s.MissingSigners, s.LastChancePassed = all, true
+		status.MissingSigners, status.LastChancePassed = all, true
 	default:
-		s.Certificate = id[:]
+		status.Certificate = id[:]
 	}
-	return s
+	return status
 }

@@ -9,20 +9,28 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
 	// victim is the name that every liar would like a certificate for.
 	victim = "bank.test"
-	// maxForged is the most forged parcels in a batch. One record must have room
-	// for a yes on every request in them.
-	maxForged = lane.MaxVerdicts / lane.MaxParcelRequests
 	// maxCopied is how many of a batch's parcels are copied for swapping.
 	maxCopied = 4
+	// A flood is so many full parcels, so often.
+	floodParcels  = 2
+	floodInterval = 200 * time.Millisecond
 )
+
+// A forger is a Script as it makes up requests.
+type forger struct {
+	forged   bool // in this batch
+	copied   int  // parcels of this batch
+	floodDue time.Time
+	floods   int
+	ballast  []seal.Item
+}
 
 // attacker returns a key that all liars share, and its SubjectPublicKeyInfo.
 func attacker(purpose byte) (ed25519.PrivateKey, []byte) {
@@ -43,85 +51,117 @@ func isForged(r *request.Request) bool {
 
 // asAttacker signs requests with the attacker's account. Their proofs are then
 // good, and only validation stands in their way.
-func (l *Liar) asAttacker(requests ...*request.Request) []*request.Request {
+func (s *Script) asAttacker(requests ...*request.Request) []*request.Request {
 	key, spki := attacker('a')
 	for _, r := range requests {
 		r.Account, r.Method = spki, request.HTTP01
 	}
-	if request.Sign(l.policy, key, requests...) != nil {
+	if request.Sign(s.operator.Policy(), key, requests...) != nil {
 		return nil
 	}
 	return requests
 }
 
-// pack invents a parcel of batch n, and sends it to all.
-func (l *Liar) pack(now time.Time, n uint64, requests []*request.Request) (*lane.Parcel, []byte) {
-	body, _ := lane.Pack(l.self, n, now, requests)
-	parcel, _, err := lane.ParseParcel(l.policy, body)
-	if err != nil {
-		return nil, nil
+func (s *Script) items(requests []*request.Request) (items []seal.Item) {
+	for _, r := range requests {
+		items = append(items, seal.Item{Request: r, ID: r.ID(s.operator.Policy()), Stamp: s.tip.Batch})
 	}
-	l.broadcast(message.Join(message.Parcel, body))
-	return parcel, body
+	return items
 }
 
-// mayForge reports whether lane n can still vouch for another forgery.
-func (l *Liar) mayForge(n uint64) bool {
-	return len(l.at(n).forged) < maxForged && l.at(n).epilogue == nil
-}
-
-// forge sends a parcel to all, and will vouch for it at the end of lane n.
-func (l *Liar) forge(now time.Time, n uint64, requests []*request.Request) {
-	if !l.mayForge(n) {
+// forge has every operator check some requests, and then packs and seals them whatever was said.
+func (s *Script) forge(requests []*request.Request) {
+	if len(requests) == 0 {
 		return
 	}
-	b := l.at(n)
-	if parcel, body := l.pack(now, n, requests); parcel != nil {
-		l.invent(n, parcel.Name, message.Parcel, body)
-		b.forged = append(b.forged, parcel)
-	}
+	s.operator.Submit(requests)
+	stage{s}.After(2*s.operator.Policy().Tick(), func() { s.liar.Pack(s.items(requests)) })
 }
 
 // forgeEntry asks for a name that the attacker does not control.
-func (l *Liar) forgeEntry(now time.Time) {
-	if n := l.height; l.mayForge(n) && l.tell(n, scenario.AddEntry) {
-		l.forge(now, n, l.asAttacker(&request.Request{Batch: n, Key: attackersKey(), Names: []string{victim}}))
+func (s *Script) forgeEntry() {
+	if n := s.tip.Batch; !s.forged && s.tell(n, scenario.AddEntry) {
+		s.forged = true
+		s.forge(s.asAttacker(&request.Request{Batch: n, Key: attackersKey(), Names: []string{victim}}))
 	}
+}
+
+// exploit takes a parcel from its door, and reports whether it is an honest one.
+func (s *Script) exploit(c *seal.Parcel) (honest bool) {
+	if isForged(c.Items[c.Count-1].Request) {
+		s.liar.vouch(c)
+		return false
+	}
+	if c.Batch == s.tip.Batch && !c.Revokes() {
+		s.forgeCopies(c)
+		s.fillMemory(c.Items[0])
+	}
+	return true
 }
 
 // forgeCopies alters real owners' requests, whose sites have the challenge
 // responses up. Each goes out twice: under the owner's proof, which no longer
 // fits, and under the attacker's.
-func (l *Liar) forgeCopies(now time.Time, parcel *message.Unpacked) {
-	n, b := parcel.Batch, l.at(parcel.Batch)
-	if n < l.height || len(b.copied) == maxCopied || b.copied[parcel.Name] || b.made[parcel.Name] != nil {
+func (s *Script) forgeCopies(c *seal.Parcel) {
+	if s.copied++; s.copied > maxCopied {
 		return
 	}
-	if !l.tells(n, scenario.SwapKey, scenario.SwapName) || len(parcel.Requests) == 0 || isForged(parcel.Requests[0]) {
-		return
-	}
-	b.copied[parcel.Name] = true
-	alter := func(lie scenario.Lie, change func(*request.Request)) {
-		if !l.mayForge(n) || !l.tell(n, lie) {
-			return
+	for lie, change := range map[scenario.Lie]func(*request.Request){
+		scenario.SwapKey:  func(r *request.Request) { r.Key = attackersKey() },
+		scenario.SwapName: func(r *request.Request) { r.Names = []string{victim} },
+	} {
+		altered := func() (requests []*request.Request) {
+			for _, it := range c.Items {
+				r := new(*it.Request)
+				change(r)
+				requests = append(requests, r)
+			}
+			return requests
 		}
-		altered := make([]*request.Request, len(parcel.Requests))
-		for i, r := range parcel.Requests {
-			altered[i] = new(*r)
-			change(altered[i])
+		if s.tell(c.Batch, lie) {
+			s.forge(altered())
+			s.forge(s.asAttacker(altered()...))
 		}
-		l.forge(now, n, altered)
-		l.forge(now, n, l.asAttacker(altered...))
 	}
-	alter(scenario.SwapKey, func(r *request.Request) { r.Key = attackersKey() })
-	alter(scenario.SwapName, func(r *request.Request) { r.Names = []string{victim} })
 }
 
-// junk returns well-signed requests for names that do not exist.
-func (l *Liar) junk(n uint64, serial int) []*request.Request {
-	requests, key := make([]*request.Request, lane.MaxParcelRequests), attackersKey()
-	for i := range requests {
-		requests[i] = &request.Request{Batch: n, Key: key, Names: []string{fmt.Sprintf("junk%dx%dx%d.test", l.self, serial, i)}}
+func (s *Script) flood() {
+	if s.operator.Now().Before(s.floodDue) || !s.tell(s.tip.Batch, scenario.Flood) {
+		return
 	}
-	return l.asAttacker(requests...)
+	s.floodDue = s.operator.Now().Add(floodInterval)
+	for range floodParcels {
+		s.liar.Abandon(s.items(s.junk(seal.MaxItems, 1)), s.liar.Everyone)
+	}
+	s.liar.Noise()
+}
+
+// fillMemory follows an honest request with all the junk that a parcel holds. Peers say yes to
+// the one, and so must keep the rest until it lapses.
+func (s *Script) fillMemory(bait seal.Item) {
+	if s.operator.Now().Before(s.floodDue) || !s.tell(s.tip.Batch, scenario.FillMemory) {
+		return
+	}
+	s.floodDue = s.operator.Now().Add(floodInterval)
+	if s.ballast == nil {
+		s.ballast = s.items(s.junk(seal.MaxItems-1, request.MaxNames))
+	}
+	for range floodParcels {
+		s.liar.Abandon(append([]seal.Item{bait}, s.ballast...), s.liar.Everyone)
+	}
+	s.liar.Foretell(1)
+}
+
+// junk returns well-signed requests for names that do not exist. Short names cost most memory for their bytes.
+func (s *Script) junk(count, names int) []*request.Request {
+	requests, key := make([]*request.Request, count), attackersKey()
+	for i := range requests {
+		s.floods++
+		r := &request.Request{Batch: s.tip.Batch, Key: key, Names: []string{fmt.Sprintf("junk%dx%d.test", s.liar.self, s.floods)}}
+		for name := range names - 1 {
+			r.Names = append(r.Names, fmt.Sprintf("x%02d.test", name))
+		}
+		requests[i] = r
+	}
+	return s.asAttacker(requests...)
 }

@@ -1,270 +1,205 @@
-// Package liar turns an honest operator into a lying one, from the outside. It
-// stands between the real code and its peers, its validator and its signing
-// key, and holds the operator's keys, so its lies are properly signed.
+// Package liar turns an honest operator into a lying one, from the outside. A [Liar] stands between
+// the real core and its peers, and holds the operator's keys, so its lies are properly signed.
 //
-// It does no I/O, reads no clock and draws nothing at random: the same calls
-// give the same lies, in a real process and in the simulator. Two liars need no
-// channel to collude, since they derive the same forgeries.
+// It does no I/O, and reads no clock. The simulator draws a liar's [Tricks] from its seed, and
+// a [Script] takes them from a scenario, for a real process.
+//
+//	liar.go     the tricks, and the way of each message
+//	witness.go  lies as an endorser, a signer and a source of the past
+//	door.go     lies as a front door
+//	leader.go   lies as a leader and a voter
+//	noise.go    replays and floods
+//	script.go   a scenario's lies; forge.go has their requests, and clients.go their answers to owners
 package liar
 
 import (
-	"maps"
-	"slices"
-	"sync"
+	"math/rand/v2"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// memory is for how many batches the liar remembers what it has said.
-const memory = 4
+// Tricks is a set of ways to lie.
+type Tricks uint32
 
-// boundlessRoom is more names than any front door has.
-const boundlessRoom = 1 << 28
+// The tricks. Of those that an endorser has, the first in the set is played.
+const (
+	YesToAll         Tricks = 1 << iota
+	NoToAll                 // with a final no
+	YesThatLapses           // from a slice or a time that a door may accept, and a slice does not
+	NoEndorsements          // nor any other reply
+	OppositeVerdicts        // to its targets
 
-// A Packet is a message to send in place of, or beside, an honest one.
-type Packet struct {
-	To    int
-	Raw   []byte
-	After time.Duration // how long to hold it back
+	NoSignatures
+	SignsForTargets
+	SignsFalseHeads
+
+	PlaysDumb   // tells its targets that nothing has happened, to end their recovery early
+	Boasts      // of slices that there are not
+	ClaimsSyncs // of every signature
+	CriesWolf   // that it waits for a slice
+	ClaimsRoom
+
+	Withholds  // parcels, bodies and the past, from all but its targets
+	ForgesPast // for those who are catching up
+	DropsSeals // its own among them
+	TwoSeals   // shows its targets another seal of each of its parcels
+
+	Usurps     // leads with proposals of its own, and votes for whatever each peer does
+	Censors    // leads with empty slices
+	VotesAmiss // for a head that the proposal does not yield
+	Stalls     // sends its proposals, votes and signatures just before the timeout
+	Replays    // the messages of the last batches, and packs their requests anew
+)
+
+// A World is what a liar knows, and acts on.
+type World interface {
+	// Policy returns the newest.
+	Policy() *policy.Policy
+	Tip() Tip
+	Now() time.Time
+	After(time.Duration, func())
+	Send(to policy.Set, raw []byte)
+	// Signer signs with the peer key that an operator has in a policy, if the liar can.
+	Signer(keys *policy.Policy, operator int) seal.Signer
+	// Cosign signs a head as the liar, unless it cannot.
+	Cosign(*window.Slice) (window.Signature, bool)
+	// Played says that a trick has just changed something.
+	Played(Tricks)
+	// Made tells of a message of the liar's making, whether or not it is ever sent.
+	Made(raw []byte)
 }
 
-// A Liar is one operator's lies. It is safe for concurrent use.
+// A Tip is where the log stands.
+type Tip struct {
+	Batch    uint64 // the open one
+	Slice    uint64 // the last that is decided
+	OpenedBy uint64 // the slice that closed the batch before
+	Earliest time.Time
+}
+
+// A Liar is one operator's lies. It is for one goroutine at a time, and its fields may change between calls.
 type Liar struct {
-	policy *policy.Policy
-	self   int
-	keys   message.Keyring
-	script []scenario.Liar
+	Tricks  Tricks
+	Targets policy.Set
+	// Everyone are the operators that it may talk to, and Ring those whose keys it has.
+	Everyone, Ring policy.Set
+	// Amendments are for its closes, whether or not they are due.
+	Amendments []*policy.Amendment
+	// Greedy has it list every seal that it has, and not a sample.
+	Greedy bool
+	// Forged has the parcels for which the ring has made up endorsements.
+	Forged map[mtc.Hash]bool
 
-	mu       sync.Mutex
-	height   uint64 // the first batch that the operator has not decided
-	batches  map[uint64]*batch
-	told     map[scenario.Lie]int
-	out      []Packet // of the call in progress
-	floodDue time.Time
-	floods   int
+	world World
+	dice
+	self int
+
+	door
+	leader
+	past archive
 }
 
-// batch is what the liar remembers of one batch.
-type batch struct {
-	made map[mtc.Hash][]byte // its own inventions, for peers that fetch them
+type dice = seeded.Dice
 
-	tip      *lane.Record          // of the true lane
-	twins    map[mtc.Hash]mtc.Hash // for each true record, the one on the fork
-	forged   []*lane.Parcel
-	copied   map[mtc.Hash]bool // parcels that forgeries have been made from
-	epilogue *lane.Record
-
-	cuts    map[mtc.Hash]lane.Cut
-	echoed  map[echo]bool
-	opened  bool
-	archive []*message.Message // to replay
-}
-
-// New returns the liar for operator self. The script's batch numbers are the
-// policy's, and its tables for other operators are ignored.
-func New(p *policy.Policy, self int, keys message.Keyring, script []scenario.Liar) *Liar {
-	script = slices.DeleteFunc(slices.Clone(script), func(s scenario.Liar) bool { return s.Operator != self })
-	return &Liar{policy: p, self: self, keys: keys, script: script, batches: map[uint64]*batch{}, told: map[scenario.Lie]int{}}
-}
-
-// Follow has the liar go on under an amended policy. It must not overlap another call.
-func (l *Liar) Follow(p *policy.Policy) { l.policy = p }
-
-// tells reports whether the script has any of the lies for batch n.
-func (l *Liar) tells(n uint64, lies ...scenario.Lie) bool {
-	return slices.ContainsFunc(l.script, func(s scenario.Liar) bool {
-		return (len(s.Batches) == 0 || slices.Contains(s.Batches, n)) &&
-			slices.ContainsFunc(lies, func(lie scenario.Lie) bool { return slices.Contains(s.Lies, lie) })
-	})
-}
-
-// tell is tells for a lie that is told if it is due.
-func (l *Liar) tell(n uint64, lie scenario.Lie) bool {
-	due := l.tells(n, lie)
-	if due {
-		l.told[lie]++
+// New returns a liar with no tricks.
+func New(self int, w World, source *rand.Rand) *Liar {
+	return &Liar{
+		Everyone: w.Policy().Everyone(), Ring: only(self), world: w, dice: dice{Rand: source}, self: self,
+		door: door{replies: map[mtc.Hash][]*seal.Endorsement{}}, Forged: map[mtc.Hash]bool{},
 	}
-	return due
 }
 
-// Tell reports whether a lie is due for batch n, and if so counts it as told. It
-// is for the lies to clients and readers, which are the caller's to carry out.
-func (l *Liar) Tell(n uint64, lie scenario.Lie) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.tell(n, lie)
+func only(operator int) policy.Set { return policy.Set(0).With(operator) }
+
+func frame(kind message.Kind, body interface{ Marshal() []byte }) []byte {
+	return message.Join(kind, body.Marshal())
 }
 
-// Told returns how often each lie has been told since the last call.
-func (l *Liar) Told() map[scenario.Lie]int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	told := l.told
-	l.told = map[scenario.Lie]int{}
-	return told
-}
+func (l *Liar) has(t Tricks) bool { return l.Tricks&t != 0 }
 
-// Outgoing returns what to send when the operator means to send raw to a peer.
-func (l *Liar) Outgoing(now time.Time, to int, raw []byte) []Packet {
-	m, err := message.Parse(l.policy, raw)
-	if err != nil {
-		return []Packet{{To: to, Raw: raw}}
+// plays is has for a trick that is played if the liar has it.
+func (l *Liar) plays(t Tricks) bool {
+	if l.has(t) {
+		l.world.Played(l.Tricks & t)
 	}
-	return l.collect(func() {
-		l.remember(m)
-		l.filter(now, to, m)
-	})
+	return l.has(t)
 }
 
-// Incoming returns what to send, beside the operator's own answer, when raw has
-// come from a peer. The operator gets raw unchanged.
-func (l *Liar) Incoming(now time.Time, from int, raw []byte) []Packet {
-	kind, _, _ := message.Split(raw)
-	if kind == message.Record || kind == message.Page {
-		return nil // They are large, and of no use to any lie.
+func (l *Liar) signer(batch uint64) seal.Signer {
+	return l.world.Signer(l.world.Policy().At(batch), l.self)
+}
+
+// Outgoing takes what the liar's core means to send to a peer, and sends what the liar likes. It may change m.
+func (l *Liar) Outgoing(to int, m *message.Message) {
+	l.remember(m)
+	raw := l.rewrite(to, m)
+	if raw == nil {
+		return
 	}
-	m, err := message.Parse(l.policy, raw)
-	if err != nil {
+	if timeout := l.timeoutFor(m); timeout > 0 && l.plays(Stalls) {
+		l.world.After(timeout*9/10, func() { l.world.Send(only(to), raw) })
+	} else {
+		l.world.Send(only(to), raw)
+	}
+}
+
+// rewrite returns what a peer gets in place of a message, or nil.
+func (l *Liar) rewrite(to int, m *message.Message) []byte {
+	keep := true
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		keep = b.Door == l.self && l.Targets.Has(to) || !l.plays(Withholds)
+	case *message.Reply:
+		return l.rewriteReply(to, b)
+	case *seal.Seal:
+		return l.rewriteSeal(to, b)
+	case *apply.Proposal:
+		keep = l.Targets.Has(to) || !l.plays(Withholds)
+	case *agree.Proposal:
+		if keep = b.Operator != l.self || !l.plays(Usurps|Censors); !keep {
+			l.usurp(b.Batch, b.Slice, b.Round)
+		}
+	case agree.Votes:
+		return l.rewriteVotes(b)
+	case *window.SignedSlice:
+		return l.rewriteSignatures(to, b)
+	case *message.Pulse:
+		return l.rewritePulse(to, b)
+	case message.Heads, message.Changes, *message.Opening, *message.Records:
+		if l.plays(ForgesPast) {
+			return l.forgePast(m)
+		}
+		keep = !l.plays(Withholds)
+	}
+	if !keep {
 		return nil
 	}
-	return l.collect(func() {
-		l.remember(m)
-		switch body := m.Body.(type) {
-		case message.Fetching:
-			l.serveInventions(from, body)
-		case agree.Votes:
-			l.agreeWith(from, body)
-		case *message.Unpacked:
-			l.forgeCopies(now, body)
+	return m.Raw
+}
+
+// Incoming lets the liar answer a peer behind the back of its core, which gets m unchanged.
+func (l *Liar) Incoming(from int, m *message.Message) {
+	l.remember(m)
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		if from == b.Door {
+			l.endorse(b)
 		}
-	})
-}
-
-func (l *Liar) collect(speak func()) []Packet {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	speak()
-	out := l.out
-	l.out = nil
-	return out
-}
-
-func (l *Liar) filter(now time.Time, to int, m *message.Message) {
-	switch body := m.Body.(type) {
-	case *message.Unpacked:
-		l.forgeCopies(now, body)
-		l.sendData(to, body.Batch, m.Raw)
-	case *lane.Record:
-		l.sendRecord(to, body, m.Raw)
-	case *lane.Report:
-		l.sendReport(to, body)
-	case lane.Cut:
-		l.at(body.Batch()).cuts[body.Name(l.policy)] = body
-		l.sendData(to, body.Batch(), m.Raw)
-	case *agree.Proposal:
-		l.sendProposal(to, body)
+	case *message.Reply:
+		l.collect(b)
+	case *seal.Seal:
+		l.Hoard(b)
 	case agree.Votes:
-		l.sendVotes(to, body)
-	case *message.Cosignature:
-		l.sendLate(to, body.Number, body.Operator, m.Raw, signatureStall)
-	case *window.Signed:
-		l.sendWindow(to, body)
-	case *message.Heartbeat:
-		l.sendHeartbeat(now, to, body)
-	default:
-		l.send(to, m.Raw)
+		l.echo(from, b)
+	case *message.Pulse:
+		l.leadUnasked(b)
 	}
-}
-
-func (l *Liar) send(to int, raw []byte) { l.out = append(l.out, Packet{To: to, Raw: raw}) }
-
-func (l *Liar) broadcast(raw []byte) {
-	for peer := range l.policy.Everyone().All() {
-		if peer != l.self {
-			l.send(peer, raw)
-		}
-	}
-}
-
-// sendHeartbeat keeps the heartbeat from giving the lies away. It also drives
-// the lies that answer no message.
-func (l *Liar) sendHeartbeat(now time.Time, to int, s *message.Heartbeat) {
-	l.height = s.Height
-	maps.DeleteFunc(l.batches, func(n uint64, _ *batch) bool { return n+memory < l.height })
-	for _, m := range s.Enclosed {
-		l.filter(now, to, m)
-	}
-	s.Enclosed = nil
-	l.out = slices.DeleteFunc(l.out, func(p Packet) bool {
-		kind, _, _ := message.Split(p.Raw)
-		inside := p.To == to && p.After == 0 && message.Enclosable(kind) && len(s.Enclosed) < message.MaxEnclosed
-		if inside {
-			s.Enclosed = append(s.Enclosed, &message.Message{Raw: p.Raw})
-		}
-		return inside
-	})
-	for i, tip := range s.Tips {
-		s.Tips[i].Name = l.asShown(to, tip.Batch, tip.Name)
-	}
-	if l.mute(l.height) || l.tell(l.height, scenario.ClaimRoom) {
-		s.SetRoom(boundlessRoom)
-		s.Challenges = boundlessRoom
-	}
-	l.send(to, message.Join(message.Status, s.Marshal()))
-
-	if b := l.at(l.height); !b.opened && !s.Recovering {
-		b.opened = true
-		l.forgeEntry(now)
-		l.replay(now)
-	}
-	l.flood(now)
-}
-
-func (l *Liar) at(n uint64) *batch {
-	if l.batches[n] == nil {
-		l.batches[n] = &batch{
-			made: map[mtc.Hash][]byte{}, twins: map[mtc.Hash]mtc.Hash{}, copied: map[mtc.Hash]bool{},
-			cuts: map[mtc.Hash]lane.Cut{}, echoed: map[echo]bool{},
-		}
-	}
-	return l.batches[n]
-}
-
-// invent frames something that the real operator knows nothing of, and keeps it.
-func (l *Liar) invent(n uint64, name mtc.Hash, kind message.Kind, body []byte) []byte {
-	raw := message.Join(kind, body)
-	l.at(n).made[name] = raw
-	return raw
-}
-
-func (l *Liar) serveInventions(to int, wanted message.Fetching) {
-	for _, w := range wanted {
-		for n, b := range l.batches {
-			if raw := b.made[w.Name]; raw != nil {
-				l.sendData(to, n, raw)
-			}
-		}
-	}
-}
-
-// rank returns a peer's place among the peers, in an order that turns with each batch.
-func (l *Liar) rank(peer int, n uint64) int {
-	peers := slices.DeleteFunc(slices.Collect(l.policy.Everyone().All()), func(o int) bool { return o == l.self })
-	return (slices.Index(peers, peer) + int(n%uint64(len(peers)))) % len(peers)
-}
-
-// fooled reports whether a peer is in the half that hears the other story.
-func (l *Liar) fooled(peer int, n uint64) bool { return l.rank(peer, n)%2 == 1 }
-
-// sign signs with the peer key. A key in memory cannot fail.
-func (l *Liar) sign(m []byte) []byte {
-	signature, _ := l.keys.Sign(l.policy, m)
-	return signature
 }

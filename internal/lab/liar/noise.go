@@ -1,101 +1,84 @@
 package liar
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"encoding/binary"
 	"slices"
-	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
-	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
-// perKind is how many messages of each kind are kept from a batch, for replay.
-const perKind = 8
-
-// remember keeps a sample of all that passes.
-func (l *Liar) remember(m *message.Message) {
-	b, alike := l.at(l.height), 0
-	for _, kept := range b.archive {
-		if kept.Kind == m.Kind {
-			alike++
-		}
-	}
-	if alike < perKind && !slices.ContainsFunc(b.archive, func(kept *message.Message) bool { return slices.Equal(kept.Raw, m.Raw) }) {
-		b.archive = append(b.archive, m)
-	}
-}
-
-// replay sends the last batches' messages again, and packs their requests anew,
-// in the hope of a second entry or another outcome.
-func (l *Liar) replay(now time.Time) {
-	for n := l.height - min(l.height, memory); n < l.height; n++ {
-		for _, m := range l.at(n).archive {
-			if !l.tell(l.height, scenario.Replay) {
-				return
-			}
-			l.broadcast(m.Raw)
-			if parcel, ok := m.Body.(*message.Unpacked); ok {
-				l.forge(now, l.height, parcel.Requests)
-			}
-		}
-	}
-}
-
-// What one flood sends to each peer, and how often.
 const (
-	floodInterval = 200 * time.Millisecond
-	floodParcels  = 2
-	floodVotes    = 100
+	// memory is for how many batches a liar keeps messages, and perKind how many of each kind from a batch.
+	memory  = 4
+	perKind = 8
+	// floodVotes is how many votes one call of Noise sends.
+	floodVotes = 100
 )
 
-// flood sends all that is cheap to make and dear to handle.
-func (l *Liar) flood(now time.Time) {
-	n := l.height
-	if now.Before(l.floodDue) || !l.tell(n, scenario.Flood) {
+// An archive is a sample of all that has passed a liar.
+type archive struct {
+	batch  uint64 // the last that it has seen open
+	counts [256]int
+	kept   [][][]byte // by batch, oldest first
+}
+
+// remember keeps a message, and replays the old ones as each batch opens.
+func (l *Liar) remember(m *message.Message) {
+	a := &l.past
+	if open := l.world.Tip().Batch; open != a.batch || a.kept == nil {
+		l.replay(slices.Concat(a.kept...))
+		*a = archive{batch: open, kept: append(a.kept[max(0, len(a.kept)+1-memory):], nil)}
+	}
+	last := &a.kept[len(a.kept)-1]
+	if a.counts[m.Kind] < perKind && !slices.ContainsFunc(*last, func(raw []byte) bool { return slices.Equal(raw, m.Raw) }) {
+		a.counts[m.Kind]++
+		*last = append(*last, m.Raw)
+	}
+}
+
+// replay hopes for a second entry, or another outcome.
+func (l *Liar) replay(old [][]byte) {
+	for _, raw := range old {
+		if !l.plays(Replays) {
+			return
+		}
+		l.world.Send(l.Everyone, raw)
+		if m, err := message.ParseSliced(l.world.Policy(), raw); err == nil && m.Kind == message.SliceParcel {
+			l.Pack(m.Body.(*seal.Parcel).Items)
+		}
+	}
+}
+
+// Noise sends what is cheap to make and dear to handle: votes for rounds and slices that will
+// never come, small questions with huge answers, and bytes that are no message.
+func (l *Liar) Noise() {
+	tip := l.world.Tip()
+	var noise mtc.Hash
+	binary.BigEndian.PutUint64(noise[:], l.Uint64())
+	for i := range uint64(floodVotes) {
+		l.world.Send(l.Everyone, l.vote(agree.Vote{Batch: tip.Batch, Slice: tip.Slice + 1 + i%3, Round: l.IntN(1 << 20), Value: agree.Value{Cut: noise, Window: noise}}))
+	}
+	if len(l.seals) > 0 {
+		largest := slices.MaxFunc(l.seals, func(a, b *seal.Seal) int { return a.Parcel.Size - b.Parcel.Size })
+		l.world.Send(l.Everyone, frame(message.SliceWant, slices.Repeat(message.Want{largest.Parcel.Name}, message.MaxNames)))
+	}
+	l.world.Send(l.Everyone, frame(message.SliceRecall, &message.Recall{Kind: message.SliceChanges, From: tip.OpenedBy + 1, To: tip.Slice + 1}))
+	l.world.Send(l.Everyone, message.Join(message.SliceParcel+message.Kind(l.IntN(20)), noise[:]))
+}
+
+// Foretell sends the largest bodies that there can be, for slices far ahead, which peers keep until then.
+func (l *Liar) Foretell(count int) {
+	i := slices.IndexFunc(l.seals, func(s *seal.Seal) bool { return !l.Forged[s.Parcel.Name] })
+	if i < 0 {
 		return
 	}
-	l.floodDue = now.Add(floodInterval)
-	for range floodParcels {
-		l.floods++
-		l.pack(now, n, l.junk(n, l.floods))
+	for ahead := range uint64(count) {
+		body := l.emptyBody(l.world.Tip().Slice + 1<<20 + ahead)
+		body.Seals = slices.Repeat(l.seals[i:i+1], l.world.Policy().Seats()*apply.MaxDoorSeals)
+		l.world.Send(l.Everyone, frame(message.SliceBody, body))
 	}
-	noise := sha256.Sum256(fmt.Append(nil, l.self, l.floods))
-	for i := range floodVotes { // for rounds and batches that will never come
-		l.broadcast(l.vote(agree.Vote{Batch: n + uint64(i%3), Round: l.floods*floodVotes + i, Value: agree.Value{Cut: noise, Window: noise}}))
-	}
-
-	orphan := &lane.Record{Operator: l.self, Batch: n, Seq: 1, Parent: noise, Yes: make([]request.ID, lane.MaxVerdicts)}
-	for i := range orphan.Yes {
-		copy(orphan.Yes[i][4:], noise[:])
-		orphan.Yes[i][4], orphan.Yes[i][5] = byte(i), byte(i>>8)
-	}
-	l.broadcast(message.Join(message.Record, orphan.Sign(l.policy, l.sign)))
-
-	if tip := l.at(n).tip; tip != nil { // a small question with a huge answer
-		everything := slices.Repeat(message.Fetching{{Name: tip.Name, Ancestors: 1<<16 - 1}}, message.MaxNames)
-		l.broadcast(message.Join(message.Fetch, everything.Marshal()))
-	}
-	l.broadcast(message.Join(message.Kind(l.floods%16), noise[:]))
-}
-
-// IsBackwash reports whether a message from a peer is a record that a flood has
-// asked for. The caller may keep it from the operator, which has it already and
-// would otherwise drown in the answers to its own flood.
-func (l *Liar) IsBackwash(raw []byte) bool {
-	kind, body, _ := message.Split(raw)
-	if kind != message.Record {
-		return false
-	}
-	r, err := lane.ParseRecord(l.policy, body)
-	if err != nil || r.Operator != l.self || !l.tells(r.Batch, scenario.Flood) {
-		return false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	b := l.at(r.Batch)
-	return b.tip != nil && r.Seq <= b.tip.Seq && b.made[r.Name] == nil
 }

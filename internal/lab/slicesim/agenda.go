@@ -13,7 +13,7 @@ func (r *run) after(d time.Duration, do func()) {
 
 // during does something at a random time in the storm, unless that has ended early.
 func (r *run) during(do func()) {
-	r.after(r.upTo(r.storm), func() {
+	r.after(r.UpTo(r.storm), func() {
 		if !r.ended {
 			do()
 		}

@@ -23,26 +23,26 @@ type amending struct {
 }
 
 func (r *run) makeRoomForAmendments() {
-	r.left, r.storm = 1+r.rand.IntN(maxAmendments), r.storm+2*min(r.policy.Period, 20*time.Second)
+	r.left, r.storm = 1+r.IntN(maxAmendments), r.storm+2*min(r.policy.Period, 20*time.Second)
 	for i := range r.left {
 		r.everyone = r.everyone.With(r.policy.Seats() + 1 + i)
 	}
 }
 
 func (r *run) planAmendments() {
-	r.after(r.upTo(r.storm/2), r.administer)
+	r.after(r.UpTo(r.storm/2), r.administer)
 	r.after(r.storm+20*time.Second, r.copyChain)
 }
 
 // administer does what the operators' people do: they agree on an amendment, and
 // submit it until it is recorded. Now and then they replay an old one.
 func (r *run) administer() {
-	r.after(r.between(200*time.Millisecond, r.policy.Period/2), r.administer)
+	r.after(r.Between(200*time.Millisecond, r.policy.Period/2), r.administer)
 	if proven := r.chain == nil && r.newest.Revision() == 0 || r.chain != nil && r.chain.Len() == r.newest.Revision(); proven && len(r.rivals) == 0 && r.left > 0 && !r.ended {
 		r.propose()
 	}
 	offers := slices.Clone(r.rivals)
-	if len(r.made) > 0 && r.oneIn(4) {
+	if len(r.made) > 0 && r.OneIn(4) {
 		offers = append(offers, pick(r, r.made...))
 	}
 	for _, a := range offers {
@@ -63,11 +63,11 @@ func (r *run) propose() {
 		newcomer++
 	}
 	leaver, rotator := r.anyOf(p.Members()), r.anyOf(honest)
-	if liars := p.Members() & r.liars; liars != 0 && r.oneIn(2) {
+	if liars := p.Members() & r.liars; liars != 0 && r.OneIn(2) {
 		leaver = r.anyOf(liars)
 	}
 	values := func(next *policy.Policy) {
-		next.Lifetime, next.Instant = 3+(p.Lifetime-2+uint64(r.rand.IntN(2)))%4, p.Instant != r.oneIn(2)
+		next.Lifetime, next.Instant = 3+(p.Lifetime-2+uint64(r.IntN(2)))%4, p.Instant != r.OneIn(2)
 	}
 	choices := [][]policytest.Change{{values}, {policytest.Rotate(rotator)}, {policytest.Evict(leaver), policytest.Admit(newcomer)}}
 	if (honest &^ only(leaver)).Len() >= p.Quorum {
@@ -81,13 +81,13 @@ func (r *run) propose() {
 	}
 	count := pick(r, 1, 1, 2)
 	for range count {
-		choice := r.rand.IntN(len(choices))
+		choice := r.IntN(len(choices))
 		a, err := policytest.Draft(p, choices[choice]...)
 		if err != nil {
 			continue
 		}
-		r.rivals = append(r.rivals, policytest.Approve(p, a, slices.Collect(r.some(p.Members(), p.Quorum).All())...))
-		if choice == 1 && count == 1 && honest.Len() > p.Quorum && p.Revision() == 0 && !r.calm && r.oneIn(2) {
+		r.rivals = append(r.rivals, policytest.Approve(p, a, slices.Collect(r.Some(p.Members(), p.Quorum).All())...))
+		if choice == 1 && count == 1 && honest.Len() > p.Quorum && p.Revision() == 0 && !r.calm && r.OneIn(2) {
 			r.loseKeys(rotator)
 		}
 	}
@@ -137,7 +137,7 @@ func (r *run) noteChain(at *process) {
 	for _, q := range r.processes {
 		if q.file == nil && p.Members().Has(q.number) {
 			q.file = p
-			r.after(r.mostlyShort(r.policy.Period), q.start)
+			r.after(r.MostlyShort(r.policy.Period), q.start)
 		}
 	}
 	r.tracef("the log of %d proves amendment %d", at.number, p.Revision())

@@ -43,8 +43,8 @@ func (r *run) take(s *site, door int) {
 		p.pursuits[s.id], r.pursuits = u, append(r.pursuits, u)
 		r.tracef("%v goes to %d: answers %v, slow %v, aged %v, flaw %d", s, door, s.answers, s.slow, s.aged, s.flaw)
 		r.pursue(u)
-		if !r.calm && !r.ended && r.oneIn(40) {
-			r.after(r.mostlyShort(3*time.Second), u.withdraw)
+		if !r.calm && !r.ended && r.OneIn(40) {
+			r.after(r.MostlyShort(3*time.Second), u.withdraw)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func (r *run) pursue(u *pursuit) {
 		u.withdraw()
 		return
 	}
-	r.after(r.between(200*time.Millisecond, time.Second), func() { r.pursue(u) })
+	r.after(r.Between(200*time.Millisecond, time.Second), func() { r.pursue(u) })
 	if l == nil {
 		return
 	}

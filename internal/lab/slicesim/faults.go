@@ -33,7 +33,7 @@ const (
 	moments
 )
 
-func (r *run) anyMoment() moment { return filing + moment(r.rand.IntN(int(moments-filing))) }
+func (r *run) anyMoment() moment { return filing + moment(r.IntN(int(moments-filing))) }
 
 // A trap strikes the next process of some operators that reaches a moment.
 type trap struct {
@@ -79,17 +79,17 @@ func (r *run) faults() []fault {
 		{"power cut of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).cutPower, d) }},
 		{"power cut of all", func(_ *process, d time.Duration) { r.each(r.everyone, (*process).cutPower, d) }},
 		{"power cut at a write", func(p *process, _ time.Duration) {
-			p.disk.Fail(r.rand.IntN(12), math.MaxInt32)
+			p.disk.Fail(r.IntN(12), math.MaxInt32)
 			p.cutOnError = true
 		}},
 		{"failed write or sync", func(p *process, _ time.Duration) {
 			if !p.cutOnError {
-				p.disk.Fail(r.rand.IntN(12), 1)
+				p.disk.Fail(r.IntN(12), 1)
 			}
 		}},
 		{"failed write to a store", func(p *process, _ time.Duration) { p.failStore = true }},
 		{"full disk", func(p *process, d time.Duration) {
-			p.disk.SetCapacity(p.disk.Used() + r.rand.Int64N(2000))
+			p.disk.SetCapacity(p.disk.Used() + r.Int64N(2000))
 			r.after(d, func() { p.disk.SetCapacity(-1) })
 		}},
 		{"empty disk", (*process).wipe},
@@ -107,7 +107,7 @@ func (r *run) faults() []fault {
 		{"lost signatures", lose(kindsOf(message.SliceSigned))},
 		{"lost parcels", lose(kindsOf(message.SliceParcel))},
 		{"loss", func(_ *process, d time.Duration) {
-			r.afflictPaths(trouble{kinds: r.someKinds(), loss: r.rand.Float64()}, d)
+			r.afflictPaths(trouble{kinds: r.someKinds(), loss: r.Float64()}, d)
 		}},
 		{"delay", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: r.someKinds(), delay: d}, d) }},
 		{"hidden decision", r.hideDecision},
@@ -126,13 +126,13 @@ func (r *run) planFaults() {
 	r.planLongFaults()
 	all := r.faults()
 	var drawn []fault
-	for range 2 + r.rand.IntN(6) {
+	for range 2 + r.IntN(6) {
 		drawn = append(drawn, pick(r, all...))
 	}
 	// A storm that ends just after a blow leaves the least for the healed to go on.
-	sudden := r.oneIn(3)
-	for range 1 + r.rand.IntN(20) {
-		f, lasts := pick(r, drawn...), r.mostlyShort(min(r.storm, 30*time.Second))
+	sudden := r.OneIn(3)
+	for range 1 + r.IntN(20) {
+		f, lasts := pick(r, drawn...), r.MostlyShort(min(r.storm, 30*time.Second))
 		strike := func(p *process) {
 			if r.ended {
 				return
@@ -140,12 +140,12 @@ func (r *run) planFaults() {
 			r.count("fault: " + f.name)
 			r.tracef("%s strikes %d for %v", f.name, p.number, lasts)
 			f.strike(p, min(lasts, max(0, r.storm-r.now)))
-			if sudden && r.now > r.storm/3 && r.oneIn(4) {
-				r.after(r.mostlyShort(time.Second), r.healWhenDue)
+			if sudden && r.now > r.storm/3 && r.OneIn(4) {
+				r.after(r.MostlyShort(time.Second), r.healWhenDue)
 			}
 		}
 		r.during(func() {
-			if r.oneIn(3) {
+			if r.OneIn(3) {
 				strike(pick(r, r.processes...))
 			} else {
 				r.setTrap(r.anyMoment(), r.everyone, strike)
@@ -160,7 +160,7 @@ func (p *process) pause(d time.Duration) { p.pausedUntil = max(p.pausedUntil, p.
 func (r *run) each(victims policy.Set, strike func(*process, time.Duration), d time.Duration) {
 	for _, p := range r.processes {
 		if victims.Has(p.number) {
-			strike(p, r.between(d/2, d))
+			strike(p, r.Between(d/2, d))
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (p *process) wipe(down time.Duration) { p.forget(nil, p.run.emptyStores(), 
 // rollBack takes a backup now, and restores it at a later moment.
 func (r *run) rollBack(p *process, d time.Duration) {
 	restore := p.backUp()
-	r.after(r.mostlyShort(r.storm), func() { r.setTrap(r.anyMoment(), r.everyone, func(*process) { restore(d) }) })
+	r.after(r.MostlyShort(r.storm), func() { r.setTrap(r.anyMoment(), r.everyone, func(*process) { restore(d) }) })
 }
 
 // backUp copies a process's disk now, and returns the blow that restores the copy.
@@ -210,13 +210,13 @@ func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
 	all, victim := r.everyone, only(p.number)
 	r.setTrap(pick(r, packing, sealing, proposing), all, func(*process) {
 		r.block(all&^r.healed, r.healed&^victim, pick(r, allKinds, kindsOf(message.SliceVotes, message.SlicePulse, message.SliceSigned)), r.storm)
-		if r.oneIn(2) {
+		if r.OneIn(2) {
 			deaf := pick(r, kindsOf(message.SliceParcel), kindsOf(message.SliceProposal, message.SliceBody, message.SlicePulse))
-			r.block(all, r.some(r.healed&^victim, 1), deaf, r.storm)
+			r.block(all, r.Some(r.healed&^victim, 1), deaf, r.storm)
 			r.block(victim, all, kindsOf(message.SlicePulse), r.storm)
 		}
 		r.setTrap(pick(r, precommitting, r.anyMoment()), victim, func(*process) {
-			r.after(pick(r, 0, r.upTo(3*time.Second)), func() {
+			r.after(pick(r, 0, r.UpTo(3*time.Second)), func() {
 				p.wipe(0)
 				r.healWhenDue()
 			})
@@ -232,7 +232,7 @@ const deafness = 2 * time.Second
 func (r *run) hideDecision(p *process, d time.Duration) {
 	all := r.everyone
 	r.setTrap(sealing, all, func(*process) {
-		deaf := r.some(r.honest()&^only(p.number), r.policy.Faults())
+		deaf := r.Some(r.honest()&^only(p.number), r.policy.Faults())
 		r.block(all, deaf, kindsOf(message.SliceProposal), deafness)
 		r.block(all, deaf, kindsOf(message.SlicePulse), 2*deafness)
 		r.setTrap(prevoting, only(p.number), func(*process) {
@@ -255,10 +255,10 @@ func (r *run) strand(_ *process, d time.Duration) {
 // the log there, and it would then stand still. So fewer than that are ever far off.
 func (r *run) skewClock(p *process, d time.Duration) {
 	most := pick(r, time.Second, 20*time.Second, 20*time.Second)
-	if far := r.farOff.With(p.number); (far|r.liars).Len() < r.policy.Quorum && r.oneIn(2) {
+	if far := r.farOff.With(p.number); (far|r.liars).Len() < r.policy.Quorum && r.OneIn(2) {
 		r.farOff, most = far, pick(r, 3*time.Minute, 20*time.Minute, 5*time.Hour)
 	}
-	p.skew = pick[time.Duration](r, 1, -1) * r.mostlyShort(most)
+	p.skew = pick[time.Duration](r, 1, -1) * r.MostlyShort(most)
 	r.tracef("%d's clock is off by %v", p.number, p.skew)
 	r.after(d, func() { p.skew = 0 })
 }
@@ -276,7 +276,7 @@ func (r *run) partition(side policy.Set, d time.Duration) {
 
 // afflictPaths puts a trouble on all paths, or on some.
 func (r *run) afflictPaths(t trouble, d time.Duration) {
-	everywhere := r.oneIn(4)
+	everywhere := r.OneIn(4)
 	for from := range r.everyone.All() {
 		if t.to[from] = r.subset(); everywhere {
 			t.to[from] = r.everyone
@@ -285,4 +285,4 @@ func (r *run) afflictPaths(t trouble, d time.Duration) {
 	r.afflict(&t, d)
 }
 
-func (r *run) someKinds() kinds { return pick(r, allKinds, kinds(r.rand.Uint64())) }
+func (r *run) someKinds() kinds { return pick(r, allKinds, kinds(r.Uint64())) }

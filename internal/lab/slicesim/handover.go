@@ -46,8 +46,8 @@ func (p *process) hasPapers() bool {
 // rebuild follows the runbook for a lost disk, or skips the fetch. A key file from
 // the safe names no policy, so with that one the fetch is not skipped.
 func (p *process) rebuild() {
-	if r := p.run; r.newest.Revision() > 0 && !r.oneIn(3) {
-		if p.fetchPolicy(); p.file != nil && p.file.Extends(r.newest) && r.oneIn(2) {
+	if r := p.run; r.newest.Revision() > 0 && !r.OneIn(3) {
+		if p.fetchPolicy(); p.file != nil && p.file.Extends(r.newest) && r.OneIn(2) {
 			p.pledged = nil
 		}
 	}
@@ -67,19 +67,19 @@ func (r *run) disturbHandover(p *policy.Policy) {
 		return
 	}
 	for leaver := range (p.Left() & r.healed).All() {
-		if (p.Previous().Members()&r.healed).Len() > p.Quorum && r.oneIn(2) {
+		if (p.Previous().Members()&r.healed).Len() > p.Quorum && r.OneIn(2) {
 			r.count("operators gone before the handover")
 			r.healed &^= only(leaver)
 			r.each(only(leaver), (*process).shutDown, 0)
 		}
 	}
-	for range r.rand.IntN(3) {
+	for range r.IntN(3) {
 		victim := pick(r, r.processes...)
 		strike := pick(r, victim.wipe, victim.wipe, victim.backUp(), victim.cutPower, victim.fetchAndRestart)
-		r.trapIn(p.First()-uint64(r.rand.IntN(policy.Delay+1)), only(victim.number), func(*process) {
+		r.trapIn(p.First()-uint64(r.IntN(policy.Delay+1)), only(victim.number), func(*process) {
 			r.count("blows in a handover")
-			strike(r.mostlyShort(min(r.policy.Period, 20*time.Second)))
-			if r.oneIn(4) {
+			strike(r.MostlyShort(min(r.policy.Period, 20*time.Second)))
+			if r.OneIn(4) {
 				r.after(0, r.healWhenDue)
 			}
 		})
@@ -90,7 +90,7 @@ func (r *run) disturbHandover(p *policy.Policy) {
 // that has published alone, since its signature gets nowhere.
 func (r *run) trapIn(batch uint64, of policy.Set, strike func(*process)) {
 	r.after(r.closeOf(batch)-r.now, func() {
-		if r.oneIn(2) {
+		if r.OneIn(2) {
 			r.setTrap(r.anyMoment(), of, strike)
 			return
 		}

@@ -81,7 +81,7 @@ func (r *run) openLedger(oldBatches int) {
 	var edge mtc.Edge
 	var last *window.Window
 	for range oldBatches {
-		leaves := make([]mtc.Hash, r.rand.IntN(5))
+		leaves := make([]mtc.Hash, r.IntN(5))
 		for i := range leaves {
 			leaves[i] = mtc.LeafHash([]byte{byte(len(r.leaves)), byte(i)})
 		}

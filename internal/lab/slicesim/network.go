@@ -48,7 +48,7 @@ func kindsOf(list ...message.Kind) (bits kinds) {
 func (r *run) layNetwork(far time.Duration) {
 	for from := range r.everyone.All() {
 		for to := range r.everyone.All() {
-			latency := r.between(far/10, far*4/5)
+			latency := r.Between(far/10, far*4/5)
 			r.paths[from][to] = path{latency: latency, jitter: latency / 4}
 		}
 	}
@@ -98,17 +98,17 @@ func (r *run) transmit(from *process, to int, raw []byte) {
 		if !t.to[from.number].Has(to) || t.kinds&kindsOf(kind) == 0 {
 			continue
 		}
-		if r.rand.Float64() < t.loss {
+		if r.Float64() < t.loss {
 			return
 		}
 		if t.delay > 0 {
 			for range pick(r, 1, 1, 1, 2) {
-				r.after(path.latency+r.mostlyShort(t.delay), deliver)
+				r.after(path.latency+r.MostlyShort(t.delay), deliver)
 			}
 			return
 		}
 	}
-	path.last[class] = max(path.last[class], r.now+path.latency+r.upTo(path.jitter))
+	path.last[class] = max(path.last[class], r.now+path.latency+r.UpTo(path.jitter))
 	r.after(path.last[class]-r.now, deliver)
 }
 

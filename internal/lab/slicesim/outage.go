@@ -6,19 +6,19 @@ import "time"
 // lifetime, or many start again from a log that has been pruned.
 func (r *run) planLongFaults() {
 	if r.busy {
-		r.after(r.storm-r.upTo(r.storm/8), func() {
+		r.after(r.storm-r.UpTo(r.storm/8), func() {
 			r.setTrap(r.anyMoment(), r.everyone, func(*process) { r.each(r.everyone&^r.few(), (*process).cutPower, time.Second) })
 		})
 	}
-	if r.policy.Period > 6*time.Second || r.oneIn(2) {
+	if r.policy.Period > 6*time.Second || r.OneIn(2) {
 		return
 	}
-	p, from, lasts := pick(r, r.processes...), r.upTo(r.storm/2), time.Duration(r.policy.Lifetime+4)*r.policy.Period
-	r.storm = max(r.storm, from+lasts+r.upTo(r.policy.Period))
+	p, from, lasts := pick(r, r.processes...), r.UpTo(r.storm/2), time.Duration(r.policy.Lifetime+4)*r.policy.Period
+	r.storm = max(r.storm, from+lasts+r.UpTo(r.policy.Period))
 	r.after(from, func() {
 		switch {
 		case r.ended:
-		case r.oneIn(2):
+		case r.OneIn(2):
 			r.block(only(p.number), r.everyone, allKinds, lasts)
 			r.block(r.everyone, only(p.number), allKinds, lasts)
 		default:
@@ -39,17 +39,17 @@ func (r *run) planOutage() {
 			r.outageUntil, r.storm = r.now+lasts, r.storm+lasts
 			gone := r.everyone // Those that stay cost time to simulate.
 			if lasts < 10*time.Minute {
-				gone = r.some(r.everyone, r.policy.Faults()+1) | r.few()
+				gone = r.Some(r.everyone, r.policy.Faults()+1) | r.few()
 			}
 			r.traps = nil
 			for _, p := range r.processes {
 				if gone.Has(p.number) {
 					p.absentUntil = max(p.absentUntil, r.outageUntil)
-					p.cutPower(lasts + r.mostlyShort(5*time.Second))
+					p.cutPower(lasts + r.MostlyShort(5*time.Second))
 				}
 			}
-			for range r.rand.IntN(8) {
-				r.after(lasts+r.between(-3*time.Second, 5*time.Second), r.order)
+			for range r.IntN(8) {
+				r.after(lasts+r.Between(-3*time.Second, 5*time.Second), r.order)
 			}
 		})
 	})
@@ -58,7 +58,7 @@ func (r *run) planOutage() {
 // healWhenDue ends the storm, but not in an outage.
 func (r *run) healWhenDue() {
 	if r.now < r.outageUntil {
-		r.after(r.outageUntil-r.now+r.upTo(10*time.Second), r.heal)
+		r.after(r.outageUntil-r.now+r.UpTo(10*time.Second), r.heal)
 	} else {
 		r.heal()
 	}

@@ -114,7 +114,7 @@ func (r *run) addSite(q *request.Request) *site {
 
 // planRequests has owners come in a trickle, or so often that nearly every tick has a slice.
 func (r *run) planRequests() {
-	count := 4 + r.rand.IntN(24)
+	count := 4 + r.IntN(24)
 	if r.busy {
 		count = int(3 * r.storm / (2 * time.Second))
 	}
@@ -130,7 +130,7 @@ func (r *run) planRequests() {
 // order has one owner ask for a certificate.
 func (r *run) order() {
 	key := r.keys[0]
-	if r.Revoke && !r.oneIn(4) {
+	if r.Revoke && !r.OneIn(4) {
 		key = pick(r, r.keys[2:]...)
 	}
 	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.ACME), key))
@@ -144,7 +144,7 @@ func (r *run) order() {
 	r.hijack(s)
 	r.take(s, r.anyOf(members))
 	for range pick(r, 0, 0, 1, 2, 4) {
-		r.after(r.mostlyShort(pick(r, 300*time.Millisecond, r.storm)), func() {
+		r.after(r.MostlyShort(pick(r, 300*time.Millisecond, r.storm)), func() {
 			if !r.ended {
 				r.take(s, r.anyOf(members))
 			}
@@ -155,14 +155,14 @@ func (r *run) order() {
 // drawSite decides what operators find. A bare quorum is common, so that short entries are.
 func (r *run) drawSite(s *site) {
 	f := r.policy.Faults()
-	s.slowUntil = r.now + r.mostlyShort(12*time.Second)
-	switch r.rand.IntN(16) {
+	s.slowUntil = r.now + r.MostlyShort(12*time.Second)
+	switch r.IntN(16) {
 	case 0, 1, 2, 3:
-		s.slow = r.some(r.everyone, f)
+		s.slow = r.Some(r.everyone, f)
 	case 4:
 		s.aged = r.subset()
 	case 5, 6: // It may still have a quorum, with or without the liars.
-		s.answers &^= r.some(r.honest(), 1+r.rand.IntN(f+1))
+		s.answers &^= r.Some(r.honest(), 1+r.IntN(f+1))
 		s.refuses = r.subset() &^ s.answers
 	case 7:
 		s.answers, s.refuses = 0, r.everyone

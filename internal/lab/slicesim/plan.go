@@ -46,21 +46,21 @@ const (
 
 func (r *run) drawPlan(o Options) {
 	r.Options = o
-	r.calm = r.oneIn(8) && !o.Outage
-	r.liarsStay = r.calm || r.oneIn(6)
-	r.trueKeys = r.oneIn(40)
+	r.calm = r.OneIn(8) && !o.Outage
+	r.liarsStay = r.calm || r.OneIn(6)
+	r.trueKeys = r.OneIn(40)
 
-	template := policy.Policy{Instant: !r.oneIn(4), Capacity: ampleCapacity, Lifetime: pick[uint64](r, 3, 3, 4, 6)}
+	template := policy.Policy{Instant: !r.OneIn(4), Capacity: ampleCapacity, Lifetime: pick[uint64](r, 3, 3, 4, 6)}
 	far := r.drawRhythm(&template)
-	if r.cramped = template.Period < time.Minute && r.oneIn(12); r.cramped {
+	if r.cramped = template.Period < time.Minute && r.OneIn(12); r.cramped {
 		template.Capacity = crampedCapacity
 	}
-	if !o.Amend && r.oneIn(2) {
+	if !o.Amend && r.OneIn(2) {
 		template.MTCDraft = mtc.Draft9
 	}
 	r.found(template, pick(r, 4, 4, 7), pick(r, 0, 0, 1, 3))
 	if template.Period > time.Minute { // The run is near a close, or no close would fall in it.
-		r.began = r.policy.Close(r.firstBatch).Add(-min(r.upTo(r.storm+r.storm/4), template.Period))
+		r.began = r.policy.Close(r.firstBatch).Add(-min(r.UpTo(r.storm+r.storm/4), template.Period))
 	}
 	if o.Amend {
 		r.makeRoomForAmendments()
@@ -77,22 +77,22 @@ func (r *run) drawPlan(o Options) {
 func (r *run) drawRhythm(template *policy.Policy) (far time.Duration) {
 	const ms = time.Millisecond
 	far, r.syncTime = pick(r, 2*ms, 30*ms, 150*ms), pick(r, ms, 10*ms, 40*ms)
-	switch kind := r.rand.IntN(16); {
+	switch kind := r.IntN(16); {
 	case r.Outage:
-		template.Period, r.storm = pick(r, 20*time.Second, 2*time.Minute, 10*time.Minute), r.between(10*time.Second, 30*time.Second)
+		template.Period, r.storm = pick(r, 20*time.Second, 2*time.Minute, 10*time.Minute), r.Between(10*time.Second, 30*time.Second)
 	case kind < 2 && !r.liarsStay:
-		template.Period, r.storm = 2*time.Second, r.between(8*time.Second, 24*time.Second)
+		template.Period, r.storm = 2*time.Second, r.Between(8*time.Second, 24*time.Second)
 		far, r.syncTime = 2*ms, 2*ms
 	case kind < 8 && !r.liarsStay:
-		template.Period, r.storm = 6*time.Second, r.between(8*time.Second, 36*time.Second)
+		template.Period, r.storm = 6*time.Second, r.Between(8*time.Second, 36*time.Second)
 		far, r.syncTime = min(far, 30*ms), min(r.syncTime, 10*ms)
 	case kind == 13: // Only a long and busy run has enough slices to prune any.
-		template.Period, r.storm, r.busy = 20*time.Second, r.between(100*time.Second, 160*time.Second), true
+		template.Period, r.storm, r.busy = 20*time.Second, r.Between(100*time.Second, 160*time.Second), true
 	case kind < 13 || !template.Instant || r.Amend:
-		template.Period, r.storm = 20*time.Second, r.between(15*time.Second, 60*time.Second)
+		template.Period, r.storm = 20*time.Second, r.Between(15*time.Second, 60*time.Second)
 	default: // Only here can an endorsement lapse before the close.
-		template.Period, r.storm = time.Hour, r.between(30*time.Second, 150*time.Second)
-		r.busy = !r.oneIn(3)
+		template.Period, r.storm = time.Hour, r.Between(30*time.Second, 150*time.Second)
+		r.busy = !r.OneIn(3)
 	}
 	return far
 }
@@ -108,19 +108,19 @@ func (r *run) found(template policy.Policy, operators, oldBatches int) {
 }
 
 func (r *run) drawParties() {
-	liars := r.rand.IntN(r.policy.Faults() + 1)
+	liars := r.IntN(r.policy.Faults() + 1)
 	if r.liarsStay {
 		liars = r.policy.Faults()
 	}
-	r.liars = r.some(r.policy.Members(), liars)
+	r.liars = r.Some(r.policy.Members(), liars)
 	for liar := range r.liars.All() {
-		if r.oneIn(4) {
+		if r.OneIn(4) {
 			r.twins = r.twins.With(liar)
 		}
 	}
 	// No one quorum need outlast amendments.
 	if r.healed = r.honest(); !r.liarsStay && !r.Amend {
-		r.healed = r.some(r.honest(), r.policy.Quorum)
+		r.healed = r.Some(r.honest(), r.policy.Quorum)
 	}
 }
 

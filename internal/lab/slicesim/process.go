@@ -23,7 +23,7 @@ type process struct {
 	run    *run
 	number int
 	peers  policy.Set // whom it talks to: everyone, unless it is a twin
-	liar   *liar      // nil if it runs the honest code alone
+	liar   *traitor   // nil if it runs the honest code alone
 
 	disk *simdisk.Disk // has the write-ahead log
 	stores
@@ -79,16 +79,16 @@ func (r *run) addProcesses() {
 func (r *run) addProcess(number int) {
 	p := &process{
 		run: r, number: number, peers: r.everyone, pursuits: map[request.ID]*pursuit{},
-		disk: simdisk.New(rand.New(rand.NewPCG(r.rand.Uint64(), 0))), stores: r.emptyStores(),
+		disk: simdisk.New(rand.New(rand.NewPCG(r.Uint64(), 0))), stores: r.emptyStores(),
 	}
 	if r.policy.Members().Has(number) {
 		p.file = r.policy
 	}
 	if (r.liars &^ r.twins).Has(number) {
-		p.liar = drawLiar(p)
+		p.liar = drawTraitor(p)
 	}
 	r.processes = append(r.processes, p)
-	r.after(r.upTo(300*time.Millisecond), p.start)
+	r.after(r.UpTo(300*time.Millisecond), p.start)
 }
 
 func (p *process) honest() bool { return !p.run.liars.Has(p.number) }
@@ -101,10 +101,10 @@ func (p *process) start() {
 		return
 	}
 	r.tracef("%d starts", p.number)
-	if p.pruned > 0 && r.oneIn(2) {
+	if p.pruned > 0 && r.OneIn(2) {
 		p.shed()
 	}
-	c := slicer.Config{Policy: p.given(), Start: r.start, Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.rand.Uint64() | 2, Log: p.logger()}
+	c := slicer.Config{Policy: p.given(), Start: r.start, Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.Uint64() | 2, Log: p.logger()}
 	core, log, err := slicedriver.Open(c, p.disk, p.clock())
 	if err != nil {
 		p.fail(err)
@@ -167,7 +167,7 @@ func (p *process) fail(err error) {
 		r.violate("stopped by itself", "operator %d: %v", p.number, err)
 	case p.cutOnError:
 		r.count("power cuts in mid-write")
-		p.cutPower(r.mostlyShort(5 * time.Second))
+		p.cutPower(r.MostlyShort(5 * time.Second))
 	default:
 		r.count("restarts after a failed write")
 		p.stop(time.Second)
@@ -190,7 +190,7 @@ func (l *life) after(d time.Duration, do func()) {
 // post queues an input. As in the operator, one step takes all that have come.
 func (l *life) post(input func()) {
 	if l.inbox = append(l.inbox, input); len(l.inbox) == 1 {
-		l.after(l.run.upTo(min(l.run.syncTime, stepTime)), l.step)
+		l.after(l.run.UpTo(min(l.run.syncTime, stepTime)), l.step)
 	}
 }
 
@@ -262,7 +262,7 @@ func (l *life) syncTakes() time.Duration {
 	case r.steadyDisks:
 		return r.syncTime
 	case r.now < l.slowUntil:
-		return r.mostlyShort(2 * time.Second)
+		return r.MostlyShort(2 * time.Second)
 	}
-	return r.mostlyShort(r.syncTime)
+	return r.MostlyShort(r.syncTime)
 }

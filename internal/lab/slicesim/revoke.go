@@ -19,10 +19,10 @@ func (r *run) mayRevoke(s *site) bool {
 // planRevocation may have a request's first entry revoked: at once, so that the revocation
 // races a second entry, or after the request's lifetime.
 func (r *run) planRevocation(s *site) {
-	if !r.mayRevoke(s) || r.ended || r.oneIn(3) {
+	if !r.mayRevoke(s) || r.ended || r.OneIn(3) {
 		return
 	}
-	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm), r.storm-r.now+r.upTo(5*time.Second)), func() { r.revoke(s, 0) })
+	r.after(pick(r, 0, r.UpTo(2*time.Second), r.UpTo(r.storm), r.storm-r.now+r.UpTo(5*time.Second)), func() { r.revoke(s, 0) })
 }
 
 // revoke names only the first entry, as an owner would that has seen no other. Door 0 is any.
@@ -33,7 +33,7 @@ func (r *run) revoke(target *site, door int) {
 		Batch: r.policy.OpenBatch(r.time()), Method: request.Signature, Account: r.keys[0], Key: target.Key, Names: target.Names,
 		Revocation: &request.Revocation{List: revocation.New(first, nil), Origin: target.id},
 	}
-	switch r.rand.IntN(8) {
+	switch r.IntN(8) {
 	case 0:
 		q.Account, q.Revocation.List = target.Key, revocation.New(first, key)
 	case 1:
@@ -50,7 +50,7 @@ func (r *run) revoke(target *site, door int) {
 	}
 	r.ambush(target)
 	s := r.addSite(q)
-	if r.oneIn(5) { // a stranger, for whom only liars speak
+	if r.OneIn(5) { // a stranger, for whom only liars speak
 		s.good, s.answers, s.refuses = false, 0, r.everyone
 	}
 	for range pick(r, 1, 1, 2) {
@@ -59,8 +59,8 @@ func (r *run) revoke(target *site, door int) {
 	if len(q.Revocation.List.Keys()) > 0 {
 		r.orderWithEither(target.Key)
 	}
-	if !target.isOrder() && r.oneIn(2) {
-		r.after(r.mostlyShort(3*time.Second), func() { r.take(target, r.anyOf(r.newest.Members())) })
+	if !target.isOrder() && r.OneIn(2) {
+		r.after(r.MostlyShort(3*time.Second), func() { r.take(target, r.anyOf(r.newest.Members())) })
 	}
 }
 
@@ -71,8 +71,8 @@ func (r *run) orderWithEither(key []byte) {
 			continue
 		}
 		for range 3 {
-			r.after(r.mostlyShort(3*time.Second), func() {
-				r.take(r.addSite(r.newRequest(request.HTTP01, r.keys[i^r.rand.IntN(2)])), r.anyOf(r.newest.Members()))
+			r.after(r.MostlyShort(3*time.Second), func() {
+				r.take(r.addSite(r.newRequest(request.HTTP01, r.keys[i^r.IntN(2)])), r.anyOf(r.newest.Members()))
 			})
 		}
 	}
@@ -92,7 +92,7 @@ func (r *run) revokeLeaptOver(door *process) {
 	if len(target.entries) > 1 {
 		r.count("repeated requests revoked at a door that leapt")
 	}
-	r.after(r.mostlyShort(3*time.Second), func() { r.revoke(target, door.number) })
+	r.after(r.MostlyShort(3*time.Second), func() { r.revoke(target, door.number) })
 }
 
 // barredIn returns the first slice that revoked a request or listed its key, or 0.

@@ -13,7 +13,7 @@
 //	owners.go    requests and their sites; doors.go takes them to a core
 //	revoke.go    revocations of requests and keys
 //	amend.go     amendments; handover.go has policy files, and the faults of a handover
-//	liar.go      lies as endorser and signer; rogue.go has a door's, and usurper.go a leader's
+//	liar.go      the world of package liar; rogue.go chooses what a lying door packs
 //	audit.go     the checks on what operators say and sign; yeses.go and votes.go have more
 //	ledger.go    the checks on each slice; reference.go says what it must have
 //	answers.go   the checks on what doors tell owners
@@ -46,7 +46,7 @@ type Options struct {
 type run struct {
 	seeded.Result
 	plan
-	rand  *rand.Rand
+	seeded.Dice
 	trace io.Writer // or nil
 
 	now    time.Duration // since the run began
@@ -86,7 +86,7 @@ func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
 
 func newRun(seed uint64, trace io.Writer) *run {
 	r := &run{
-		Result: seeded.Result{Seed: seed, Counts: map[string]int{}}, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		Result: seeded.Result{Seed: seed, Counts: map[string]int{}}, Dice: seeded.Dice{Rand: rand.New(rand.NewPCG(seed, 0))}, trace: trace,
 		auditor: newAuditor(),
 	}
 	r.verifier = newVerifier(r)

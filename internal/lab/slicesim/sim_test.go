@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 			counts := map[string]int{}
 			seeded.Explore(t.Context(), c.options.Run, 1, c.seeds, runtime.GOMAXPROCS(0), func(result seeded.Result) bool {
 				if result.Violation != nil {
-					t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --slices %s --seeds %d --trace", result.Violation, c.flags, result.Seed)
+					t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim %s --seeds %d --trace", result.Violation, c.flags, result.Seed)
 				}
 				for name, count := range result.Counts {
 					counts[name] += count

@@ -77,7 +77,7 @@ func (j *job) write(at moment, change func()) (err error) {
 	if j.failStore {
 		j.failStore, err = false, fmt.Errorf("store: %w", syscall.EIO)
 	}
-	if err == nil || j.run.oneIn(2) {
+	if err == nil || j.run.OneIn(2) {
 		change()
 	}
 	j.took += j.syncTakes()

@@ -44,7 +44,7 @@ func (s Setting) Waits(seed uint64) ([]time.Duration, error) {
 		}
 		r.addProcesses()
 		for range s.Orders {
-			r.after(warmUp+r.upTo(s.Span), func() {
+			r.after(warmUp+r.UpTo(s.Span), func() {
 				order := r.addSite(r.newRequest(request.ACME, r.keys[0]))
 				order.door = pick(r, doors...)
 				r.take(order, order.door)
