@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -101,7 +100,7 @@ func (l *Liar) rewritePulse(to int, s *message.Pulse) []byte {
 		s.Enclosed = nil
 	}
 	if l.plays(ClaimsRoom) {
-		s.Load = message.Load{Room: line.Names{Requests: boundlessRoom, Challenges: boundlessRoom}, Disk: 1 << 50}
+		s.Load = message.Load{Room: boundlessRoom, Disk: 1 << 50}
 		for standing := range s.Load.Fit {
 			s.Load.Fit[standing] = boundlessRoom
 		}

@@ -1,4 +1,4 @@
-// Package agree decides one batch, or one slice, with Tendermint: Algorithm 1 of Buchman, Kwon
+// Package agree decides one slice with Tendermint: Algorithm 1 of Buchman, Kwon
 // and Milosevic, "The latest gossip on BFT consensus" (arXiv 1807.04938). Line
 // numbers in comments are the paper's.
 //
@@ -18,10 +18,9 @@ import (
 
 // A Host is the operator around an Instance.
 type Host interface {
-	// Cut returns a cut that this operator could propose, once it has a quorum
-	// of usable reports. Timers start then.
+	// Cut returns the name of a body that this operator would propose, if it is time for one.
 	Cut() (mtc.Hash, bool)
-	// Yield returns the hash of the window that a cut yields, if this operator
+	// Yield returns the hash of the head that a body yields, if this operator
 	// has computed it. Asking sets the work going.
 	Yield(cut mtc.Hash) (mtc.Hash, Progress)
 	// Reachable reports whether an operator has been heard from lately.
@@ -34,12 +33,11 @@ type Host interface {
 	Keep(Votes)
 }
 
-// Progress says how far a Host is with a cut.
+// Progress says how far a Host is with a body.
 type Progress int
 
 const (
-	Missing   Progress = iota // it lacks data: wait, but only until the timeout
-	Computing                 // it has all the data: no timeout applies
+	Missing Progress = iota // it lacks data: wait, but only until the timeout
 	Done
 	Invalid // it yields nothing
 )
@@ -65,14 +63,14 @@ func (r *round) vote(step Step, operator int) *Vote {
 	return nil
 }
 
-// An Instance is one operator's part in the agreement on one batch.
+// An Instance is one operator's part in the agreement on one slice.
 type Instance struct {
 	policy  *policy.Policy
 	self    int
 	batch   uint64
 	slice   uint64
 	leaders []int
-	rhythm  Rhythm // nil for a batch
+	rhythm  Rhythm
 
 	round    int
 	rounds   map[int]*round
@@ -81,18 +79,15 @@ type Instance struct {
 	decision Votes
 }
 
-// New starts the agreement on a batch, for which p is in force. The operators in lively, those whose
-// reports made the last cut, lead first: an operator that is down or slow does
-// not get to lead round 0 in its turn.
-func New(p *policy.Policy, self int, batch uint64, lively policy.Set) *Instance {
-	in := &Instance{policy: p, self: self, batch: batch, rounds: map[int]*round{}, highest: map[int]int{}}
-	for _, set := range []policy.Set{lively & p.Members(), p.Members() &^ lively} {
-		operators := slices.Collect(set.All())
-		for i := range operators {
-			in.leaders = append(in.leaders, operators[(batch+uint64(i))%uint64(len(operators))])
-		}
+// New starts the agreement on a slice of a batch, for which p is in force. The
+// members lead in turn, whatever is known of them: liars could frame an honest one.
+func New(p *policy.Policy, self int, batch, slice uint64, rhythm Rhythm) *Instance {
+	members := slices.Collect(p.Members().All())
+	first := slice % uint64(len(members))
+	return &Instance{
+		policy: p, self: self, batch: batch, slice: slice, rhythm: rhythm, leaders: slices.Concat(members[first:], members[:first]),
+		rounds: map[int]*round{}, highest: map[int]int{},
 	}
-	return in
 }
 
 // Leader returns who proposes in a round.
@@ -178,7 +173,7 @@ func (in *Instance) AddVotes(votes Votes) (news bool, conflicts [][2]*Vote) {
 // the next timeout, or the zero time.
 func (in *Instance) Advance(now time.Time, host Host) time.Time {
 	for in.decision == nil {
-		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: in.timeouts()}
+		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: TimeoutsOf(in.policy, in.round)}
 		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() && !t.abstain() {
 			return t.wake
 		}
@@ -266,7 +261,7 @@ func (t *turn) prevote() bool {
 	if t.r.vote(Prevote, t.self) != nil {
 		return false
 	}
-	ready := t.ready()
+	ready := t.round > 0 || t.rhythm.Due() // The wait for a proposal has begun.
 	if ready && t.r.began.IsZero() {
 		t.r.began = t.now
 	}
@@ -286,8 +281,6 @@ func (t *turn) prevote() bool {
 		case progress == Invalid:
 			return t.cast(Prevote, Value{})
 		case timing == Early:
-		case progress == Computing:
-			return false
 		case progress == Done && (c.ValidRound < 0 || t.prevoted(c.ValidRound, value)):
 			if t.locked() && t.lock.Round > c.ValidRound && t.lock.Value != value {
 				value = Value{}
@@ -326,10 +319,7 @@ func (t *turn) precommit() bool {
 		if value.IsNil() {
 			return t.cast(Precommit, value)
 		}
-		switch window, progress := t.host.Yield(value.Cut); {
-		case progress == Computing:
-			return false
-		case progress == Done && window == value.Window:
+		if window, progress := t.host.Yield(value.Cut); progress == Done && window == value.Window {
 			return t.cast(Precommit, value)
 		}
 	}

@@ -30,7 +30,7 @@ func votes(step Step, round int, letter byte, operators ...int) (list Votes) {
 	return list
 }
 
-// A bench is operator 4 of 4, whose own cut is Z. Operator r+1 leads round r.
+// A bench is operator 4 of 4, whose own cut is Z. It is at slice 4, so operator r+1 leads round r.
 type bench struct {
 	*Instance
 	t        *testing.T
@@ -42,7 +42,7 @@ type bench struct {
 
 func newBench(t *testing.T) *bench {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	return &bench{Instance: New(p, 4, 0, 0), t: t, now: p.Start, progress: Done}
+	return &bench{Instance: New(p, 4, 0, 4, &rhythm{due: true}), t: t, now: p.Start, progress: Done}
 }
 
 func (b *bench) Cut() (mtc.Hash, bool)                   { return value('Z').Cut, true }
@@ -157,10 +157,7 @@ func TestTimeouts(t *testing.T) {
 	b.progress = Missing
 	b.expect(0)
 	b.expect(wait.Data - 1)
-	b.progress = Computing
-	b.expect(time.Hour)
-	b.progress = Missing
-	b.expect(0, "prevote 1 -")
+	b.expect(1, "prevote 1 -")
 
 	b.AddVotes(votes(Prevote, 1, 'A', 1, 2))
 	b.expect(0)
@@ -192,7 +189,7 @@ func TestHastyRoundIsLeftAtTheFirstSignOfFailure(t *testing.T) {
 func TestTimeoutsGrowOnceFaultyLeadersCannotExplainThem(t *testing.T) {
 	b := newBench(t)
 	b.progress = Missing
-	for round, wait := range []time.Duration{600 * time.Millisecond, 750 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 4500 * time.Millisecond} {
+	for round, wait := range []time.Duration{time.Second, time.Second, 2 * time.Second, 3 * time.Second, 4 * time.Second} {
 		b.propose(round, 'A', -1)
 		b.expect(0)
 		b.expect(wait - 1)
@@ -230,15 +227,6 @@ func TestLiars(t *testing.T) {
 	b.AddVotes(votes(Precommit, 0, 'B', 1))
 	if _, conflicts := b.AddVotes(votes(Precommit, 0, 'A', 1, 2, 3)); len(conflicts) != 1 || b.Decision() == nil {
 		t.Errorf("a whole quorum with a double voter gave %d conflicts and the decision %v", len(conflicts), b.Decision())
-	}
-}
-
-func TestLivelyOperatorsLeadFirst(t *testing.T) {
-	p, _ := policytest.New(policy.Policy{}, 4)
-	for batch, want := range [][]int{{1, 3, 4, 2}, {3, 4, 1, 2}, {4, 1, 3, 2}} {
-		if in := New(p, 1, uint64(batch), p.Members()&^policy.Set(0).With(2)); !slices.Equal(in.leaders, want) {
-			t.Errorf("batch %d is led by %v, want %v", batch, in.leaders, want)
-		}
 	}
 }
 

@@ -3,13 +3,13 @@ package agree
 import (
 	"fmt"
 
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A Value is what operators agree on: a cut, and the window that it yields. For a
-// slice they are the name of the proposal's body, and the hash of the head.
+// A Value is what operators agree on: the name of a proposal's body, and the hash of the head that it yields.
 // The zero Value is the paper's nil.
 type Value struct {
 	Cut, Window mtc.Hash
@@ -17,12 +17,12 @@ type Value struct {
 
 func (v Value) IsNil() bool { return v == Value{} }
 
-// A Proposal names a cut and no window. Each operator computes the window for
+// A Proposal names a body and no head. Each operator computes the head for
 // itself, so the leader need not do so first.
 type Proposal struct {
 	Operator   int
 	Batch      uint64
-	Slice      uint64 // zero if a whole batch is being decided
+	Slice      uint64 // zero if an earlier release made it, for a whole batch
 	Round      int
 	ValidRound int // an earlier round in which a quorum prevoted for Cut, or -1
 	Cut        mtc.Hash
@@ -46,7 +46,15 @@ func (c *Proposal) Message(p *policy.Policy) []byte {
 
 func (c *Proposal) Marshal() []byte { return append(c.unsigned(), c.Signature...) }
 
-// ParseProposal decodes a proposal. The caller checks its signature.
+// Verify checks the leader's signature.
+func (c *Proposal) Verify(p *policy.Policy, v seal.Verifier) error {
+	if !v.Signed(p.At(c.Batch), c.Operator, c.Message(p), c.Signature) {
+		return fmt.Errorf("operator %d has not signed its proposal", c.Operator)
+	}
+	return nil
+}
+
+// ParseProposal decodes a proposal of an earlier release. The caller checks its signature.
 func ParseProposal(p *policy.Policy, body []byte) (*Proposal, error) {
 	return parseProposal(p, body, false)
 }
@@ -81,7 +89,7 @@ const (
 type Vote struct {
 	Operator  int
 	Batch     uint64
-	Slice     uint64 // zero if a whole batch is being decided
+	Slice     uint64 // zero if an earlier release made it, for a whole batch
 	Round     int
 	Step      Step
 	Value     Value
@@ -104,7 +112,7 @@ func (v *Vote) Message(p *policy.Policy) []byte {
 	return p.Message(label("vote", v.Slice), v.unsigned())
 }
 
-// Votes are one or more votes for the same batch or slice, round and step, by ascending
+// Votes are one or more votes for the same slice, round and step, by ascending
 // operator. They travel together so that a quorum can be shown whole, even to
 // an operator whom a liar among its voters told something else.
 type Votes []*Vote
@@ -119,7 +127,17 @@ func (votes Votes) Marshal() []byte {
 	return w
 }
 
-// ParseVotes decodes votes. The caller checks their signatures.
+// Verify checks the voters' signatures.
+func (votes Votes) Verify(p *policy.Policy, v seal.Verifier) error {
+	for _, vote := range votes {
+		if !v.Signed(p.At(vote.Batch), vote.Operator, vote.Message(p), vote.Signature) {
+			return fmt.Errorf("operator %d has not signed its vote", vote.Operator)
+		}
+	}
+	return nil
+}
+
+// ParseVotes decodes votes of an earlier release. The caller checks their signatures.
 func ParseVotes(p *policy.Policy, body []byte) (Votes, error) { return parseVotes(p, body, false) }
 
 // ParseSliceVotes is ParseVotes for a slice.
@@ -164,4 +182,28 @@ func (votes Votes) quorum(size int) Votes {
 		}
 	}
 	return nil
+}
+
+// label keeps what is signed for a slice apart from what is signed for a batch.
+func label(kind string, slice uint64) string {
+	if slice == 0 {
+		return kind
+	}
+	return "slice " + kind
+}
+
+func writeHeight(w *wire.Writer, batch, slice uint64) {
+	if w.U64(batch); slice != 0 {
+		w.U64(slice)
+	}
+}
+
+func readSlice(r *wire.Reader, sliced bool) (slice uint64) {
+	if !sliced {
+		return 0
+	}
+	if slice = r.Slice(); slice == 0 {
+		r.Fail("slices are numbered from 1")
+	}
+	return slice
 }

@@ -17,13 +17,13 @@ func (r *rhythm) Timing(*Proposal) Timing { return r.timing }
 // newSliceBench is at slice 4, so operator r+1 leads round r here too.
 func newSliceBench(t *testing.T, r *rhythm) *bench {
 	b := newBench(t)
-	b.Instance = NewSlice(b.policy, 4, 0, 4, r)
+	b.Instance = New(b.policy, 4, 0, 4, r)
 	return b
 }
 
 func TestTheLeaderOfASliceFollowsFromItsNumber(t *testing.T) {
 	p := newBench(t).policy
-	if in := NewSlice(p, 4, 9, 6, &rhythm{}); in.Leader(0) != 3 || in.Leader(1) != 4 || in.Leader(2) != 1 {
+	if in := New(p, 4, 9, 6, &rhythm{}); in.Leader(0) != 3 || in.Leader(1) != 4 || in.Leader(2) != 1 {
 		t.Errorf("the leaders are %v", in.leaders)
 	}
 }
@@ -35,7 +35,7 @@ func TestNoTimerRunsUntilASliceIsDue(t *testing.T) {
 	b.expect(time.Hour)
 	r.due = true
 	b.expect(0)
-	b.expect(SliceTimeouts(b.policy, 0).Proposal, "prevote 0 -")
+	b.expect(TimeoutsOf(b.policy, 0).Proposal, "prevote 0 -")
 }
 
 func TestAnEarlyProposalWaitsUntilTheTimeout(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAnEarlyProposalWaitsUntilTheTimeout(t *testing.T) {
 		b.propose(0, 'A', -1)
 		b.expect(0)
 		r.timing = timing
-		b.expect(SliceTimeouts(b.policy, 0).Data, want)
+		b.expect(TimeoutsOf(b.policy, 0).Data, want)
 	}
 }
 

@@ -15,16 +15,11 @@ type Timeouts struct {
 	Votes time.Duration
 }
 
-// TimeoutsOf returns the timeouts of a round. Those of a hasty one are just long
-// enough across continents. If the round after those fails too, the network must
-// be slow, and they grow without bound.
+// TimeoutsOf returns the timeouts of a round. A round has syncs in it, so even a hasty one allows for
+// slow disks. If the round after those fails too, the network must be slow, and they grow without bound.
 func TimeoutsOf(p *policy.Policy, round int) Timeouts {
-	const ms = time.Millisecond
-	if hasty(p, round) {
-		return Timeouts{Proposal: 400 * ms, Data: 600 * ms, Prevotes: 600 * ms, Votes: 100 * ms}
-	}
-	unit := time.Duration(max(1, 2*(round-p.Faults()))) * 250 * ms
-	return Timeouts{Proposal: 3 * unit, Data: 3 * unit, Votes: unit}
+	unit := max(p.Tick(), 500*time.Millisecond) * time.Duration(1+max(0, round-p.Faults()))
+	return Timeouts{Proposal: unit * 3 / 4, Data: unit, Prevotes: unit, Votes: unit / 4}
 }
 
 // hasty reports whether a round is left at the first sign that it has failed.

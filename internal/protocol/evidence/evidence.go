@@ -41,8 +41,8 @@ func (f Finding) String() string {
 	return fmt.Sprintf("operator %v signed conflicting %s for batch %d", f.Operators, f.Kind, f.Batch)
 }
 
-// Check returns what a proof shows, or why it shows nothing. One about slices needs a [message.SliceVerifier].
-func Check(p *policy.Policy, v message.Verifier, proof []byte) (Finding, error) {
+// Check returns what a proof shows, or why it shows nothing.
+func Check(p *policy.Policy, v message.SliceVerifier, proof []byte) (Finding, error) {
 	body, ok := bytes.CutPrefix(proof, []byte(magic))
 	if !ok || len(proof) > MaxSize {
 		return Finding{}, errors.New("not an evidence file of this version")
@@ -63,14 +63,6 @@ func Check(p *policy.Policy, v message.Verifier, proof []byte) (Finding, error) 
 		}
 	}
 	return Finding{}, errors.New("the two statements do not conflict")
-}
-
-func decode(p *policy.Policy, v message.Verifier, raw []byte) (*message.Message, error) {
-	kind, _, _ := message.Split(raw)
-	if sliced, ok := v.(message.SliceVerifier); ok && kind >= message.SliceParcel {
-		return message.DecodeSliced(p, sliced, raw)
-	}
-	return message.Decode(p, v, raw)
 }
 
 // compare takes two bodies of one kind.

@@ -20,13 +20,22 @@ type Verifier interface {
 	Cosigned(p *policy.Policy, w *window.Window, s window.Signature) bool
 }
 
+// A SliceVerifier also checks a signature on a slice's head, under the policy in force for that.
+type SliceVerifier interface {
+	Verifier
+	CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool
+}
+
+func (verifier) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool {
+	return s.VerifySlice(p, head) == nil
+}
+
 // A Keyring also signs, as one operator, with whichever of its keys a policy lists.
 type Keyring interface {
 	Verifier
 	// Serves reports whether p lists the operator, with keys that are on the ring.
 	Serves(p *policy.Policy) bool
 	Sign(p *policy.Policy, message []byte) ([]byte, error)
-	Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error)
 	SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error)
 }
 
@@ -92,14 +101,6 @@ func (k keyring) Sign(p *policy.Policy, message []byte) ([]byte, error) {
 		return nil, err
 	}
 	return pair.peer.Sign(nil, message, crypto.Hash(0))
-}
-
-func (k keyring) Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error) {
-	pair, err := k.pairIn(w.Under(p))
-	if err != nil {
-		return window.Signature{}, err
-	}
-	return window.Sign(p, w, k.self, pair.cosign, now)
 }
 
 func (k keyring) SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error) {

@@ -9,8 +9,18 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// MaxSynced is the most heads that a Pulse announces.
-const MaxSynced = 128
+// The most heads that a Pulse announces, messages that it encloses, and names in a Want.
+const (
+	MaxSynced   = 128
+	MaxEnclosed = 512
+	MaxNames    = 2048
+)
+
+// A Stamp tells one Pulse from all others of its sender.
+type Stamp struct {
+	Boot   uint64 // random at each start
+	Serial uint64
+}
 
 // A Pulse says where its sender is. Each operator sends one to each peer a few times a second.
 // It shows that the sender is up and what it has, and it is the answer to a peer that is recovering.

@@ -8,7 +8,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -37,6 +36,7 @@ type sealer struct {
 	serial   uint64
 	resendAt time.Time
 	doubted  [policy.MaxOperator + 1]time.Time // until when
+	reneged  [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
 }
 
 // A class is the requests that can share a parcel, since they wait alike.
@@ -215,10 +215,11 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 			gained++
 		}
 	}
-	switch {
-	case gained == 0 && awaited != 0 && !s.due(k.sentAt.Add(4*k.wait)):
+	if gained == 0 && awaited != 0 && !s.due(k.sentAt.Add(4*k.wait)) {
 		return false // Those who are slow would be as slow with the next parcel.
-	case len(k.endorsements) < s.newest.Quorum || gained == 0 && k.tickets[0].class() == repeats || !s.peers.acts():
+	}
+	s.noteReneging(k)
+	if len(k.endorsements) < s.newest.Quorum || gained == 0 && k.tickets[0].class() == repeats || !s.peers.acts() {
 		return true
 	}
 	// A seal that gets nothing still settles its parcel, which would otherwise need slices until it lapsed.
@@ -235,24 +236,6 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	return false
 }
 
-// score counts the peers' verdicts on the requests that a seal grants. "Not yet" is no verdict.
-func (s *sealer) score(k *pack) {
-	for item, t := range k.tickets {
-		yeses := seal.Yeses(k.endorsements, item)
-		if yeses.Len() < s.newest.Quorum {
-			continue
-		}
-		for _, p := range s.peers.all {
-			if slices.ContainsFunc(t.reasons, func(r Reason) bool { return r.Operator == p.number && r.Problem != request.ServerInternal }) {
-				p.score.Verdicts++
-				p.score.Disagreements++
-			} else if yeses.Has(p.number) {
-				p.score.Verdicts++
-			}
-		}
-	}
-}
-
 // isEarlyEnough reports whether every request has had a quorum's yeses for a moment, and distant operators have had
 // the time to follow. Liars would otherwise leave every first entry short, by answering before the farthest operators.
 func (s *sealer) isEarlyEnough(k *pack) bool {
@@ -260,7 +243,7 @@ func (s *sealer) isEarlyEnough(k *pack) bool {
 		return false
 	}
 	if k.enoughAt.IsZero() {
-		trusted := slices.DeleteFunc(slices.Clone(k.endorsements), s.doubts)
+		trusted := slices.DeleteFunc(slices.Clone(k.endorsements), func(e *seal.Endorsement) bool { return s.doubts(e.Operator) })
 		for item := range k.Count {
 			if seal.Yeses(trusted, item).Len() < s.newest.Quorum {
 				return false
@@ -269,13 +252,6 @@ func (s *sealer) isEarlyEnough(k *pack) bool {
 		k.enoughAt = s.now
 	}
 	return s.due(k.enoughAt.Add(s.tick/10)) && s.due(k.sentAt.Add(s.tick/2))
-}
-
-// doubts reports whether an endorser has lately left an entry short, or has signed none of the heads that are kept.
-func (s *sealer) doubts(e *seal.Endorsement) bool {
-	heads := s.door.notary.synced
-	signs := len(heads) == 0 || slices.ContainsFunc(heads, func(h *window.SignedSlice) bool { return h.Signers().Has(e.Operator) })
-	return !signs || s.now.Before(s.doubted[e.Operator])
 }
 
 // release gives some of a parcel's requests back to the door, which packs them again after a rest.

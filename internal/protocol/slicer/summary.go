@@ -15,6 +15,10 @@ type Summary struct {
 	// Roster are the operators worth talking to, and Up those that have been heard lately, with this one.
 	Roster, Up policy.Set
 
+	// Doubted are the peers whose passes this door should not count on: they are not signing, or have
+	// lately left an entry short, or passed a request and then gave no yes. They may be more than f.
+	Doubted policy.Set
+
 	// Peers are the other operators in force. Self is this one, with what its own door is told.
 	Peers []Peer
 	Self  Peer
@@ -74,7 +78,7 @@ func (c *Core) Summary() Summary {
 		Recovering: !c.peers.recovered, Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
-		Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
+		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
 		Held: Held{
 			Requests: len(c.door.tickets), Packs: len(c.sealer.packs), Parcels: len(c.pool.all), Settled: len(c.pool.settled),
 			Unexamined: len(c.endorser.queue), Candidates: len(c.voter.candidates), Unstored: len(c.storer.queue),

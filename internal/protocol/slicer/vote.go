@@ -46,7 +46,7 @@ type candidate struct {
 
 func (v *voter) open(proof agree.Votes) {
 	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}, arrived: map[int]time.Time{}}
-	v.agreement = agree.NewSlice(v.inForce(), v.Self, v.state.Batch(), v.next(), v)
+	v.agreement = agree.New(v.inForce(), v.Self, v.state.Batch(), v.next(), v)
 }
 
 func (v *voter) stir() {

@@ -52,6 +52,7 @@ func slicedSamples() (*policytest.CA, []slicedSample) {
 		{SliceSigned, signed, signed.Signatures[4].Subtree},
 		{SlicePulse, &Pulse{
 			Stamp: Stamp{1, 2}, Echo: Stamp{3, 4}, Waiting: true, Next: 5, Published: 4, Synced: []Synced{{1, 4, true, 62}},
+			Clock: p.Start, Lag: -5, Windows: 2, Load: Load{Room: 7, Disk: -8, Unable: true},
 			Enclosed: []*Message{{Raw: Join(SliceVotes, agree.Votes{vote}.Marshal())}},
 		}, vote.Signature},
 		{SliceWant, Want{{1}}, nil},
@@ -67,14 +68,15 @@ func slicedSamples() (*policytest.CA, []slicedSample) {
 
 func TestSlicedMessagesRoundTripAndTheirSignaturesAreChecked(t *testing.T) {
 	ca, samples := slicedSamples()
+	other, _ := policytest.New(policy.Policy{Instant: true, Capacity: 99}, 7) // with the same keys
 	for _, s := range samples {
 		raw := s.raw()
 		m, err := DecodeSliced(ca.Policy, NewVerifier(), raw)
 		if err != nil || !bytes.Equal(m.Body.(marshaler).Marshal(), raw[2:]) {
 			t.Errorf("kind %d does not round-trip: %v", s.kind, err)
 		}
-		if _, err := Parse(ca.Policy, raw); err == nil {
-			t.Errorf("kind %d passes for a message of batches", s.kind)
+		if _, err := DecodeSliced(other, NewVerifier(), raw); err == nil && s.signature != nil {
+			t.Errorf("kind %d is accepted under another policy", s.kind)
 		}
 		bad := [][]byte{raw[:len(raw)-1], append(slices.Clone(raw), 0)}
 		if s.signature != nil {
@@ -94,19 +96,43 @@ func TestSlicedMessagesThatAreRefused(t *testing.T) {
 	ca, _ := slicedSamples()
 	printable := slicedSample{kind: SliceReply, body: &Reply{Noes: []No{{0, request.Refusal(request.CAA, 0, "x")}}}}.raw()
 	for name, raw := range map[string][]byte{
-		"a head with no signature":    slicedSample{kind: SliceSigned, body: &window.SignedSlice{Slice: ca.Last}}.raw(),
-		"a close without a quorum":    slicedSample{kind: SliceChanges, body: Changes{{&apply.Change{}, ca.SignSlice(1, 2, 3, 4)}}}.raw(),
-		"an opening without a quorum": slicedSample{kind: SliceOpening, body: &Opening{Signed: ca.Sign(1, 2, 3, 4)}}.raw(),
-		"a bare opening":              slicedSample{kind: SliceOpening, body: &Opening{Signed: ca.Sign(1, 2, 3, 4, 5).Bare()}}.raw(),
-		"a recall of slice 0":         slicedSample{kind: SliceRecall, body: &Recall{SliceHeads, 0, 2}}.raw(),
-		"a recall of votes":           slicedSample{kind: SliceRecall, body: &Recall{SliceVotes, 1, 2}}.raw(),
-		"a no that is a yes":          slicedSample{kind: SliceReply, body: &Reply{Noes: []No{{}}}}.raw(),
-		"a reason with an escape":     append(printable[:len(printable)-1], 0x1b),
-		"a pulse in a pulse":          slicedSample{kind: SlicePulse, body: &Pulse{Enclosed: []*Message{{Raw: Join(SlicePulse, new(Pulse).Marshal())}}}}.raw(),
-		"a snapshot":                  Join(SliceSnapshot, apply.Found(ca.Policy).Marshal()),
+		"a head with no signature":       slicedSample{kind: SliceSigned, body: &window.SignedSlice{Slice: ca.Last}}.raw(),
+		"a close without a quorum":       slicedSample{kind: SliceChanges, body: Changes{{&apply.Change{}, ca.SignSlice(1, 2, 3, 4)}}}.raw(),
+		"an opening without a quorum":    slicedSample{kind: SliceOpening, body: &Opening{Signed: ca.Sign(1, 2, 3, 4)}}.raw(),
+		"a bare opening":                 slicedSample{kind: SliceOpening, body: &Opening{Signed: ca.Sign(1, 2, 3, 4, 5).Bare()}}.raw(),
+		"a recall of slice 0":            slicedSample{kind: SliceRecall, body: &Recall{SliceHeads, 0, 2}}.raw(),
+		"a recall of votes":              slicedSample{kind: SliceRecall, body: &Recall{SliceVotes, 1, 2}}.raw(),
+		"a no that is a yes":             slicedSample{kind: SliceReply, body: &Reply{Noes: []No{{}}}}.raw(),
+		"a reason with an escape":        append(printable[:len(printable)-1], 0x1b),
+		"a pulse in a pulse":             slicedSample{kind: SlicePulse, body: &Pulse{Enclosed: []*Message{{Raw: Join(SlicePulse, new(Pulse).Marshal())}}}}.raw(),
+		"another version":                {2, byte(SliceWant), 0, 0, 0, 0},
+		"a window of an earlier release": Join(Window, ca.Sign(1, 2, 3, 4, 5).Marshal()),
+		"too many names":                 Join(SliceWant, make(Want, MaxNames+1).Marshal()),
+		"a snapshot":                     Join(SliceSnapshot, apply.Found(ca.Policy).Marshal()),
 	} {
 		if _, err := DecodeSliced(ca.Policy, NewVerifier(), raw); err == nil {
 			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+func TestRetiredKeysVoteInNoneOfTheNewPolicysBatches(t *testing.T) {
+	founding, _ := policytest.New(policy.Policy{}, 7)
+	p, err := founding.Amend(policytest.Amendment(founding, policytest.Rotate(1), policytest.Evict(2)), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for operator := 1; operator <= 3; operator++ {
+		for _, batch := range []uint64{p.First() - 1, p.First()} {
+			sign := sealtest.Signer(founding, operator)
+			vote, proposal := &agree.Vote{Operator: operator, Batch: batch, Slice: 1}, &agree.Proposal{Operator: operator, Batch: batch, Slice: 1, ValidRound: -1}
+			vote.Signature, proposal.Signature = sign(vote.Message(p)), sign(proposal.Message(p))
+			for kind, body := range map[Kind]marshaler{SliceProposal: proposal, SliceVotes: agree.Votes{vote}} {
+				_, err := DecodeSliced(p, NewVerifier(), Join(kind, body.Marshal()))
+				if inForce := operator == 3 || batch < p.First(); (err == nil) != inForce {
+					t.Errorf("kind %d in batch %d, with the first keys of operator %d: %v", kind, batch, operator, err)
+				}
+			}
 		}
 	}
 }

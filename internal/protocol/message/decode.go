@@ -11,60 +11,33 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// The kinds that slices are made with, each with the type of its [Message.Body]. [Amended] is one too.
-const (
-	SliceParcel   Kind = 32 + iota // *seal.Parcel
-	SliceReply                     // *Reply
-	SliceSeal                      // *seal.Seal
-	SliceBody                      // *apply.Proposal
-	SliceProposal                  // *agree.Proposal
-	SliceVotes                     // agree.Votes
-	SliceSigned                    // *window.SignedSlice, by one operator or more
-	SlicePulse                     // *Pulse
-	SliceWant                      // Want
-	SliceRecall                    // *Recall
-	SliceHeads                     // Heads
-	SliceChanges                   // Changes
-	SliceOpening                   // *Opening
-	SliceOffer                     // *policy.Amendment
-	SliceDecided                   // *Outcome; stored and never sent
-	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
-	SliceRecords                   // *Records
-)
-
-// IsBulk reports whether a message is one of those that votes and signatures must not wait behind.
-func IsBulk(raw []byte) bool {
-	kind, _, _ := Split(raw)
-	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges || kind == SliceRecords
-}
-
-// A SliceVerifier also checks a signature on a slice's head, under the policy in force for that.
-type SliceVerifier interface {
-	Verifier
-	CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool
-}
-
-func (verifier) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool {
-	return s.VerifySlice(p, head) == nil
-}
-
-// DecodeSliced is [Decode] for the messages of slices. It leaves unchecked what needs the state
+// DecodeSliced parses a message, checks its signatures, and keeps raw. It leaves unchecked what needs the state
 // of the log: amendments, records of the chain, and whatever only a hash vouches for.
 func DecodeSliced(p *policy.Policy, v SliceVerifier, raw []byte) (*Message, error) {
 	m, err := ParseSliced(p, raw)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.verifySliced(p, v); err != nil {
+	if err := m.verify(p, v); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
 // ParseSliced is DecodeSliced without the signature checks, for an operator's own bytes.
-func ParseSliced(p *policy.Policy, raw []byte) (*Message, error) { return parse(p, raw, parseSliced) }
+func ParseSliced(p *policy.Policy, raw []byte) (*Message, error) {
+	kind, body, err := Split(raw)
+	if err != nil {
+		return nil, err
+	}
+	m := &Message{Kind: kind, Raw: raw, Revision: p.Revision()}
+	if m.Body, err = parseBody(p, kind, body); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
 
-func parseSliced(p *policy.Policy, kind Kind, body []byte) (any, error) {
+func parseBody(p *policy.Policy, kind Kind, body []byte) (any, error) {
 	switch kind {
 	case SliceParcel:
 		return seal.ParseParcel(p, body)
@@ -104,7 +77,7 @@ func parseSliced(p *policy.Policy, kind Kind, body []byte) (any, error) {
 	return nil, fmt.Errorf("message of unknown kind %d", kind)
 }
 
-func (m *Message) verifySliced(p *policy.Policy, v SliceVerifier) error {
+func (m *Message) verify(p *policy.Policy, v SliceVerifier) error {
 	switch b := m.Body.(type) {
 	case *seal.Parcel:
 		return b.Verify(p, v)
@@ -116,8 +89,10 @@ func (m *Message) verifySliced(p *policy.Policy, v SliceVerifier) error {
 		}
 	case *apply.Proposal:
 		return every(b.Seals, func(s *seal.Seal) error { return s.Verify(p, v) })
-	case *agree.Proposal, agree.Votes:
-		return m.verify(p, v)
+	case *agree.Proposal:
+		return b.Verify(p, v)
+	case agree.Votes:
+		return b.Verify(p, v)
 	case *window.SignedSlice:
 		return verifySigned(p, v, b, 1)
 	case *Opening:

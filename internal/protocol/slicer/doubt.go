@@ -1,0 +1,65 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// renegedFor is how long an operator's passes are doubted, once it has given no yes after one.
+const renegedFor = time.Minute
+
+// doubts reports whether an operator has lately left an entry short, or has signed none of the heads that are kept.
+func (s *sealer) doubts(operator int) bool {
+	heads := s.door.notary.synced
+	signs := len(heads) == 0 || slices.ContainsFunc(heads, func(h *window.SignedSlice) bool { return h.Signers().Has(operator) })
+	return !signs || s.now.Before(s.doubted[operator])
+}
+
+// noteReneging finds the peers for want of whose yes a request that they passed falls short. If they
+// are more than can be faulty, or this operator is among them, the request is to blame.
+func (s *sealer) noteReneging(k *pack) {
+	reachable := s.peers.reachable()
+	for item, t := range k.tickets {
+		yeses := seal.Yeses(k.endorsements, item)
+		reneging := t.passers & reachable &^ yeses
+		if yeses.Len() >= s.newest.Quorum || t.isLogged() || reneging.Len() > s.newest.Faults() || reneging.Has(s.Self) {
+			continue
+		}
+		for operator := range reneging.All() {
+			s.reneged[operator] = s.now
+		}
+	}
+}
+
+// suspects returns [Summary.Doubted].
+func (s *sealer) suspects() (set policy.Set) {
+	for operator := range (s.inForce().Members() &^ only(s.Self)).All() {
+		if s.doubts(operator) || s.now.Before(s.reneged[operator].Add(renegedFor)) {
+			set = set.With(operator)
+		}
+	}
+	return set
+}
+
+// score counts the peers' verdicts on the requests that a seal grants. "Not yet" is no verdict.
+func (s *sealer) score(k *pack) {
+	for item, t := range k.tickets {
+		yeses := seal.Yeses(k.endorsements, item)
+		if yeses.Len() < s.newest.Quorum {
+			continue
+		}
+		for _, p := range s.peers.all {
+			if slices.ContainsFunc(t.reasons, func(r Reason) bool { return r.Operator == p.number && r.Problem != request.ServerInternal }) {
+				p.score.Verdicts++
+				p.score.Disagreements++
+			} else if yeses.Has(p.number) {
+				p.score.Verdicts++
+			}
+		}
+	}
+}
