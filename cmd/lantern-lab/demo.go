@@ -13,8 +13,9 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Watch seven operators issue, refuse and survive",
 		Long: `Start seven operators and three mirrors on this machine, and tell a short story:
-an honest site, a site that lies to two operators, one that lies to three, and
-the death of two operators. Each step is checked, and nothing is left behind.`,
+an honest site, a site that lies to two operators, one that lies to three, the
+death of two operators, and the batch's close. Each step is checked, and
+nothing is left behind.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := os.MkdirTemp("", "lantern-demo-")

@@ -6,12 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 func newUpCommand() *cobra.Command {
@@ -26,7 +28,7 @@ It prints commands to try, which end with a page open in Chromium. That page is
 served for every certificate in a folder under DIR/www.
 
 A node that you kill stays down. Its command line starts it again.`,
-		Example: "  lantern-lab up --dir /tmp/lab --period 5s",
+		Example: "  lantern-lab up --dir /tmp/lab --period 1h --first-close 1m",
 		Args:    cobra.NoArgs,
 	}
 	s, err := scenario.Parse(nil)
@@ -35,6 +37,9 @@ A node that you kill stays down. Its command line starts it again.`,
 	table, flags := &s.Consortium, cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for the policy, and each node's configuration, disk and log")
 	flags.DurationVar(&table.Period.Duration, "period", table.Period.Duration, "time between closes, in whole seconds")
+	firstClose := flags.Duration("first-close", 0, "close the first batch after this time, in whole seconds (default: after a whole period)")
+	table.Instant = flags.Bool("instant", true, "issue certificates at once; with =false they wait for the close")
+	flags.Uint8Var((*uint8)(&table.Draft), "draft", uint8(mtc.Draft5), "the `version` of the draft that certificates follow: 5 or 9")
 	flags.IntVar(&table.Operators, "operators", table.Operators, "number of operators: 4, 7, 10, ...")
 	flags.IntVar(&table.Workers, "workers", 0, "number of workers for each operator")
 	flags.IntVar(&table.Mirrors, "mirrors", 2, "number of mirrors")
@@ -46,6 +51,10 @@ A node that you kill stays down. Its command line starts it again.`,
 		if err := errors.Join(s.Check(), requireEmpty(o.Dir)); err != nil {
 			return err
 		}
+		if *firstClose < 0 || *firstClose > table.Period.Duration || *firstClose%time.Second != 0 {
+			return fmt.Errorf("--first-close is %v, but must be whole seconds, and at most the period (%v)", *firstClose, table.Period)
+		}
+		o.Elapsed = (table.Period.Duration - *firstClose) % table.Period.Duration
 		o.TLS, o.Progress = true, cmd.ErrOrStderr()
 		r, err := rig.Start(cmd.Context(), s, o)
 		if err != nil {

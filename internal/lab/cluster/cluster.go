@@ -91,6 +91,7 @@ type Cluster struct {
 	places  []place // of the operators
 	network *network
 	ports   process.Ports
+	tls     config.TLS // of every public listener
 
 	alive      context.Context // ends at Close
 	stop       context.CancelFunc

@@ -85,6 +85,11 @@ func (c *Cluster) found() error {
 			return err
 		}
 	}
+	if o.Consortium.TLS {
+		if err := c.installTLS(); err != nil {
+			return err
+		}
+	}
 	if err := c.install(); err != nil {
 		return err
 	}
@@ -161,7 +166,7 @@ func (c *Cluster) keysOf(number int, generation string) *keys.Keys {
 func (c *Cluster) describe(number int, k *keys.Keys) policy.Operator {
 	member, at := k.Public(), c.places[number-1]
 	member.Number, member.Name = number, OperatorName(number)
-	member.URL, member.PeerAddress = at.public.url(), at.peer.dial
+	member.URL, member.PeerAddress = c.publicURL(at), at.peer.dial
 	if c.options.TLS {
 		member.ACMEURL = "https://" + at.https.dial
 	}
@@ -195,7 +200,7 @@ func (c *Cluster) newMirror(name string, public endpoint) (*Node, error) {
 func (c *Cluster) newOperator(number int, at place) *Node {
 	o := c.options
 	n := c.newNode(OperatorName(number), at.public)
-	n.at = at
+	n.at, n.URL = at, c.publicURL(at)
 	n.Number, n.Admin, n.ACME = number, at.admin.url(), n.URL+acmeDirectory
 	if o.TLS {
 		n.ACME = "https://" + at.https.dial + acmeDirectory

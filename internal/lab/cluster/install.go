@@ -51,6 +51,7 @@ func (c *Cluster) configure(n *Node) error {
 		Policy: c.PolicyPath, Keys: n.keyFile(), Data: n.Data,
 		Listen:     config.Listen{Public: at.public.listen, Peer: at.peer.listen, Admin: at.admin.listen},
 		Peers:      peers,
+		TLS:        c.tls,
 		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate, PerSource: math.MaxInt32}, // one host plays every client
 		Validation: c.options.Validation(n.Number),
 	}

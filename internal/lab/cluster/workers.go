@@ -27,6 +27,7 @@ type workerConfig struct {
 		Admin          string         `toml:"admin"`
 		TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	} `toml:"listen"`
+	TLS        config.TLS `toml:"tls,omitempty"`
 	Validation struct {
 		Resolver       string         `toml:"resolver"`
 		AllowRanges    []netip.Prefix `toml:"allow_ranges"`
@@ -49,7 +50,7 @@ func (c *Cluster) addWorkers() error {
 		n.Number, n.Worker, n.at = core.Number, 1+i%table.Workers, at
 		n.Admin, n.Data, n.Config = at.admin.url(), "", filepath.Join(c.Dir, n.Name, "worker.toml")
 		n.Command = []string{c.Lantern, "worker", "--config", n.Config}
-		n.env = core.env
+		n.env, n.URL = core.env, c.publicURL(at)
 		if table.WorkersOnlyCheck {
 			n.URL = ""
 		}
@@ -141,7 +142,7 @@ func (c *Cluster) configureWorker(n *Node) (err error) {
 	}
 	cfg := workerConfig{Core: n.core().at.workers.dial, Credential: n.credentialFile()}
 	if cfg.Listen.Admin = n.at.admin.listen; n.serves() {
-		cfg.Listen.Public, cfg.Listen.TrustedProxies = n.at.public.listen, o.Proxies
+		cfg.Listen.Public, cfg.Listen.TrustedProxies, cfg.TLS = n.at.public.listen, o.Proxies, c.tls
 	}
 	v := &cfg.Validation
 	v.Resolver, v.AllowRanges, v.HTTPPort, v.HTTPSPort = sites.Resolver, sites.AllowRanges, sites.HTTPPort, sites.HTTPSPort

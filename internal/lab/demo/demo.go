@@ -14,14 +14,15 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 )
 
 const (
-	setting = "[consortium]\nperiod = '2s'\nmirrors = 3"
+	setting = "[consortium]\nperiod = '10s'\nlifetime = 30\nmirrors = 3"
 	// patience bounds the whole story, which takes about ten seconds.
-	patience = 2 * time.Minute
+	patience = 5 * time.Minute
 )
 
 type story struct {
@@ -29,6 +30,7 @@ type story struct {
 	out     io.Writer
 	client  *client.Client
 	browser *verify.Verifier // knows only the policy and what mirrors tell it
+	issued  []*site
 }
 
 // Run starts a cluster in dir, tells the story to out, and stops the cluster.
@@ -44,13 +46,13 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	fmt.Fprintf(out, "A batch closes every %v (in real life, every hour). It takes %d of the %d to issue.\n",
-		r.Policy.Period, r.Policy.Quorum, len(r.Operators))
+	fmt.Fprintf(out, "It takes %d of the %d to issue. A batch closes every %v (in real life, every hour), and no owner waits for that.\n",
+		r.Policy.Quorum, len(r.Operators), r.Policy.Period)
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	t := &story{Rig: r, out: out, client: client.New(r.Policy, client.Options{}), browser: verify.New(r.Policy)}
-	chapters := []func(context.Context) error{t.honestSite, t.liesToTwo, t.liesToThree, t.twoKilled}
+	chapters := []func(context.Context) error{t.honestSite, t.liesToTwo, t.liesToThree, t.twoKilled, t.batchCloses}
 	for i, chapter := range chapters {
 		fmt.Fprintf(out, "\n%d. ", i+1)
 		if err := chapter(ctx); err != nil {
@@ -118,19 +120,31 @@ func (t *story) twoKilled(ctx context.Context) error {
 	for number := range dead.All() {
 		t.Operator(number).Kill()
 	}
-	if _, err := t.issue(ctx, "survivor.test", 0); err != nil {
-		return err
+	site, err := t.issue(ctx, "survivor.test", 0)
+	if err == nil && site.validators&dead != 0 {
+		return fmt.Errorf("the entry names %v as validators", site.validators)
 	}
-	newest := t.browser.View()[0]
-	if newest.Signers()&dead != 0 {
-		return fmt.Errorf("window %d is signed by %v", newest.Number, newest.Signers())
+	return err
+}
+
+func (t *story) batchCloses(ctx context.Context) error {
+	fmt.Fprintln(t.out, "The batch closes. Each certificate then has a compact form, though some of its validators are dead.")
+	for _, s := range t.issued {
+		var compact []byte
+		for _, mirror := range t.Mirrors {
+			var err error
+			if compact, err = t.consult(ctx, mirror, s); err != nil {
+				return fmt.Errorf("%s: %w", mirror.Name, err)
+			}
+		}
+		t.say("%s: %d bytes, which verify by what each of the three mirrors serves.", s.name, len(compact))
 	}
-	t.say("Window %d is signed by the five that are left: %v.", newest.Number, newest.Signers())
 	return nil
 }
 
 // issue obtains a certificate that is due, and has the browser verify it.
 func (t *story) issue(ctx context.Context, name string, lieTo policy.Set) (*site, error) {
+	asked := time.Now()
 	s, err := t.obtain(ctx, name, lieTo)
 	if err != nil {
 		return nil, err
@@ -138,38 +152,40 @@ func (t *story) issue(ctx context.Context, name string, lieTo policy.Set) (*site
 	if s.validators&lieTo != 0 {
 		return nil, fmt.Errorf("the entry names %v as validators, but %v were lied to", s.validators, lieTo)
 	}
-	t.say("Issued in batch %d, %d bytes, validated by operators %v.", s.batch, len(s.certificate), s.validators)
-	for _, mirror := range t.Mirrors {
-		if err := t.consult(ctx, mirror, s); err != nil {
-			return nil, fmt.Errorf("%s: %w", mirror.Name, err)
-		}
+	t.say("Issued in %.1f s: %d bytes, validated by operators %v.", time.Since(asked).Seconds(), len(s.certificate), s.validators)
+	t.issued = append(t.issued, s)
+	if err = t.browser.Verify(s.certificate, name, time.Now()); verify.NeedsView(err) { // Its batch had just closed, so it is compact.
+		_, err = t.consult(ctx, t.Mirrors[0], s)
 	}
-	t.say("It verifies against the signed window from each of the three mirrors.")
-	return s, nil
+	return s, err
 }
 
-// consult waits until the site's certificate verifies with what one mirror
-// serves, and passes that on to the browser.
-func (t *story) consult(ctx context.Context, mirror *cluster.Node, s *site) error {
+// consult waits until the compact form of the site's certificate verifies with
+// what one mirror serves, and passes that view on to the browser.
+func (t *story) consult(ctx context.Context, mirror *cluster.Node, s *site) (compact []byte, err error) {
 	log, err := logclient.New(mirror.URL, t.Policy, nil)
-	if err != nil {
-		return err
+	builder, unbuilt := mtctls.NewBuilder(t.Policy, mtctls.Options{Sources: []string{mirror.URL}})
+	if err := errors.Join(err, unbuilt); err != nil {
+		return nil, err
 	}
-	for fresh := verify.New(t.Policy); ; {
+	fresh := verify.New(t.Policy)
+	attempt := func() error {
 		view, err := log.View(ctx)
 		if err == nil {
-			err = errors.Join(fresh.Update(view), fresh.Verify(s.certificate, s.name, time.Now()))
+			compact, err = builder.Compact(ctx, s.certificate)
 		}
-		if err == nil {
-			if err := t.browser.Update(view); !errors.Is(err, verify.ErrRollback) {
-				return err
-			}
-			return nil
-		}
-		if !pace.For(ctx, 50*time.Millisecond) {
+		if err != nil {
 			return err
 		}
+		return errors.Join(fresh.Update(view), fresh.Verify(compact, s.name, time.Now()))
 	}
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool { err = attempt(); return err == nil }) {
+		return nil, err
+	}
+	if err := t.browser.Update(fresh.View()); !errors.Is(err, verify.ErrRollback) {
+		return compact, err
+	}
+	return compact, nil
 }
 
 func set(operators ...int) (s policy.Set) {

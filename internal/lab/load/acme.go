@@ -41,6 +41,11 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
 	o.Calls = &e.calls
 	ctx = acmeclient.With(ctx, o.Manner)
+	if l.Scenario.Consortium.TLS {
+		var hangUp func()
+		ctx, hangUp = apart(ctx, e.Client != scenario.Dehydrated) // which runs curl for each call
+		defer hangUp()
+	}
 	o.recordAttempt(&o.Site)
 	if err := o.place(ctx); err != nil {
 		o.unplaced(ctx, err)

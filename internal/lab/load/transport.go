@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -38,6 +39,16 @@ func from(ctx context.Context, owner population.Owner) context.Context {
 	return context.WithValue(ctx, sourceKey{}, owner.Source().String())
 }
 
+type transportKey struct{}
+
+// apart returns a context whose calls share no connection with any other's, until done.
+func apart(ctx context.Context, keepAlive bool) (_ context.Context, done func()) {
+	own := &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: !keepAlive}
+	return context.WithValue(ctx, transportKey{}, own), own.CloseIdleConnections
+}
+
+var dialer = net.Dialer{Timeout: callTimeout, KeepAlive: -1}
+
 // A proxy names each call's source, as a reverse proxy before the operator would.
 // A real owner never waits for another's connection, so it tells of each such wait.
 type proxy struct {
@@ -50,7 +61,7 @@ type proxy struct {
 
 func (l *Load) newProxy(p pool, waited func(time.Duration)) *proxy {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: callTimeout, KeepAlive: -1}).DialContext,
+		DialContext:         dialer.DialContext,
 		MaxConnsPerHost:     p.eachDoor,
 		MaxIdleConns:        p.idle,
 		MaxIdleConnsPerHost: p.idle,
@@ -80,7 +91,8 @@ func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, ctx.Err()
 	}
 	free := sync.OnceFunc(func() { _, _ = <-door, <-p.all })
-	resp, err := p.next.RoundTrip(r)
+	own, _ := ctx.Value(transportKey{}).(*http.Transport)
+	resp, err := cmp.Or(own, p.next).RoundTrip(r)
 	if err != nil {
 		free()
 		return nil, err

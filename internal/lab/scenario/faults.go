@@ -51,6 +51,8 @@ type Consortium struct {
 	OpenFiles        int               `toml:"open_files"`      // of each operator and worker; 0 is the lab's own limit
 	IntakeRate       int               `toml:"intake_rate"`     // each operator's [intake] rate
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
+	// TLS has operators and workers serve HTTPS, and gives each ACME order connections of its own.
+	TLS bool `toml:"tls"`
 }
 
 // IsInstant reports whether the founding policy has relying parties trust slices.
