@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
