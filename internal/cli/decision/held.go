@@ -33,7 +33,8 @@ type held struct {
 
 // readData calls use with what a data directory has. The operator may be running, so it may call it again after a failure.
 func readData(p *policy.Policy, data string, use func(*held) error) error {
-	store, err := logstore.OpenSnapshot(datadir.Layout(data).Log, p, slog.New(slog.DiscardHandler))
+	dir := datadir.Layout(data)
+	store, err := logstore.OpenSnapshot(dir.Log, p, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return fmt.Errorf("--data wants an operator's data directory: %w", err)
 	}
@@ -41,7 +42,7 @@ func readData(p *policy.Policy, data string, use func(*held) error) error {
 	if latest := store.Latest(); latest != nil {
 		w = latest.Window
 	}
-	return origins.Inspect(p, filepath.Join(data, origins.RecentFolder), filepath.Join(data, origins.RequestsFolder), func(o *origins.Origins) (err error) {
+	return origins.Inspect(p, dir.Recent, dir.Requests, func(o *origins.Origins) (err error) {
 		h := &held{store: store, origins: o, revoked: o.Revoked().And(store.Revoked())}
 		h.repeated, h.unread, err = revoke.Repeated(store, w, filepath.Join(data, archive.Folder), o)
 		if err := errors.Join(err, h.findBatches(w)); err != nil {

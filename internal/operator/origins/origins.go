@@ -28,9 +28,6 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// The names of the two tables in a data directory.
-const RecentFolder, RequestsFolder = "recent", "requests"
-
 var (
 	// ErrNotFound means that no stored slice has the entry.
 	ErrNotFound = errors.New("no request is stored for the entry")

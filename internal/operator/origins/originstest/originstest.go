@@ -4,7 +4,6 @@ package originstest
 import (
 	"log/slog"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -37,16 +36,16 @@ type Script struct {
 // New founds a log in a temporary directory.
 func New(t testing.TB, p *policy.Policy) *Script {
 	s := &Script{Policy: p, Data: t.TempDir(), State: apply.Found(p), Entries: map[request.ID]*revocation.List{}, t: t}
-	log, recent, requests := datadir.Layout(s.Data).Log, filepath.Join(s.Data, origins.RecentFolder), filepath.Join(s.Data, origins.RequestsFolder)
-	for _, folder := range []string{log, recent, requests} {
+	dir := datadir.Layout(s.Data)
+	for _, folder := range []string{dir.Log, dir.Recent, dir.Requests} {
 		s.must(os.MkdirAll(folder, 0o700))
 	}
 	var err error
-	s.Store, err = logstore.Open(log, p, logstore.Config{}, slog.New(slog.DiscardHandler))
+	s.Store, err = logstore.Open(dir.Log, p, logstore.Config{}, slog.New(slog.DiscardHandler))
 	s.must(err)
 	s.open, err = s.Store.OpenLog()
 	s.must(err)
-	s.Slices, err = origins.Open(p, wal.Dir(recent), wal.Dir(requests))
+	s.Slices, err = origins.Open(p, wal.Dir(dir.Recent), wal.Dir(dir.Requests))
 	s.must(err)
 	t.Cleanup(func() { _, _ = s.open.Release(), s.Slices.Close() })
 	return s
