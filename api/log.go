@@ -16,6 +16,7 @@ const (
 	PathTip     = "/v1/tip"     // GET a Tip
 	PathView    = "/v1/view"    // GET an encoded window.View
 	PathUpdate  = "/v1/update"  // GET ?have={window.Summary} for what the view adds to that
+	PathSlice   = "/v1/slice"   // GET ?after={size} for the open batch's newest window.SignedSlice, if its log is larger
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
 	PathBatches = "/v1/batches" // GET /{n}/outline, /{n}/edge, /{n}/bundles and /{n}/revocations
 
@@ -35,6 +36,9 @@ func ETag(hash mtc.Hash) string { return fmt.Sprintf(`"%x"`, hash[:16]) }
 
 // AmendmentPath returns the path of the record of amendment k.
 func AmendmentPath(k int) string { return fmt.Sprintf("%s/%d", PathAmendments, k) }
+
+// SlicePath returns the path of the open batch's newest slice, for a reader that has a log of some size.
+func SlicePath(size uint64) string { return fmt.Sprintf("%s?after=%d", PathSlice, size) }
 
 // WindowPath returns the path of window n.
 func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }

@@ -50,14 +50,15 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch --policy FILE [--site DIR]... [--key FILE]... DOMAIN...",
 		Short: "List every entry for your domains, and mark keys that you don't know",
 		Long: `List every live entry for the domains and their subdomains, and every wildcard
-that covers one. With --follow, go on to each new batch as it is published.
+that covers one. That takes in the open batch, if certificates are instant.
+With --follow, go on to new entries as they are published.
 
 A revoked entry is marked so, and with --follow it is listed again when that
 happens. An unknown key counts all the same: whoever had it may have used it.
 
 --site knows the keys of a site's certificates and of its unfinished request.
 Once a certificate is revoked it knows only that entry, so a stranger's for a
-key that you have retired shows. With --follow it reads them after each batch.
+key that you have retired shows. With --follow it reads them again as it goes.
 
 It reads and verifies whole batches, about 55 bytes an entry, so no source can
 hide an entry or learn the domains. A mirror close by makes it quick.
@@ -106,7 +107,7 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 			doubt = fmt.Errorf("newer entries may have been missed: %w", err)
 		}
 	}
-	w.Report = func(batch, newest uint64, found []logsearch.Sighting) error {
+	list := func(found []logsearch.Sighting) error {
 		for _, s := range found {
 			if entries++; !s.KnownKey {
 				unknown++
@@ -114,6 +115,19 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 			if err := f.print(cmd.OutOrStdout(), s); err != nil {
 				return err
 			}
+		}
+		return nil
+	}
+	w.ReportOpen = func(batch uint64, found []logsearch.Sighting) error {
+		err := list(found)
+		if err == nil && (len(found) > 0 || !f.follow) {
+			cmd.PrintErrf("Searched batch %d, which is still open: %d entries in all, %d with an unknown key.\n", batch, entries, unknown)
+		}
+		return err
+	}
+	w.Report = func(batch, newest uint64, found []logsearch.Sighting) error {
+		if err := list(found); err != nil {
+			return err
 		}
 		if batches++; batch < newest {
 			progress("Searched up to batch %d of %d.", batch, newest)

@@ -89,9 +89,8 @@ func (t *tree) rightEdge(ctx context.Context, c chain) (err error) {
 			last = tile.Path()
 		}
 		tiles[tile], c[tile.Path()] = data, data
-		for hashes := hashesOf(data); last != "" && len(hashes) > 0; {
-			subtree := 1 << (bits.Len(uint(len(hashes))) - 1)
-			edge.Hashes, hashes = append(edge.Hashes, mtc.Root(hashes[:subtree])), hashes[subtree:]
+		if last != "" {
+			edge.Hashes = append(edge.Hashes, logclient.Peaks(hashesOf(data))...)
 		}
 	}
 	if last != "" && edge.Root() != t.log.Hash {

@@ -16,8 +16,10 @@ import (
 // A Batch is all that it takes to check a batch's bundles from any source.
 type Batch struct {
 	Number  uint64
-	Head    mtc.Subtree // from a verified window
+	Head    mtc.Subtree // from a verified window or slice
 	Outline bundle.Outline
+
+	open bool // so only tiles have its bundles
 }
 
 // Batch fetches the outline of batch n, and checks it against head.
@@ -27,7 +29,7 @@ func (c *Client) Batch(ctx context.Context, n uint64, head mtc.Subtree) (*Batch,
 	}
 	return fetch(ctx, c, api.OutlinePath(n), bundle.OutlineSize(head), func(data []byte) (*Batch, error) {
 		outline, err := bundle.ParseOutline(head, data)
-		return &Batch{n, head, outline}, err
+		return &Batch{Number: n, Head: head, Outline: outline}, err
 	})
 }
 
@@ -66,6 +68,9 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 		return nil
 	}
 	run := run{r, ctx, c, b, visit}
+	if b.open {
+		return run.fromTiles(first, end)
+	}
 	resp, err := c.open(ctx, runPath(b.Number, first, end), "")
 	if errors.Is(err, errNotFound) || errors.Is(err, ErrForbidden) {
 		return run.fromTiles(first, end)

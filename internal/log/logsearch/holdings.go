@@ -40,6 +40,10 @@ func (w *Watch) followHoldings(latest *window.Signed) {
 		return
 	}
 	w.heldFor = latest.Number + 1
+	w.rereadHoldings()
+}
+
+func (w *Watch) rereadHoldings() {
 	if err := w.readHoldings(); err != nil {
 		w.Warn(fmt.Errorf("keys of yours may be called unknown: %w", err))
 	}

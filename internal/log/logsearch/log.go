@@ -174,9 +174,17 @@ func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api
 		}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return searchBundles(ctx, l, b, 0, bundle.Count(b.Head), place, again, find)
+}
+
+// searchBundles reads those of bundles first to limit-1 that a place has.
+func searchBundles[T any](ctx context.Context, l *Log, b *logclient.Batch, first, limit int, place api.Stretch, again func(error) bool, find finder[T]) (found []T, err error) {
 	var reader logclient.Reader
-	for next := 0; err == nil && next < bundle.Count(b.Head); {
-		end := min(next+runLength, bundle.Count(b.Head))
+	for next := first; err == nil && next < limit; {
+		end := min(next+runLength, limit)
 		if len(place.Bundles) > 0 {
 			if !slices.Contains(place.Bundles, next) {
 				next++

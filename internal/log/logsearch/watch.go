@@ -45,7 +45,7 @@ type Watch struct {
 	// that, a key and its negated point are both marked if either is listed.
 	WholeKeys [][]byte
 	// Holdings, if set, returns more whole keys, and the key of each entry, by index, that is the owner's even
-	// if its key is not known. Renewals change them, so a watch that follows asks again for each new window.
+	// if its key is not known. Renewals change them, so a watch that follows asks again before it reports more.
 	Holdings func() (keys [][]byte, entries map[uint64]mtc.Hash, _ error)
 	// From is the first batch to search. By default it is the oldest live one.
 	From *uint64
@@ -55,6 +55,9 @@ type Watch struct {
 	// Report is told of each batch in order, even one with no sighting. An expired
 	// batch that was skipped comes later, if a source gets it.
 	Report func(batch, newest uint64, found []Sighting) error
+	// ReportOpen, if set, is told whenever an instant batch that is still open has been searched
+	// further. Report is then not told of the same entries.
+	ReportOpen func(batch uint64, found []Sighting) error
 	// Revoked, if set, is told when an entry that was reported has since been revoked.
 	Revoked func(Sighting) error
 	// Warn is told when the log cannot be read, or may be out of date.
@@ -65,6 +68,8 @@ type Watch struct {
 	heldKeys    map[mtc.Hash]bool
 	heldEntries map[uint64]mtc.Hash
 	heldFor     uint64 // how many windows there were when Holdings last answered
+
+	openBatch, openEnd uint64 // how far a batch was searched while it was open
 
 	valid   []Sighting // reported, live, and not revoked
 	skipped []uint64   // expired batches that no source had, in the order in which to try them again
@@ -84,23 +89,20 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 	waited := wait{}
 	for pause := time.Duration(0); ; {
 		latest, err := l.Latest(ctx)
-		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
+		founded := latest == nil && time.Since(l.policy.Close(0)) < 0 && l.readsOpen(&w, nil) // so no window is due
+		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow && !founded {
 			return err
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && !founded && ctx.Err() == nil {
 			w.Warn(err)
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
-		if latest != nil {
-			w.followHoldings(latest)
-			err := l.catchUp(ctx, &w, m, latest, waited)
-			if err == nil {
-				err = l.retrySkipped(ctx, &w, m, latest)
-			}
+		if latest != nil || founded {
+			err := l.round(ctx, &w, m, latest, waited)
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
-			expired := *w.From < latest.First()
+			expired := latest != nil && *w.From < latest.First()
 			if expired {
 				waited.note(err)
 			}
@@ -111,7 +113,9 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			} else if err != nil && ctx.Err() == nil {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
-				pause = 0
+				if pause = 0; l.readsOpen(&w, latest) {
+					due = min(due, openPause)
+				}
 				pace.For(ctx, min(due, l.policy.Period/4)) // our clock may be slow
 			}
 		}
@@ -119,6 +123,22 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			return nil
 		}
 	}
+}
+
+// round searches all that is new as of a window, which is nil before the first.
+func (l *Log) round(ctx context.Context, w *Watch, m *matcher, latest *window.Signed, waited wait) error {
+	if latest == nil {
+		w.From = new(uint64)
+		return l.searchOpen(ctx, w, m, nil)
+	}
+	w.followHoldings(latest)
+	if err := l.catchUp(ctx, w, m, latest, waited); err != nil {
+		return err
+	}
+	if err := l.retrySkipped(ctx, w, m, latest); err != nil {
+		return err
+	}
+	return l.searchOpen(ctx, w, m, latest)
 }
 
 // A reportError is the caller's own failure, which ends even a watch that follows.
@@ -159,16 +179,22 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 }
 
 func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
-	for i := range found {
-		found[i].KnownKey = found[i].KnownKey || w.holds(&found[i])
-		if !w.mark(&found[i], latest) && w.Follow && w.Revoked != nil {
-			w.valid = append(w.valid, found[i])
-		}
-	}
-	if err := w.Report(n, latest.Number, found); err != nil {
+	if err := w.Report(n, latest.Number, w.sift(latest, n, found)); err != nil {
 		return reportError{err}
 	}
 	return nil
+}
+
+// sift returns those of batch n's sightings that are new, with what is known of each. latest may be nil.
+func (w *Watch) sift(latest *window.Signed, n uint64, found []Sighting) []Sighting {
+	found = slices.DeleteFunc(found, func(s Sighting) bool { return n == w.openBatch && s.Index < w.openEnd })
+	for i := range found {
+		found[i].KnownKey = found[i].KnownKey || w.holds(&found[i])
+		if (latest == nil || !w.mark(&found[i], latest)) && w.Follow && w.Revoked != nil {
+			w.valid = append(w.valid, found[i])
+		}
+	}
+	return found
 }
 
 // mark notes whether a window's lists cover s, and reports that.

@@ -1,6 +1,7 @@
 package logserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -117,6 +118,20 @@ func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait tim
 			return
 		}
 	}
+}
+
+func (s *Server) serveSlice(w http.ResponseWriter, r *http.Request) error {
+	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 63)
+	if err != nil {
+		return fmt.Errorf("%w: after must be a whole number below 2^63", errBadRequest)
+	}
+	return serve(w, r, s.fresh, requestCost, func() (*document, error) {
+		shown := s.store.Shown()
+		if shown == nil || shown.Size <= after {
+			return nil, fmt.Errorf("%w: no slice of an open batch is published here with a larger log", errNotFound)
+		}
+		return &document{body: shown.Marshal(), contentType: typeBinary, cacheControl: revalidate}, nil
+	})
 }
 
 func (s *Server) serveWindow(w http.ResponseWriter, r *http.Request) error {

@@ -70,6 +70,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	s.handle(api.PathTip, s.serveHead(func(now *snapshot) *document { return now.tip }))
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))
 	s.handle(api.PathCheckpoint, s.serveHead(func(now *snapshot) *document { return now.checkpoint }))
+	s.handle(api.PathSlice, s.serveSlice)
 	s.handle(api.PathUpdate, s.serveUpdate)
 	s.handle(api.PathAmendments+"/{k}", s.serveRecord)
 	s.handle(api.PathLandmarks, s.serveLandmarks)

@@ -48,7 +48,10 @@ func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
 		store: s, number: g.Number, head: g.Head, outline: outline, file: f,
 		have: make([]bool, count), end: slotOffset(g.Head, count),
 	}
-	if err := c.resume(); err != nil {
+	if err = c.resume(); err == nil {
+		err = c.takeOpen()
+	}
+	if err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -123,6 +126,25 @@ func (c *Copy) resume() error {
 	}
 	_, err = c.file.WriteAt(c.outline.Marshal(), 0)
 	return err
+}
+
+// takeOpen adds the full bundles that the store got while the batch was open, and can still read.
+func (c *Copy) takeOpen() error {
+	open := c.store.growing.Load()
+	if open == nil || open.number != c.number {
+		return nil
+	}
+	for i, want := range c.outline.Full[:min(len(c.outline.Full), len(open.pages.slots))] {
+		if c.have[i] {
+			continue
+		}
+		if data, root, err := c.store.readPage(open, open.start()/bundle.Width+uint64(i)); err == nil && root == want {
+			if err := c.Add(i, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Has reports whether bundle i is in the copy.

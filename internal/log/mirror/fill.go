@@ -76,7 +76,7 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 			a = &attempt{notBefore: now.Add(l.grace(g))}
 			l.attempts[g.Number] = a
 		}
-		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline && !g.Edge}) && !l.mayReread(a, g, now) {
+		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{number: g.Number, entries: !g.Window && !g.Outline && !g.Edge}) && !l.mayReread(a, g, now) {
 			a.notBefore = now.Add(2 * minPause)
 		}
 		if !a.running && now.Before(a.notBefore) {

@@ -4,7 +4,8 @@
 // goroutine for each source waits on its tip and stores new windows. Each
 // window tells the store which batches it lacks, and those gaps are filled
 // newest first, in runs of bundles that go to whichever source is quickest.
-// Damage that a reader or the scrubber finds is just another gap.
+// Damage that a reader or the scrubber finds is just another gap. A mirror also
+// copies the open batch as it grows, and so needs little of it at the close.
 package mirror
 
 import (
@@ -37,6 +38,8 @@ type Options struct {
 	// ScrubInterval is the longest that anything on disk goes unchecked.
 	// The default is 24 periods.
 	ScrubInterval time.Duration
+	// Open has the open batch copied too. An operator's core writes that itself.
+	Open bool
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -104,6 +107,9 @@ func (f *Follower) Run(ctx context.Context) {
 	tasks.Go(func() { f.scrubHeld(ctx) })
 	tasks.Go(func() { f.prune(ctx) })
 	tasks.Go(func() { f.showProgress(ctx) })
+	if f.options.Open {
+		tasks.Go(func() { f.followOpen(ctx) })
+	}
 	tasks.Wait()
 }
 

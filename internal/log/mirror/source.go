@@ -49,12 +49,13 @@ type source struct {
 type need struct {
 	number  uint64
 	entries bool // an outline or a window will not do
+	open    bool // it is of the open batch, which a tip does not tell of
 }
 
 func (s *source) offers(n need, now time.Time) bool { return s.claims(n) && !now.Before(s.restUntil) }
 
 func (s *source) claims(n need) bool {
-	return s.tip != nil && len(s.tip.Windows) > 0 && s.tip.Windows[0].Number >= n.number &&
+	return n.open || s.tip != nil && len(s.tip.Windows) > 0 && s.tip.Windows[0].Number >= n.number &&
 		(!n.entries || s.tip.RetainedFrom <= n.number+s.tip.OlderKept)
 }
 

@@ -156,8 +156,7 @@ func (l *lookUp) unseen() []string {
 	if l.Operator != nil || !l.now.policy.Instant {
 		return nil
 	}
-	return []string{fmt.Sprintf("Certificates issued since %s show here once batch %d has closed. An operator's page has them now.",
-		utc(l.now.policy.Opening(l.now.held)), l.now.held)}
+	return []string{"A certificate of the last minute may not show at a mirror yet. An operator's page has it at once."}
 }
 
 // good gives a certificate the answer that only the newest window of a sound log can bear out.

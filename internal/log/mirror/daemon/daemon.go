@@ -78,7 +78,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	metrics := prometheus.NewRegistry()
 	monitor := serve.NewMonitor(log, metrics)
-	follower, err := mirror.New(store, c.Sources, mirror.Options{Logger: log, Metrics: metrics})
+	follower, err := mirror.New(store, c.Sources, mirror.Options{Open: true, Logger: log, Metrics: metrics})
 	if err != nil {
 		return err
 	}

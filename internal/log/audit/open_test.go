@@ -1,0 +1,42 @@
+package audit_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/audit"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+func TestACheckpointMayBeOfTheOpenBatch(t *testing.T) {
+	for _, closed := range [][]int{nil, {300}} {
+		logtest.EachDense(t, closed, func(t *testing.T, l *logtest.Log) {
+			s := l.Grow(300, logtest.Everyone)
+			expect(t, l, run(t, l, audit.Options{}, l.URL), audit.OK, "")
+			last := api.Tile{Level: api.EntryLevel, Index: s.Size / bundle.Width, Width: int(s.Size % bundle.Width)}.Path()
+			for _, path := range []string{api.PathCheckpoint, last} {
+				expect(t, l, run(t, l, audit.Options{}, altering(t, l.Handler, path, flip)), audit.Wrong, path)
+			}
+			hiding := http.NewServeMux()
+			hiding.Handle("/", l.Handler)
+			hiding.Handle(last, http.NotFoundHandler())
+			expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, hiding)), audit.Stale, last)
+		})
+	}
+}
+
+func TestACheckpointThatDoesNotExtendTheWindowIsFlagged(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5, 5)
+	fork := l.Fork()
+	l.Append(5, logtest.Everyone)
+	fork.Append(5, logtest.Everyone)
+	fork.Grow(5, logtest.Everyone)
+	mux := http.NewServeMux()
+	mux.Handle("/", l.Handler)
+	mux.Handle(api.PathCheckpoint, fork.Handler)
+	mux.Handle(api.PathTiles+"/", fork.Handler)
+	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.Wrong, "does not extend window 1")
+}

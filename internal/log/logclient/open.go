@@ -1,0 +1,147 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// sliceTimeout is how long one source has to show its newest slice.
+const sliceTimeout = 5 * time.Second
+
+// Open is the open batch as of a slice that a quorum has signed.
+type Open struct {
+	*Batch
+	Slice  *window.SignedSlice
+	Before mtc.Edge
+}
+
+// NewestSlice returns a verified slice of a batch with which the log has more than size entries, or nil. It
+// takes the newest that more sources show than operators may lie, and fails only if none answers. p must
+// have the amendments of the window before the batch.
+func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64) (newest *window.SignedSlice, _ error) {
+	var failures []error
+	for asked, i := range rand.Perm(len(sources)) {
+		if asked-len(failures) > p.Faults() {
+			break
+		}
+		switch s, err := sources[i].slice(ctx, p, size); {
+		case errors.Is(err, errNotFound), errors.Is(err, ErrForbidden):
+		case err != nil:
+			failures = append(failures, fmt.Errorf("%s: %w", sources[i].url, err))
+		case s.Batch == batch && s.Size > size && !s.Closes():
+			newest, size = s, s.Size
+		}
+	}
+	if len(failures) == len(sources) {
+		return nil, errors.Join(failures...)
+	}
+	return newest, nil
+}
+
+func (c *Client) slice(ctx context.Context, p *policy.Policy, size uint64) (*window.SignedSlice, error) {
+	ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
+	defer cancel()
+	return fetch(ctx, c, api.SlicePath(size), window.MaxSignedSliceSize(p), func(data []byte) (*window.SignedSlice, error) {
+		s, err := window.ParseSignedSlice(p, data)
+		if err != nil {
+			return nil, err
+		}
+		return s, s.Verify(p)
+	})
+}
+
+// Open makes the outline of the open batch from tiles, and checks it against a verified slice that
+// has entries. The log was last at before. known is nil, or an earlier result for the batch.
+func (c *Client) Open(ctx context.Context, s *window.SignedSlice, before mtc.Subtree, known *Open) (_ *Open, err error) {
+	o, start := &Open{Batch: &Batch{Number: s.Batch, open: true}, Slice: s}, mtc.DenseStart(before.End)
+	if known != nil {
+		o.Before, o.Outline.Full = known.Before, known.Outline.Full
+	} else if o.Before, err = c.edgeAt(ctx, before); err != nil {
+		return nil, err
+	}
+	roots, err := c.hashes(ctx, 1, start/bundle.Width+uint64(len(o.Outline.Full)), s.Size/bundle.Width)
+	if err != nil {
+		return nil, err
+	}
+	if o.Outline.Last, err = c.hashes(ctx, 0, s.Size&^(bundle.Width-1), s.Size); err != nil {
+		return nil, err
+	}
+	o.Outline.Full = slices.Concat(o.Outline.Full, roots)
+	after := o.Before.Open().AppendBundles(o.Outline.Full...).Append(o.Outline.Last...)
+	if after.Root() != s.Root {
+		return nil, &WrongError{Path: api.PathTiles, Err: fmt.Errorf("they do not lead from the last window to slice %d", s.Number)}
+	}
+	o.Head = after.Batch()
+	return o, nil
+}
+
+// edgeAt reads the right edge of a log from its partial tiles.
+func (c *Client) edgeAt(ctx context.Context, log mtc.Subtree) (mtc.Edge, error) {
+	edge := mtc.Edge{Size: log.End}
+	if log.End == 0 {
+		return edge, nil
+	}
+	for level := (bits.Len64(log.End) - 1) / 8; level >= 0; level-- {
+		end := log.End >> (8 * level)
+		hashes, err := c.hashes(ctx, level, end&^(bundle.Width-1), end)
+		if err != nil {
+			return edge, err
+		}
+		edge.Hashes = append(edge.Hashes, Peaks(hashes)...)
+	}
+	if edge.Root() != log.Hash {
+		return edge, &WrongError{Path: api.PathTiles, Err: errors.New("the partial tiles do not give the signed root")}
+	}
+	return edge, nil
+}
+
+// Peaks returns the roots of the largest full subtrees that cover a partial tile, from left to right.
+func Peaks(hashes []mtc.Hash) (roots []mtc.Hash) {
+	for len(hashes) > 0 {
+		subtree := 1 << (bits.Len(uint(len(hashes))) - 1)
+		roots, hashes = append(roots, mtc.Root(hashes[:subtree])), hashes[subtree:]
+	}
+	return roots
+}
+
+// hashes returns those of one level of tiles from first to end-1, unchecked.
+func (c *Client) hashes(ctx context.Context, level int, first, end uint64) (all []mtc.Hash, _ error) {
+	for first < end {
+		start := first &^ (bundle.Width - 1)
+		tile := api.Tile{Level: level, Index: start / bundle.Width, Width: int(min(end-start, bundle.Width))}
+		size := tile.Width * mtc.HashSize
+		data, err := c.Raw(ctx, tile.Path(), size, func(data []byte) error {
+			if len(data) < size {
+				return fmt.Errorf("%d bytes, want %d", len(data), size)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		for hash := range slices.Chunk(data[(first-start)*mtc.HashSize:], mtc.HashSize) {
+			all = append(all, mtc.Hash(hash))
+		}
+		first = start + bundle.Width
+	}
+	return all, nil
+}
+
+// Before returns the number of the batch after a window, which may be nil, and the log before that batch.
+func Before(w *window.Signed) (batch uint64, log mtc.Subtree) {
+	if w == nil {
+		return 0, log
+	}
+	return w.Number + 1, mtc.Subtree{End: w.Size, Hash: w.Root}
+}

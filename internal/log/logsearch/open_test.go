@@ -1,0 +1,67 @@
+package logsearch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func TestWatchSearchesTheOpenBatch(t *testing.T) {
+	for _, closed := range [][]int{nil, {300}} {
+		logtest.EachDense(t, closed, func(t *testing.T, l *logtest.Log) {
+			s := l.Grow(2500, logtest.Everyone)
+			var found []Sighting
+			_, err := sightings(t, open(t, l), Watch{Domains: []string{"test"}, ReportOpen: func(_ uint64, more []Sighting) error {
+				found = append(found, more...)
+				return nil
+			}})
+			if err != nil || len(found) != 2500 || found[2499].Index != s.Size-1 || found[0].Batch != s.Batch {
+				t.Errorf("found %d: %v", len(found), err)
+			}
+		})
+	}
+}
+
+func TestAWatchThatFollowsReportsEachEntryOnce(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(time.Hour).Truncate(time.Second), Period: time.Second, Instant: true})
+	var mu sync.Mutex
+	var indexes []uint64
+	note := func(_ uint64, found []Sighting) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, s := range found {
+			indexes = append(indexes, s.Index)
+		}
+		return nil
+	}
+	await := func(count int, end uint64) {
+		logtest.Eventually(t, "the last entry is reported", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			done := slices.Contains(indexes, end-1)
+			if done && len(indexes) != count {
+				t.Errorf("%d reports of %d entries", len(indexes), count)
+			}
+			return done
+		})
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	watching.Go(func() {
+		_ = open(t, l).Watch(ctx, Watch{
+			Domains: []string{"test"}, Follow: true, Warn: func(err error) { t.Error(err) },
+			ReportOpen: note, Report: func(n, _ uint64, found []Sighting) error { return note(n, found) },
+		})
+	})
+	await(3, l.Grow(3, logtest.Everyone).Size)
+	await(300, l.Grow(300, logtest.Everyone).Size)
+	await(310, l.Append(310, logtest.Everyone).Size)
+	await(312, l.Grow(2, logtest.Everyone).Size)
+}

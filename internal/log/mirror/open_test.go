@@ -1,0 +1,103 @@
+package mirror_test
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+var withOpen = mirror.Options{Open: true}
+
+// instantLog has a short period, so that a mirror looks often, and no batch that is ever due.
+func instantLog(t *testing.T) *logtest.Log {
+	return logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(time.Hour).Truncate(time.Second), Period: time.Second, Instant: true})
+}
+
+// grow waits until each copy serves an open batch of so many entries, and audits it.
+func grow(t *testing.T, l *logtest.Log, entries int, copies ...*logtest.Copy) {
+	t.Helper()
+	s := l.Grow(entries, logtest.Everyone)
+	for _, c := range copies {
+		logtest.Eventually(t, "the copy has the slice", func() bool { return c.Shown().Has(s.Size - 1) })
+		for index := c.Shown().Start; index < s.Size; index++ {
+			want, _, _ := l.ProveIn(index, s.Size)
+			if got, _, err := c.ProveIn(index, s.Size); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("entry %d differs: %v", index, err)
+			}
+		}
+		awaitWhole(t, c, l)
+	}
+}
+
+func TestFollowsTheOpenBatchThroughAnotherMirrorAndAChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	first, second := emptyCopy(t, l), emptyCopy(t, l)
+	follow(t, first, withOpen)
+	follow(t, second, withOpen, first.URL)
+	grow(t, l, 1, first, second)
+	grow(t, l, 1500, first, second)
+	l.Append(1600, logtest.Everyone)
+	l.Amend(policytest.Rotate(3))
+	for range policy.Delay {
+		grow(t, l, 256, second)
+		l.Append(256, logtest.Everyone)
+	}
+	awaitWhole(t, second, l)
+}
+
+func TestNothingOfTheOpenBatchIsFetchedTwice(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	var held atomic.Bool
+	source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if held.Load() && (r.URL.Query().Get("from") == "0" || r.URL.Path == api.Tile{Level: api.EntryLevel, Index: 1, Width: 256}.Path()) {
+			t.Errorf("it asks for %v", r.URL)
+		}
+		l.Handler.ServeHTTP(w, r)
+	}))
+	c := emptyCopy(t, l)
+	_, stop := follow(t, c, withOpen, source)
+	grow(t, l, 600, c)
+	stop()
+	held.Store(true)
+	c = logtest.Open(t, c.Dir, l.Policy(), logstore.Config{})
+	follow(t, c, withOpen, source)
+	grow(t, l, 600, c)
+	l.Append(900, logtest.Everyone)
+	awaitWhole(t, c, l)
+}
+
+func TestTwoSourcesCannotHideOrChangeTheOpenBatch(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	l.Append(3, logtest.Everyone)
+	behind, fork := l.Fork(), l.Fork()
+	fork.Grow(600, logtest.Everyone)
+	lying := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, api.PathTiles) {
+			fork.Handler.ServeHTTP(w, r)
+		} else {
+			l.Handler.ServeHTTP(w, r)
+		}
+	}))
+	c := emptyCopy(t, l)
+	l.Grow(600, logtest.Everyone)
+	f, stop := follow(t, c, withOpen, lying)
+	logtest.Eventually(t, "the liar is dropped", func() bool { return f.Sources()[0].Dropped })
+	if stop(); c.Shown() != nil {
+		t.Fatal("it serves a slice without its entries")
+	}
+	follow(t, c, withOpen, behind.URL, lying, l.URL)
+	grow(t, l, 600, c)
+}
