@@ -31,7 +31,7 @@ func TestTheOpenBatchHasTheTilesThatItWillHaveClosed(t *testing.T) {
 				if size != s.Size || root != s.Root || err != nil {
 					t.Fatalf("with %d entries the checkpoint has size %d: %v", entries, size, err)
 				}
-				if !bytes.Equal(get(t, l.URL+api.SlicePath(size-1)).body, s.Marshal()) || get(t, l.URL+api.SlicePath(size)).StatusCode != http.StatusNotFound {
+				if !bytes.Equal(get(t, l.URL+api.SlicePath(size-1)).body, s.Marshal()) || get(t, l.URL+api.SlicePath(size)).status != http.StatusNotFound {
 					t.Error("the slice is not served to those who lack it, and only to them")
 				}
 				for _, tile := range tilesOf(size) {
@@ -40,7 +40,7 @@ func TestTheOpenBatchHasTheTilesThatItWillHaveClosed(t *testing.T) {
 			}
 			w := l.Append(700, logtest.Everyone)
 			for tile, was := range served {
-				if now := get(t, l.URL+tile.Path()); now.StatusCode != http.StatusOK || !bytes.Equal(now.body, was) {
+				if now := get(t, l.URL+tile.Path()); now.status != http.StatusOK || !bytes.Equal(now.body, was) {
 					t.Errorf("%s changed at the close", tile.Path())
 				}
 			}
@@ -60,7 +60,7 @@ func TestWithoutInstantReadersSeeNothingOfTheOpenBatch(t *testing.T) {
 		t.Error("the checkpoint has moved")
 	}
 	for _, path := range []string{api.SlicePath(0), api.Tile{Level: api.EntryLevel, Index: s.Size / bundle.Width, Width: 5}.Path()} {
-		if status := get(t, l.URL+path).StatusCode; status != http.StatusNotFound {
+		if status := get(t, l.URL+path).status; status != http.StatusNotFound {
 			t.Errorf("%s has status %d", path, status)
 		}
 	}
@@ -70,7 +70,7 @@ func TestASliceEndsALongPollOfTheCheckpoint(t *testing.T) {
 	logtest.EachDense(t, []int{3}, func(t *testing.T, l *logtest.Log) {
 		call, err := http.NewRequestWithContext(t.Context(), http.MethodGet, l.URL+api.PathCheckpoint+"?wait=50", nil)
 		logtest.Must(t, err)
-		call.Header.Set("If-None-Match", get(t, l.URL+api.PathCheckpoint).Header.Get("ETag"))
+		call.Header.Set("If-None-Match", get(t, l.URL+api.PathCheckpoint).header.Get("ETag"))
 		grown := make(chan struct{})
 		go func() { defer close(grown); l.Grow(1, logtest.Everyone) }()
 		answer, err := (&http.Client{Timeout: api.MaxWait / 2}).Do(call)

@@ -94,7 +94,7 @@ func TestTwoSourcesCannotHideOrChangeTheOpenBatch(t *testing.T) {
 	c := emptyCopy(t, l)
 	l.Grow(600, logtest.Everyone)
 	f, stop := follow(t, c, withOpen, lying)
-	logtest.Eventually(t, "the liar is dropped", func() bool { return f.Sources()[0].Dropped })
+	logtest.Eventually(t, "the liar is dropped", func() bool { return f.Sources()[0].State == "dropped" })
 	if stop(); c.Shown() != nil {
 		t.Fatal("it serves a slice without its entries")
 	}

@@ -113,3 +113,29 @@ func TestNamesAreFoundInFormat3(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOpenBatchIsIndexedAsItGrows(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5, 1)
+	x := open(t, l)
+	for range 2 {
+		for _, size := range []int{300, 2600} {
+			l.Grow(size, logtest.Everyone)
+			for _, indexed := range []bool{false, true} {
+				if indexed {
+					x.extend(t.Context())
+				}
+				read := 0
+				for i := range size {
+					bundles := x.OpenBundles(l.Shown(), l.Author.Site(l.Count(), i).Names[0])
+					if read += len(bundles); !slices.Contains(bundles, i/bundle.Width) {
+						t.Fatalf("entry %d of %d is not in %v", i, size, bundles)
+					}
+				}
+				if indexed && read > size*21/10 { // its own bundle, and the unfinished one
+					t.Errorf("%d searches would read %d bundles", size, read)
+				}
+			}
+		}
+		l.Append(2600, logtest.Everyone)
+	}
+}

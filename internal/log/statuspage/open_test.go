@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -20,7 +21,9 @@ func TestACertificateOfTheOpenBatchIsFoundAndValid(t *testing.T) {
 			for _, i := range []int{0, 299} {
 				index, drawn := l.Shown().Start+uint64(i), s.Root.String()[:10]+" signed slice head"
 				wantCertificate(t, page, l.Instant(i), "Certificate Valid", fmt.Sprintf("entry %d, in batch %d", index, s.Batch), drawn, "compact form")
-				wantText(t, submit(page, asking(fmt.Sprint(index))), 200, "signed by its validators", drawn)
+				for _, typed := range []string{fmt.Sprint(index), fmt.Sprint(mtc.Serial(index)), fmt.Sprintf("serial=%014X", mtc.Serial(index))} {
+					wantText(t, submit(page, asking(typed)), 200, "signed by its validators", fmt.Sprintf("entry %d,", index), drawn)
+				}
 				wantText(t, submit(page, asking(l.Author.Site(s.Batch, i).Names[0])), 200, fmt.Sprintf("%d batch %d", index, s.Batch), "!not usable", "!revoked")
 			}
 			wantText(t, submit(page, asking(fmt.Sprint(s.Size))), 404, "No live batch")

@@ -104,12 +104,24 @@ func readQuery(w http.ResponseWriter, r *http.Request) query {
 	return q
 }
 
+// parseEntry takes an index or a serial number, in decimal.
 func parseEntry(text string) query {
 	index, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
 		return query{mistake: notUnderstood}
 	}
+	if own, ok := mtc.SerialIndex(index); ok {
+		index = own
+	}
 	return query{entry: &index}
+}
+
+// hexSerial matches a serial number as OpenSSL and browsers show it.
+var hexSerial = regexp.MustCompile(`^(?:serial=|0x)?(01(?::?[[:xdigit:]]{2}){6})$`)
+
+func parseHexSerial(text string) query {
+	serial, _ := strconv.ParseUint(strings.ReplaceAll(hexSerial.FindStringSubmatch(text)[1], ":", ""), 16, 64) // It has matched.
+	return parseEntry(strconv.FormatUint(serial, 10))
 }
 
 var (
@@ -159,6 +171,8 @@ func parseText(text string) query {
 		return parseCertificate(decodeBase64(text))
 	case id.UnmarshalText([]byte(path.Base(strings.Join(strings.Fields(text), "")))) == nil: // alone, or at the end of its URL
 		return query{request: &id}
+	case hexSerial.MatchString(text):
+		return parseHexSerial(text)
 	case strings.Trim(text, "0123456789") == "":
 		return parseEntry(text)
 	}
@@ -221,5 +235,5 @@ func (m mistake) explain() *result {
 		return failure(http.StatusRequestEntityTooLarge, "That is too long for a certificate", "Paste one certificate, a name or a request ID.")
 	}
 	return failure(http.StatusBadRequest, "That cannot be looked up",
-		"Give a site's name or URL, a request ID (72 hex digits), a certificate in PEM, or an entry's number.")
+		"Give a site's name or URL, a request ID (72 hex digits), a certificate in PEM, a serial number or an entry's number.")
 }
