@@ -1,5 +1,5 @@
 // Package revoker plays a scenario's revocations, through the public client, and holds
-// the log's lists to them: each by the batch after its receipt, and nothing else.
+// the log's lists to them: each in the batch of its receipt, and nothing else.
 package revoker
 
 import (
@@ -106,14 +106,8 @@ func (r *Revoker) play(ctx context.Context, v scenario.Revocation, dice *rand.Ra
 		running.Go(func() { r.decide(ctx, v, dice) })
 	}
 	r.mu.Lock()
-	var holdings []holding
-	r.stock = slices.DeleteFunc(r.stock, func(h holding) bool {
-		due := len(holdings) < v.Owners() && !h.NotBefore.After(r.policy.Close(r.scenario.Load.First+v.Batch-2))
-		if due {
-			holdings = append(holdings, h)
-		}
-		return due
-	})
+	holdings := r.stock[:min(len(r.stock), v.Owners())]
+	r.stock = r.stock[len(holdings):]
 	r.mu.Unlock()
 	if len(holdings) < v.Owners() {
 		r.violations.Addf(judge.IncompleteTrial, "batch %d has %d certificates to revoke, not %d", v.Batch, len(holdings), v.Owners())
@@ -215,7 +209,7 @@ type promise []uint64
 func (p *promise) note(ack client.Ack) { *p = append(*p, ack.Receipt.Batch) }
 
 func (r *Revoker) judge(what string, p promise, batch uint64, err error) (revoked bool) {
-	if err != nil || len(p) == 0 || batch > slices.Max(p)+1 {
+	if err != nil || len(p) == 0 || batch != slices.Max(p) {
 		r.violations.Addf(judge.NotRevoked, "%s has receipts for the batches %v, and came to batch %d: %v", what, p, batch, err)
 	}
 	r.mu.Lock()
