@@ -22,8 +22,14 @@ type Inclusion struct {
 	// then leaves out. Only a [Packer] sets it.
 	Complete bool
 
-	signed []byte // Slice, as it was received
-	sameAs *int   // the earlier result of a bulk answer that has it
+	received *received
+	sameAs   *int // the earlier result of a bulk answer that has the slice
+}
+
+// received is a slice as it came, which the inclusions of one answer share.
+type received struct {
+	bytes  []byte
+	parsed *window.SignedSlice
 }
 
 type inclusionJSON struct {
@@ -36,9 +42,11 @@ type inclusionJSON struct {
 
 // MarshalJSON implements json.Marshaler.
 func (in *Inclusion) MarshalJSON() ([]byte, error) {
-	out := inclusionJSON{in.Entry, in.Path, in.signed, in.sameAs, in.Complete}
+	out := inclusionJSON{in.Entry, in.Path, nil, in.sameAs, in.Complete}
 	if in.Slice != nil {
 		out.Slice = in.Slice.Marshal()
+	} else if in.received != nil {
+		out.Slice = in.received.bytes
 	}
 	return json.Marshal(out)
 }
@@ -47,16 +55,23 @@ func (in *Inclusion) MarshalJSON() ([]byte, error) {
 func (in *Inclusion) UnmarshalJSON(b []byte) error {
 	var j inclusionJSON
 	err := json.Unmarshal(b, &j)
-	*in = Inclusion{Entry: j.Entry, Path: j.Path, Complete: j.Complete, signed: j.Slice, sameAs: j.SameAs}
+	*in = Inclusion{Entry: j.Entry, Path: j.Path, Complete: j.Complete, received: &received{bytes: j.Slice}, sameAs: j.SameAs}
 	return err
 }
 
 // Parse sets Slice from the bytes that were received, unless it is set. If p lacks the
 // amendment in force for the slice, the error is window.ErrUnknownPolicy.
+// Inclusions of one answer get the same pointer for the same slice, and must be parsed one at a time.
 func (in *Inclusion) Parse(p *policy.Policy) (err error) {
-	if in.Slice == nil {
-		in.Slice, err = window.ParseSignedSlice(p, in.signed)
+	switch {
+	case in.Slice != nil:
+		return nil
+	case in.received == nil:
+		return errors.New("the inclusion has no slice")
+	case in.received.parsed == nil:
+		in.received.parsed, err = window.ParseSignedSlice(p, in.received.bytes)
 	}
+	in.Slice = in.received.parsed
 	return err
 }
 
@@ -120,7 +135,7 @@ type sliceName struct {
 }
 
 // Next returns the next result, which is status or else err. It does not change status.
-func (k *Packer) Next(p *policy.Policy, status *Status, err error) StatusResult {
+func (k *Packer) Next(status *Status, err error) StatusResult {
 	n := k.count
 	k.count++
 	switch {
@@ -131,7 +146,7 @@ func (k *Packer) Next(p *policy.Policy, status *Status, err error) StatusResult 
 	}
 	s, in := *status, *status.Inclusion
 	s.Inclusion = &in
-	if len(s.Certificate) > 0 && in.makesCertificate(p) {
+	if len(s.Certificate) > 0 && in.makes(s.Certificate) {
 		s.Certificate, in.Complete = nil, true
 	}
 	if k.sent == nil {
@@ -139,16 +154,20 @@ func (k *Packer) Next(p *policy.Policy, status *Status, err error) StatusResult 
 	}
 	name := sliceName{in.Slice.Number, in.Slice.Signers()}
 	if first, ok := k.sent[name]; ok {
-		in.Slice, in.signed, in.sameAs = nil, nil, &first
+		in.Slice, in.received, in.sameAs = nil, nil, &first
 	} else {
 		k.sent[name] = n
 	}
 	return StatusResult{Status: &s}
 }
 
-func (in *Inclusion) makesCertificate(p *policy.Policy) bool {
-	counts := in.Slice.Closes() || p.At(in.Entry.Batch).Instant && in.Slice.Under(p).Instant
-	return counts && (in.Slice.Signers()&in.Entry.Validators).Len() >= p.Quorum
+// makes reports whether der is a standalone certificate that the inclusion can stand for.
+func (in *Inclusion) makes(der []byte) bool {
+	c, err := mtc.ParseCertificate(der)
+	if err != nil || len(c.Signatures) == 0 || c.Index != in.Entry.Index || c.End != in.Slice.Size {
+		return false
+	}
+	return (in.Slice.Signers()&in.Entry.Validators).Len() >= len(c.Signatures) && len(in.Slice.Signatures[0].Subtree) > 0
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It gives every inclusion its slice's bytes.
@@ -157,16 +176,16 @@ func (s *StatusResponse) UnmarshalJSON(b []byte) error {
 	if err := json.Unmarshal(b, (*plain)(s)); err != nil {
 		return err
 	}
-	sent := map[int][]byte{}
+	sent := map[int]*received{}
 	for i, result := range s.Results {
 		if result.Status == nil || result.Status.Inclusion == nil {
 			continue
 		}
 		in := result.Status.Inclusion
 		if in.sameAs != nil {
-			in.signed, in.sameAs = sent[*in.sameAs], nil // A wrong number fails in Parse.
+			in.received, in.sameAs = sent[*in.sameAs], nil // A wrong number fails in Parse.
 		}
-		sent[i] = in.signed
+		sent[i] = in.received
 	}
 	return nil
 }

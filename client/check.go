@@ -24,8 +24,11 @@ type viewSource struct {
 	door  *door
 	asked bool
 
-	list   *revocation.List // the last that it was asked for
-	listOf uint64           // its batch, plus one
+	verified map[*window.SignedSlice]error // the slices of its answer
+
+	list    *revocation.List // the last that it was asked for
+	listOf  uint64           // its batch, plus one
+	listErr error
 }
 
 // check returns nil if der is the certificate that r asked for, and verifies.

@@ -2,10 +2,10 @@
 //
 // [Client.Obtain] does the whole job: it puts the challenge responses up,
 // submits the request, waits, and returns a certificate that it has verified.
-// [Client.ObtainAll] does it for many sites in one batch. [Client.Submit] and
+// [Client.ObtainAll] does it for many sites at once. [Client.Submit] and
 // [Client.Wait] are the steps, for a provider that keeps its own books.
 //
-// A Client trusts the policy file and no single operator. It checks receipts
+// A Client trusts the policy file and no single operator. It checks acknowledgements
 // and certificates itself, and believes a refusal or a rejection only from
 // more operators than may be lying. It follows amendments to the policy by itself.
 package client
@@ -45,15 +45,14 @@ type Options struct {
 // An Exchange is one submit or status call, and what the client made of it.
 type Exchange struct {
 	Operator   int
+	Submission bool // it carried the requests, and not only their IDs
 	Start, End time.Time
 	IDs        []request.ID
 	// Err is why the call failed as a whole. Then the lists below are empty.
 	Err error
 
-	// For each ID, a submit call has a verified receipt, and a status call has
-	// the operator's word. Errs says why there is none, or why the certificate
-	// in a status was not accepted.
-	Receipts []*request.HeldReceipt
+	// For each ID there is the operator's word, with any certificate that the client made from its
+	// inclusion. Errs says why there is none, or why the status was not accepted.
 	Statuses []*api.Status
 	Errs     []error
 }
@@ -68,7 +67,6 @@ type Client struct {
 	mu       sync.Mutex
 	chain    *window.Chain
 	amended  *policy.Policy // the newest known
-	receipts *request.ReceiptVerifier
 	byNumber map[int]*door
 	proved   time.Time // the close of the last window that was ahead of the clock
 	provedAt time.Time // when that came
@@ -104,7 +102,6 @@ func New(p *policy.Policy, options Options) *Client {
 		chain:    window.NewChain(p),
 		amended:  p,
 		byNumber: make(map[int]*door),
-		receipts: request.NewReceiptVerifier(p),
 		verifier: verify.New(p),
 	}
 	if c.options.Now == nil {

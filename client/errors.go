@@ -37,11 +37,6 @@ func (e *RefusedError) Is(target error) bool {
 	return target == api.ErrExpired
 }
 
-// stale reports whether a new request for the same names may yet be taken.
-func (e *RefusedError) stale() bool {
-	return !slices.ContainsFunc(slices.Collect(maps.Values(e.Problems)), func(p *api.Problem) bool { return !isStale(p) })
-}
-
 // compromised reports whether every refusal says that the key to certify is listed. The
 // type alone would not do: it is also that of a weak key, and of a listed account.
 func (e *RefusedError) compromised() bool {
@@ -53,12 +48,12 @@ func (e *RefusedError) compromised() bool {
 	return true
 }
 
-func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired || p.Type == api.TypeLapsed }
+func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired }
 
 // A RejectedError means that more operators than may be lying report the
-// request as rejected. That is final.
+// request as rejected.
 type RejectedError struct {
-	Status *api.Status // the account that most of them gave
+	Status *api.Status // each door's own verdict, and all else that so many say alike
 	// Failed has the names that more operators than may be lying blame. Others may fail too: operators
 	// try no other name while the first fails, and do not wait for a slow one once they have a no.
 	Failed []string

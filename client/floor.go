@@ -19,6 +19,8 @@ type floor struct {
 }
 
 const (
+	// patiencesPerPeriod says when a call counts as hung: after a minute, at a period of an hour.
+	patiencesPerPeriod = 60
 	// patiencesIfShort says how long a short order takes at most: three minutes, at a period of an hour.
 	patiencesIfShort = 3
 	// patiencesPerTurn says for how long a long order goes on while others wait.

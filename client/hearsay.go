@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -11,17 +13,15 @@ import (
 	"github.com/lantern-trust/lantern/verify"
 )
 
-// A watch is one request that is being waited for.
-type watch struct {
-	index   int
-	req     *request.Request
-	id      request.ID
-	outcome *Outcome
-	revoked bool
-	claims  map[int]claim // each operator's latest, if it was bad news
-}
+// lateSigners is how long a missing signature is awaited once nothing else can help, unless the period is shorter.
+const lateSigners = 2 * time.Minute
 
-func (w *watch) done() bool { return w.outcome.Certificate != nil || w.revoked || w.outcome.Err != nil }
+// hearsay is the bad news of one request.
+type hearsay struct {
+	req    *request.Request
+	id     request.ID
+	claims map[int]claim // each operator's latest
+}
 
 // A claim is one operator's word that no certificate will come. Unlike a
 // certificate it cannot be checked, so claims are counted.
@@ -36,8 +36,8 @@ type claimKind int
 const (
 	noClaim claimKind = iota
 	rejected
-	unsigned // included at its last chance, and short of a signature
-	unusable // unsigned still, after the policy's patience
+	unsigned // not to be entered again, and short of a signature
+	unusable // unsigned still, after lateSigners
 	expired
 	unknown
 	withdrawn // its certificate was revoked before the owner could collect it
@@ -61,67 +61,98 @@ func kindOf(status *api.Status, err error) claimKind {
 	return noClaim
 }
 
-// hear takes an operator's answer that has no certificate, ends the watch if
-// enough operators agree, and reports whether the answer was fresh bad news.
-func (w *watch) hear(p *policy.Policy, operator int, status *api.Status, err error, now time.Time) (news bool) {
-	c, before := claim{kind: kindOf(status, err), status: status, since: now}, w.claims[operator]
+// hear takes an operator's answer that has no certificate. It reports whether that was
+// fresh bad news, and returns the request's failure if enough operators agree.
+func (h *hearsay) hear(p *policy.Policy, operator int, status *api.Status, err error, now time.Time) (news bool, failure error) {
+	c, before := claim{kind: kindOf(status, err), status: status, since: now}, h.claims[operator]
 	if c.kind == noClaim {
-		delete(w.claims, operator)
-		return false
+		delete(h.claims, operator)
+		return false, nil
 	}
-	// A window is published at its fifth signature, and the rest usually
-	// follow within moments.
 	if c.kind == unsigned && (before.kind == unsigned || before.kind == unusable) {
-		if c.since = before.since; now.Sub(c.since) >= p.Patience {
+		if c.since = before.since; now.Sub(c.since) >= min(lateSigners, p.Period) {
 			c.kind = unusable
 		}
 	}
-	if w.claims == nil {
-		w.claims = make(map[int]claim)
+	if h.claims == nil {
+		h.claims = make(map[int]claim)
 	}
-	w.claims[operator] = c
-	w.outcome.Err = w.conclude(p, c.kind)
-	return c.kind != before.kind
+	h.claims[operator] = c
+	return c.kind != before.kind, h.conclude(p)
 }
 
-// conclude returns the error that the claims of one kind prove, if any.
-func (w *watch) conclude(p *policy.Policy, kind claimKind) error {
-	var accounts []*api.Status
-	for _, op := range p.Operators {
-		if c := w.claims[op.Number]; c.kind == kind {
-			accounts = append(accounts, c.status)
+// accounts are the statuses that go with the claims of one kind, by operator.
+type accounts map[int]*api.Status
+
+// conclude returns the error that the claims prove, if any.
+func (h *hearsay) conclude(p *policy.Policy) error {
+	by := map[claimKind]accounts{}
+	for operator, c := range h.claims {
+		if by[c.kind] == nil {
+			by[c.kind] = accounts{}
+		}
+		if p.Members().Has(operator) {
+			by[c.kind][operator] = c.status
 		}
 	}
-	oneIsHonest := len(accounts) > p.Faults()
-	account, agreeing := commonest(accounts)
+	// Honest operators may not have a slice yet. But any quorum includes an honest one that signed it.
+	f, absent := p.Faults(), len(by[rejected])+len(by[expired])+len(by[unknown]) >= p.Quorum
+	if len(by[rejected]) > f {
+		// The outcome is sure. Its reasons are worth more calls while liars could be hiding them.
+		if rejection, whole := h.rejection(by[rejected], f); whole || absent {
+			return rejection
+		}
+	}
 	switch {
-	case kind == rejected && (agreeing > p.Faults() || len(accounts) >= p.Quorum):
-		// Or else the outcome would be sure, but liars could write its reason.
-		return &RejectedError{Status: account, Failed: blamed(w.req.Names, account.Verdicts, p.Faults())}
-	case kind == unusable && oneIsHonest:
+	case len(by[unusable]) > f:
+		account, _ := by[unusable].commonest()
 		return &UnusableError{Status: account}
-	case kind == withdrawn && oneIsHonest:
+	case len(by[withdrawn]) > f:
 		return verify.ErrRevoked
-	case kind == expired && oneIsHonest:
+	case len(by[expired]) > f:
 		return api.ErrExpired
-	case kind == unknown && len(accounts) >= p.Quorum:
-		// Honest operators outside a receipt may not have heard yet. But any
-		// quorum includes an honest one from inside it.
+	case absent:
 		return api.ErrUnknown
 	}
 	return nil
 }
 
-// commonest returns the account that the most operators gave, and how many.
-func commonest(accounts []*api.Status) (best *api.Status, most int) {
-	for _, a := range accounts {
-		count := 0
-		for _, b := range accounts {
-			if reflect.DeepEqual(a, b) {
-				count++
+// rejection puts together what f liars cannot have made up: each door's own verdict, and
+// whatever more than f doors say alike. It reports whether that explains the rejection.
+func (h *hearsay) rejection(doors accounts, f int) (_ *RejectedError, whole bool) {
+	status, alike := doors.commonest()
+	if alike <= f {
+		status = &api.Status{ID: h.id, State: api.Rejected, Names: h.req.Names, Revokes: h.req.Revocation != nil}
+		verdicts := map[int]api.Verdict{}
+		for door, account := range doors {
+			if doors.count(func(s *api.Status) bool { return s.Detail == account.Detail }) > f {
+				status.Detail = account.Detail
+			}
+			for _, v := range account.Verdicts[:min(len(account.Verdicts), policy.MaxOperator)] {
+				if v.Operator == door || doors.count(func(s *api.Status) bool { return slices.Contains(s.Verdicts, v) }) > f {
+					verdicts[v.Operator] = v
+				}
 			}
 		}
-		if count > most {
+		status.Verdicts = slices.SortedFunc(maps.Values(verdicts), func(a, b api.Verdict) int { return a.Operator - b.Operator })
+	}
+	e := &RejectedError{Status: status, Failed: blamed(h.req.Names, status.Verdicts, f)}
+	return e, alike > f || e.noes() > f
+}
+
+func (all accounts) count(matches func(*api.Status) bool) (count int) {
+	for _, s := range all {
+		if matches(s) {
+			count++
+		}
+	}
+	return count
+}
+
+// commonest returns the account that the most operators gave, and how many.
+func (all accounts) commonest() (best *api.Status, most int) {
+	for _, a := range all {
+		if count := all.count(func(b *api.Status) bool { return reflect.DeepEqual(a, b) }); count > most {
 			best, most = a, count
 		}
 	}

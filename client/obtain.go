@@ -33,7 +33,7 @@ type Order struct {
 	// Operator is the one to try first; 0 means any.
 	Operator int
 	// Receipt, from an earlier attempt, resumes the order without submitting.
-	Receipt *request.HeldReceipt
+	Receipt *request.Receipt
 	// Abandoned, if set, is an earlier request whose responses are taken down first.
 	Abandoned *request.Request
 
@@ -51,7 +51,8 @@ type Order struct {
 }
 
 // Obtain presents the challenge responses, submits the request, and waits for
-// its certificate, which it returns in DER. Its errors are those of
+// its certificate, which it returns in DER: the standalone form, or the compact one if its
+// batch has closed. Its errors are those of
 // [Client.Submit], [Client.Wait], the solver and the order's functions. If only
 // removing the responses fails, it returns the certificate with that error.
 //
@@ -63,8 +64,8 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 	return der, err
 }
 
-// ObtainAll is [Client.Obtain] for any number of orders, which travel together
-// and so share a batch. It calls done once for each, by its index, as soon as
+// ObtainAll is [Client.Obtain] for any number of orders, which travel together.
+// It calls done once for each, by its index, as soon as
 // that one has ended: no order waits for another's outcome.
 //
 // Functions of different orders, done among them, may be called at once.
@@ -72,11 +73,11 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // a period holds up only its own program. The caller's own solvers are called one at a
 // time. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
-	ctx = withFloor(ctx, max(c.policy.Period/gathersPerPeriod, 2*time.Second))
+	ctx = withFloor(ctx, max(c.policy.Period/patiencesPerPeriod, 2*time.Second))
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {
-		attempts[i] = &attempt{Order: o, index: i, inLane: seen.laneOf(o.Solver)}
+		attempts[i] = &attempt{Order: o, index: i, resumed: o.Receipt != nil, inLane: seen.laneOf(o.Solver)}
 	}
 	lanes := split(attempts, (*attempt).lane)
 	for l := range lanes {
@@ -104,7 +105,8 @@ type attempt struct {
 	inLane      lane
 	challenges  []Challenge
 	letDowns    int
-	taken       bool    // an operator has the request from an earlier run, which got no receipt
+	resumed     bool    // Receipt is the caller's
+	taken       bool    // an operator has told of the request, which has no receipt
 	unpresented error   // why the responses of a request with a receipt could not be put up again
 	leftUp      error   // why the responses of Abandoned are still up
 	result      Outcome // of the current request
@@ -113,23 +115,16 @@ type attempt struct {
 // acknowledge takes the answers to a group's requests.
 func (p *pursuit) acknowledge(ctx context.Context, group []*attempt, acks []Ack) {
 	inParallel(group, func(i int, a *attempt) {
-		if a.Receipt, a.result = acks[i].Receipt, (Outcome{}); !acks[i].Awaitable() {
+		if a.Receipt, a.result = acks[i].Receipt, (Outcome{Certificate: acks[i].Certificate}); !acks[i].Awaitable() {
 			a.result.Err = acks[i].Err
 		}
-		if a.Receipt != nil && a.Acknowledged != nil {
+		if a.taken = acks[i].Checked; a.Receipt != nil && a.Acknowledged != nil {
 			a.result.Err = a.Acknowledged(acks[i])
 		}
 	})
-	var held, failed []*attempt
-	for _, a := range group {
-		if a.result.Err == nil {
-			held = append(held, a)
-		} else {
-			failed = append(failed, a)
-		}
-	}
-	p.running.Go(func() { p.end(ctx, failed) })
-	p.await(ctx, held)
+	over := split(group, func(a *attempt) bool { return a.result.Err != nil || a.result.Certificate != nil })
+	p.running.Go(func() { p.end(ctx, over[true]) })
+	p.await(ctx, over[false])
 }
 
 func (p *pursuit) await(ctx context.Context, group []*attempt) {
@@ -138,8 +133,20 @@ func (p *pursuit) await(ctx context.Context, group []*attempt) {
 		for _, i := range indices {
 			group[i].result = outcomes[i]
 		}
-		p.running.Go(func() { p.end(ctx, pick(group, indices)) })
+		again := split(pick(group, indices), (*attempt).dropReceipt)
+		p.running.Go(func() { p.dispatch(ctx, again[true], 0) })
+		p.running.Go(func() { p.end(ctx, again[false]) })
 	})
+}
+
+// dropReceipt forgets a saved receipt that the log does not bear out, so that the request is
+// sent again. A receipt from before format 3 was only a promise.
+func (a *attempt) dropReceipt() (dropped bool) {
+	if dropped = a.resumed && errors.Is(a.result.Err, api.ErrUnknown); dropped {
+		a.Receipt = nil
+	}
+	a.resumed = false
+	return dropped
 }
 
 // end hands over a group's certificates, and has each lane take its responses down.
@@ -212,13 +219,10 @@ func (c *Client) cameToNothing(r *request.Request, err error) bool {
 	if rejection, ok := errors.AsType[*RejectedError](err); ok {
 		return rejection.noes() <= c.policy.Faults()
 	}
-	if refusal, ok := errors.AsType[*RefusedError](err); ok {
-		return refusal.stale()
-	}
 	return errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) || errors.As(err, new(*UnusableError))
 }
 
-// wasJudged reports whether a request that failed has been in a batch.
+// wasJudged reports whether a request that failed was checked.
 func wasJudged(err error) bool {
 	return errors.As(err, new(*RejectedError)) || errors.As(err, new(*UnusableError))
 }
@@ -232,7 +236,7 @@ func (p *pursuit) replace(a *attempt, subject []byte, cause error) error {
 	if err := request.Sign(p.policy, a.Account, next); err != nil {
 		return err
 	}
-	if a.Receipt != nil || wasJudged(cause) {
+	if a.Receipt != nil || a.taken || wasJudged(cause) {
 		a.letDowns++
 	}
 	a.Request, a.Receipt, a.taken = next, nil, false

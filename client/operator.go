@@ -45,29 +45,18 @@ func NewOperator(url string, httpClient *http.Client) *Operator {
 }
 
 // Submit sends 1 to api.MaxBulk requests. Unless the whole call fails, each
-// gets a receipt or an error.
-func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*request.HeldReceipt, []error, error) {
+// gets a status or an error.
+func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*api.Status, []error, error) {
 	return o.submit(ctx, 0, reqs)
 }
 
-// submit lets the operator hold the call for up to wait, while requests wait in its line.
-func (o *Operator) submit(ctx context.Context, wait time.Duration, reqs []*request.Request) ([]*request.HeldReceipt, []error, error) {
+// submit lets the operator hold the call for up to wait.
+func (o *Operator) submit(ctx context.Context, wait time.Duration, reqs []*request.Request) ([]*api.Status, []error, error) {
 	in := api.Submission{Requests: make([][]byte, len(reqs))}
 	for i, r := range reqs {
 		in.Requests[i] = r.Append(make([]byte, 0, r.Size()))
 	}
-	var out api.SubmitResponse
-	if err := o.call(ctx, api.PathRequests+waitQuery(wait), in, &out, len(reqs)); err != nil {
-		return nil, nil, err
-	}
-	if len(out.Results) != len(reqs) {
-		return nil, nil, fmt.Errorf("sent %d requests and got %d results", len(reqs), len(out.Results))
-	}
-	for _, result := range out.Results {
-		cleanProblem(result.Problem)
-	}
-	receipts, errs := out.Receipts()
-	return receipts, errs, nil
+	return o.bulk(ctx, api.PathRequests+waitQuery(wait), in, len(reqs))
 }
 
 // Status asks about one request. The operator holds the call for up to wait,
@@ -85,14 +74,19 @@ func (o *Operator) Status(ctx context.Context, id request.ID, wait time.Duration
 // for up to wait, until one of them is settled. Unless the whole call fails,
 // each gets a status or an error.
 func (o *Operator) Statuses(ctx context.Context, ids []request.ID, wait time.Duration) ([]*api.Status, []error, error) {
+	return o.bulk(ctx, api.PathStatus+waitQuery(wait), api.StatusQuery{IDs: ids}, len(ids))
+}
+
+// bulk makes a call about count requests.
+func (o *Operator) bulk(ctx context.Context, path string, in any, count int) ([]*api.Status, []error, error) {
 	var out api.StatusResponse
-	if err := o.call(ctx, api.PathStatus+waitQuery(wait), api.StatusQuery{IDs: ids}, &out, len(ids)); err != nil {
+	if err := o.call(ctx, path, in, &out, count); err != nil {
 		return nil, nil, err
 	}
-	if len(out.Results) != len(ids) {
-		return nil, nil, fmt.Errorf("asked about %d requests and got %d results", len(ids), len(out.Results))
+	if len(out.Results) != count {
+		return nil, nil, fmt.Errorf("asked about %d requests and got %d results", count, len(out.Results))
 	}
-	statuses, errs := make([]*api.Status, len(ids)), make([]error, len(ids))
+	statuses, errs := make([]*api.Status, count), make([]error, count)
 	for i, result := range out.Results {
 		switch {
 		case result.Problem != nil:

@@ -14,9 +14,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
-// gathersPerPeriod says how long an order that is ready waits for company: a minute, of an hour.
-const gathersPerPeriod = 60
-
 // headStart is how long a web root, which may be on a mount that hangs, is written before the next is too.
 const headStart = time.Second
 
@@ -58,8 +55,8 @@ func (seen programs) laneOf(solver Solver) lane {
 	return lane{custom: true}
 }
 
-func split[K comparable](group []*attempt, key func(*attempt) K) map[K][]*attempt {
-	parts := make(map[K][]*attempt)
+func split[T any, K comparable](group []T, key func(T) K) map[K][]T {
+	parts := make(map[K][]T)
 	for _, a := range group {
 		parts[key(a)] = append(parts[key(a)], a)
 	}
@@ -121,9 +118,9 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 	p.end(ctx, failed)
 }
 
-// gather returns first, with those that are ready soon after it.
+// gather returns first, with those that are ready within a tick of it.
 func (p *pursuit) gather(first *attempt, ready <-chan *attempt) []*attempt {
-	part, enough := []*attempt{first}, time.After(p.policy.Period/gathersPerPeriod)
+	part, enough := []*attempt{first}, time.After(p.policy.Tick())
 	for {
 		select {
 		case a, more := <-ready:

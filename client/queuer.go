@@ -13,105 +13,140 @@ import (
 // is alive and has a line. Checks mostly end soon, so the wait for those starts at checkWait and grows.
 const (
 	shortWait = 500 * time.Millisecond
-	checkWait = 2 * time.Second
+	checkWait = 3 * time.Second
 	longWait  = 20 * time.Second
 )
 
-// A line that would take more than this fraction of a period is as good as one that stands still.
-const slowLine = 10
+const (
+	// An operator's word that requests are being checked, or are in line, keeps them from the next for so long.
+	checkTrust = 5 * time.Second
+	lineTrust  = 10 * time.Second
+	// A line that would take longer than slowLine for a whole call is as good as one that stands still.
+	slowLine = time.Minute
+)
 
-// A queuer is a rota for a submission, which stays where it has a place in line. All
-// lines wait for the same validators, so to try another would only add to the load. But
-// an operator may lie, so each two long waits that bring nothing, or too little, add one.
+// A queuer is a rota for a submission, which stays at a door that has its requests. All
+// doors wait for the same validators, so to try another only adds to the load. But an
+// operator may lie, so each wait that brings nothing, or too little, adds one.
 type queuer struct {
 	*rota
 	began    time.Time
-	period   time.Duration
-	most     int           // the lines to be in: one of so many is honest
-	lines    []*door       // that it is in
-	putOff   time.Duration // in calls that brought nothing, or too little
-	joinAt   time.Time     // when a wait that began with short calls counts as two long ones
-	checking bool          // by the last line's answer, every request has had its turn
-	got      int           // receipts
+	most     int                 // the doors to be at: one of so many is honest, and more would feed an overload
+	at       []*door             // those that have the requests, or a call in flight
+	due      map[*door]time.Time // when each call in flight counts as unanswered
+	joinAt   time.Time           // when to add a door
+	checking bool                // by the last door's answer, every request has had its turn
+	got      int                 // requests that doors have finished with
 }
 
-// next returns the index in the queue of the operator to call next.
-func (q *queuer) next() int {
-	if len(q.lines) < min(1+int(q.putOff/(2*longWait)), q.most) {
-		return 0
-	}
-	return max(0, slices.IndexFunc(q.queue, func(t turn) bool { return slices.Contains(q.lines, t.door) }))
+func (c *Client) newQueuer(first int) *queuer {
+	return &queuer{rota: c.newRota(first), began: time.Now(), most: c.policy.Faults() + 1, due: map[*door]time.Time{}}
 }
 
-func (q *queuer) ready() time.Time { return q.queue[q.next()].notBefore }
-
-// take also returns how long the operator may hold the call. That leaves time for
-// the answer before ctx ends, or receipts that were given would be lost.
-func (q *queuer) take(ctx context.Context) (*door, time.Duration) {
-	i := q.next()
-	d := q.queue[i].door
-	q.queue = slices.Delete(q.queue, i, i+1)
-	if !slices.Contains(q.lines, d) && time.Since(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
-		return d, shortWait
-	}
-	wait := longWait
-	if q.checking {
-		wait = min(max(time.Since(q.began).Round(time.Second), checkWait), longWait)
-	}
-	if deadline, ok := ctx.Deadline(); ok {
-		return d, min(max(time.Until(deadline)-shortWait, shortWait), wait)
-	}
-	return d, wait
-}
-
-// leave stops counting on an operator's line.
-func (q *queuer) leave(d *door) {
-	q.lines = slices.DeleteFunc(q.lines, func(other *door) bool { return other == d })
-}
-
-// note queues an operator again after a call. It is called back for the request
-// whose turn is soonest, and in any case before the wait so far has trebled.
-func (q *queuer) note(r reply) {
-	q.leave(r.door)
-	rest, inLine, before, checking := 2*time.Since(q.began), 0, q.got, true
-	for _, receipt := range r.Receipts {
-		if receipt != nil {
-			q.got++
+// next returns the operator to call next, and when. It is nil if a call must end first.
+func (q *queuer) next() (next *door, when time.Time) {
+	joinAt := q.joinAt
+	for _, due := range q.due {
+		if due.Before(joinAt) {
+			joinAt = due
 		}
 	}
-	for _, err := range r.Errs {
-		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.InLine {
-			rest, inLine = min(rest, retry.After), inLine+1
-			if !retry.Checking { // That shows no line, so other submissions still fail over quickly.
-				r.door.linedAt.Store(r.End.UnixNano())
-				checking = false
+	for _, t := range q.queue {
+		if !slices.Contains(q.at, t.door) {
+			if len(q.at) >= q.most {
+				continue
+			}
+			if joinAt.After(t.notBefore) {
+				t.notBefore = joinAt
 			}
 		}
+		if next == nil || t.notBefore.Before(when) {
+			next, when = t.door, t.notBefore
+		}
 	}
-	if inLine == 0 {
-		q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...)
-		return
-	}
-	q.lines, q.checking = append(q.lines, r.door), checking
-	if r.wait > shortWait && (q.got == before || time.Since(q.began)/time.Duration(q.got)*time.Duration(inLine) > q.period/slowLine) {
-		q.putOff += r.wait
-		rest = q.limitShortWaits(r, rest)
-	}
-	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(shortWait)))))
+	return next, when
 }
 
-// limitShortWaits takes a call that has put the submission off, and returns the rest that may follow.
-// Short calls are slow to add up, and a liar can ask for a longer rest after each. So their time counts too.
-func (q *queuer) limitShortWaits(r reply, rest time.Duration) time.Duration {
-	if q.joinAt.IsZero() && r.wait < longWait {
-		q.joinAt = q.began.Add(2 * longWait)
+// call notes a call to d, and returns how long d may hold it. That leaves time for
+// the answer before ctx ends, or acknowledgements that were given would be lost.
+func (q *queuer) call(ctx context.Context, d *door) time.Duration {
+	now, wait := time.Now(), longWait
+	if q.checking {
+		wait = min(max(now.Sub(q.began).Round(time.Second), checkWait), longWait)
 	}
-	if q.joinAt.IsZero() || q.putOff >= 2*longWait {
-		return rest
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(max(deadline.Sub(now)-shortWait, shortWait), wait)
 	}
-	if left := time.Until(q.joinAt); left > 0 {
-		return min(rest, left)
+	if !slices.Contains(q.at, d) {
+		if q.join(d); now.Sub(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
+			wait = shortWait
+		}
 	}
-	q.putOff = 2 * longWait
-	return rest
+	q.remove(d)
+	q.due[d] = now.Add(wait - shortWait + hedgeDelay)
+	return wait
+}
+
+// join adds a door, which stands in for any that are overdue.
+func (q *queuer) join(d *door) {
+	now := time.Now()
+	q.at, q.joinAt = append(q.at, d), now.Add(lineTrust)
+	for silent, due := range q.due {
+		if !due.After(now) {
+			silent.shun()
+			delete(q.due, silent)
+		}
+	}
+}
+
+// note queues an operator again after a call, and reports whether it still has any of the requests.
+// It is called back for the one whose turn is soonest, and in any case before the wait so far has trebled.
+func (q *queuer) note(r reply) (stays bool) {
+	_, awaited := q.due[r.door]
+	delete(q.due, r.door)
+	defer func() {
+		q.at = slices.DeleteFunc(q.at, func(d *door) bool { return d == r.door && !stays || !slices.Contains(q.known, d) })
+	}()
+	now, s := time.Now(), r.standing()
+	if q.got += s.finished; s.inLine+s.checking == 0 {
+		if q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...); awaited {
+			q.joinAt = now
+		}
+		return false
+	}
+	trust := checkTrust
+	if q.checking = s.inLine == 0; !q.checking {
+		trust = lineTrust
+		r.door.linedAt.Store(now.UnixNano())
+	}
+	moves := s.finished > 0 && now.Sub(q.began)/time.Duration(q.got)*time.Duration(q.got+s.inLine+s.checking) <= slowLine
+	if until := now.Add(trust); moves || until.Before(q.joinAt) {
+		q.joinAt = until
+	}
+	q.requeue(r.door, now.Add(max(min(s.rest, 2*now.Sub(q.began)), r.Start.Add(shortWait).Sub(now))))
+	return true
+}
+
+// A standing counts what a door has done with the requests of a call.
+type standing struct {
+	inLine, checking, finished int
+	rest                       time.Duration // the least that it asks for
+}
+
+func (r reply) standing() standing {
+	s := standing{rest: maxRest}
+	for i, status := range r.Statuses {
+		retry, _ := errors.AsType[*api.RetryError](r.Errs[i])
+		switch {
+		case retry != nil && retry.InLine:
+			s.inLine, s.rest = s.inLine+1, min(s.rest, retry.After)
+		case r.Errs[i] != nil:
+		case r.acks[i].Receipt != nil || status.State == api.Rejected:
+			s.finished++
+		default:
+			seconds := min(max(status.RetryAfter, 0), s.rest.Seconds())
+			s.checking, s.rest = s.checking+1, time.Duration(seconds*float64(time.Second))
+		}
+	}
+	return s
 }

@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -14,32 +18,56 @@ import (
 func (p *pursuit) findTaken(ctx context.Context, group []*attempt) {
 	open := p.openBatch()
 	old := slices.DeleteFunc(slices.Clone(group), func(a *attempt) bool { return a.Receipt != nil || a.Request.Batch >= open })
-	var mu sync.Mutex
 	for chunk := range slices.Chunk(old, api.MaxBulk) {
 		ids := make([]request.ID, len(chunk))
 		for i, a := range chunk {
 			ids[i] = a.Request.ID(p.policy)
 		}
 		call, cancel := context.WithTimeout(ctx, minGrace)
+		var heard policy.Set
+		for operator, statuses := range p.canvass(call, ids) {
+			for i, status := range statuses {
+				chunk[i].taken = chunk[i].taken || status != nil && status.State != api.Rejected
+			}
+			if heard = heard.With(operator); heard.Len() >= p.policy.Quorum {
+				break // the rest may hang
+			}
+		}
+		cancel()
+	}
+}
+
+// canvass asks all operators at once for some statuses, and again ever more rarely until
+// ctx ends. It yields each answer with its operator's number.
+func (c *Client) canvass(ctx context.Context, ids []request.ID) iter.Seq2[int, []*api.Status] {
+	return func(yield func(int, []*api.Status) bool) {
 		var calls sync.WaitGroup
-		answers := 0
-		for _, d := range p.doors() {
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan Exchange)
+		for _, d := range c.doors() {
 			calls.Go(func() {
-				statuses, _, err := d.api.Statuses(call, ids, 0)
-				if err != nil {
-					return
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				for i, status := range statuses {
-					chunk[i].taken = chunk[i].taken || status != nil && status.State != api.Rejected
-				}
-				if answers++; answers == p.policy.Quorum {
-					cancel() // the rest may hang
+				c.askAmendments(ctx, d) // to know whose word counts
+				for rest := time.Duration(0); pace.For(ctx, rest); rest = 2*rest + minRest/4 {
+					if statuses, _, err := d.api.Statuses(ctx, ids, 0); err == nil {
+						select {
+						case answers <- Exchange{Operator: d.number, Statuses: statuses}:
+						case <-ctx.Done():
+						}
+					}
 				}
 			})
 		}
-		calls.Wait()
-		cancel()
+		for {
+			select {
+			case x := <-answers:
+				if !yield(x.Operator, x.Statuses) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
 	}
 }

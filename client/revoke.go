@@ -35,8 +35,8 @@ type Revocation struct {
 	Compromised bool
 	// Operator is the one to try first; 0 means any.
 	Operator int
-	// Acknowledged, if set, is told of each receipt. From then on a revocation
-	// without a Solver goes ahead whether or not anyone waits for it.
+	// Acknowledged, if set, is told of each receipt. That takes seconds, and the
+	// revocation is then in its batch's list whether or not anyone waits for the close.
 	Acknowledged func(Ack)
 }
 
@@ -72,9 +72,12 @@ func (c *Client) revokeOnce(ctx context.Context, v Revocation, r *request.Reques
 		if err != nil {
 			return Outcome{Err: err}
 		}
-		defer func() {
-			outcome.Err = errors.Join(outcome.Err, v.Solver.Remove(context.WithoutCancel(ctx), challenges))
-		}()
+		remove, acknowledged := sync.OnceValue(func() error { return v.Solver.Remove(context.WithoutCancel(ctx), challenges) }), v.Acknowledged
+		v.Acknowledged = func(ack Ack) {
+			acknowledged(ack)
+			_ = remove() // Its error is reported below.
+		}
+		defer func() { outcome.Err = errors.Join(outcome.Err, remove()) }()
 		if err := v.Solver.Present(ctx, challenges); err != nil {
 			return Outcome{Err: err}
 		}
@@ -248,11 +251,11 @@ func (c *Client) checkRevoked(ctx context.Context, source *viewSource, r *reques
 		return errors.New("the status is not this request's")
 	}
 	if source.listOf != *batch+1 {
-		list, err := c.fetchList(ctx, source.door, *batch)
-		if err != nil {
-			return fmt.Errorf("fetching the list of batch %d: %w", *batch, err)
-		}
-		source.list, source.listOf = list, *batch+1
+		source.list, source.listErr = c.fetchList(ctx, source.door, *batch)
+		source.listOf = *batch + 1
+	}
+	if source.listErr != nil {
+		return fmt.Errorf("fetching the list of batch %d: %w", *batch, source.listErr)
 	}
 	if !source.list.Includes(r.Revocation.List) {
 		return fmt.Errorf("the list of batch %d lacks the revocation", *batch)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -17,23 +16,17 @@ import (
 const amendmentsTimeout = 2 * time.Second
 
 // Policy returns the newest policy that the client knows.
-func (c *Client) Policy() *policy.Policy {
-	p, _ := c.newest(nil)
-	return p
-}
+func (c *Client) Policy() *policy.Policy { return c.newest(nil) }
 
-// newest takes in a chain, which may be nil, and returns the newest policy with the
-// verifier of receipts under it.
-func (c *Client) newest(chain *window.Chain) (*policy.Policy, *request.ReceiptVerifier) {
+// newest takes in a chain, which may be nil, and returns the newest policy.
+func (c *Client) newest(chain *window.Chain) *policy.Policy {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := chain.Newest(c.amended); p != c.amended {
-		c.amended, c.receipts = p, request.NewReceiptVerifier(p)
-	}
+	c.amended = chain.Newest(c.amended)
 	if chain != nil && chain.Len() > c.chain.Len() && c.amended.Extends(chain.Policy()) {
 		c.chain = chain
 	}
-	return c.amended, c.receipts
+	return c.amended
 }
 
 // inForce returns the policy of the open batch.
@@ -77,18 +70,4 @@ func (c *Client) askAmendments(ctx context.Context, d *door) {
 		chain, err = log.Extend(ctx, chain)
 	}
 	d.askedAmendments = time.Now()
-}
-
-// verifyReceipt checks a receipt, which may be under a policy that only its sender knows of yet.
-func (c *Client) verifyReceipt(ctx context.Context, d *door, r *request.HeldReceipt, id request.ID) error {
-	p, receipts := c.newest(nil)
-	err := receipts.Verify(r, id)
-	if err == nil {
-		return nil
-	}
-	c.askAmendments(ctx, d)
-	if newer, receipts := c.newest(nil); newer != p {
-		return receipts.Verify(r, id)
-	}
-	return err
 }

@@ -58,6 +58,11 @@ func (r *rota) take() *door {
 	return d
 }
 
+// remove takes an operator out of the queue, wherever it stands.
+func (r *rota) remove(d *door) {
+	r.queue = slices.DeleteFunc(r.queue, func(t turn) bool { return t.door == d })
+}
+
 // giveBack queues an operator again after a call that ended in errs, and rests
 // it for as long as it asked.
 func (r *rota) giveBack(d *door, errs ...error) {

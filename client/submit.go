@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +16,8 @@ import (
 )
 
 const (
-	// hedgeDelay is how long an operator has to itself before the next is
-	// called as well. A receipt takes two round trips, under a second across
-	// continents; and two silent operators in a row must cost under five.
+	// hedgeDelay is how long an operator has to answer a first call before the next is
+	// called as well. Two silent operators in a row must cost under five seconds.
 	hedgeDelay    = 1500 * time.Millisecond
 	submitTimeout = 15 * time.Second // beyond the wait
 	parallelCalls = 16               // of one Submit that does not fit in a call
@@ -25,30 +25,31 @@ const (
 
 // An Ack is the answer to one submitted request.
 type Ack struct {
-	Receipt  *request.HeldReceipt // verified; nil if Err is set
-	Operator int              // that gave the receipt
-	// Err is a *RefusedError, or wraps api.ErrExpired or the context's error.
+	// Receipt says where the log has the request, and is nil if Err is set. A revocation's
+	// rests on the word of more operators than may be lying.
+	Receipt *request.Receipt
+	// Inclusion is the verified proof of the receipt. There is none for a revocation, and there
+	// may be none beside a Certificate whose batch has closed.
+	Inclusion *api.Inclusion
+	// Certificate is verified and in DER, if it came with the receipt. Otherwise [Client.Wait] brings it.
+	Certificate []byte
+	Operator    int // that gave the receipt
+	// Err is a *RefusedError or a *RejectedError, or wraps api.ErrExpired, verify.ErrRevoked or the context's error.
 	Err error
 	// Checked says that some operator has told of checks under way. The request
-	// may then have an outcome, even if it has no receipt.
+	// may then be included, even if it has no receipt.
 	Checked bool
 }
 
 // Awaitable reports whether [Client.Wait] has an outcome to look for. A request with
-// no receipt has one if it grew too old, or lapsed, while it was being checked.
-func (a Ack) Awaitable() bool {
-	if refusal, ok := errors.AsType[*RefusedError](a.Err); ok {
-		return a.Checked && refusal.stale()
-	}
-	return a.Err == nil || a.Checked && errors.Is(a.Err, api.ErrExpired)
-}
+// no receipt may have one if it grew too old while it was being checked.
+func (a Ack) Awaitable() bool { return a.Err == nil || a.Checked && errors.Is(a.Err, api.ErrExpired) }
 
-// Submit gets a receipt for each of any number of signed requests. It starts at
-// the operator numbered first, or at any for 0, and moves on when one is dead,
-// slow or gives no valid receipt. In a busy operator's line it waits. A receipt
-// follows the operators' verdicts, so a site that is silent can take minutes. It keeps
-// trying until a request is acknowledged, refused or out of date, or ctx ends.
-// Sending a request twice is harmless: it is settled once.
+// Submit has each of any number of signed requests checked and put into the log. It starts at
+// the operator numbered first, or at any for 0, and adds another when one is dead, slow or
+// only makes promises. That takes seconds, but minutes for a site that is silent. It keeps
+// sending until a request is acknowledged, rejected, refused or out of date, or ctx ends.
+// Sending a request twice is harmless.
 func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request) []Ack {
 	acks := make([]Ack, len(reqs))
 	c.submit(ctx, first, reqs, acks, func([]int) {})
@@ -72,9 +73,9 @@ func (c *Client) submit(ctx context.Context, first int, reqs []*request.Request,
 	slots := make(chan struct{}, parallelCalls)
 	for start := 0; start < len(reqs); {
 		end := start + fit(reqs[start:])
-		s := &submission{Client: c, rota: &queuer{rota: c.newRota(first), began: time.Now(), period: c.policy.Period, most: c.policy.Faults() + 1}, answered: answered}
+		s := &submission{Client: c, rota: c.newQueuer(first), answered: answered, group: &group}
 		for i := start; i < end; i++ {
-			s.open = append(s.open, &item{index: i, req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
+			s.open = append(s.open, &item{index: i, hearsay: hearsay{req: reqs[i], id: reqs[i].ID(c.policy)}, ack: &acks[i]})
 		}
 		slots <- struct{}{}
 		s.makeWay = sync.OnceFunc(func() { <-slots })
@@ -103,127 +104,142 @@ type submission struct {
 	rota     *queuer
 	open     []*item // without an answer yet
 	answered func(indices []int)
-	makeWay  func() // lets another submission begin
-	lastErr  error  // the latest setback, to explain giving up
+	group    *sync.WaitGroup // runs it, and those that part from it
+	makeWay  func()          // lets another submission begin
+	lastErr  error           // the latest setback, to explain giving up
 }
 
 type item struct {
+	hearsay
 	index    int
-	req      *request.Request
-	id       request.ID
 	ack      *Ack
 	refusals map[int]*api.Problem // by operator
 }
 
 func (it *item) answered() bool { return it.ack.Receipt != nil || it.ack.Err != nil }
 
+func (it *item) turnedDownBy(operator int) bool {
+	return it.refusals[operator] != nil || it.claims[operator].kind != noClaim
+}
+
 // A reply is a finished call.
 type reply struct {
 	door  *door
-	wait  time.Duration
 	items []*item
+	acks  []Ack // what each status proves
 	Exchange
 }
 
-// run keeps calls in flight until every item has an answer. It calls the next
-// operator at once after a failure, and after hedgeDelay of silence. At most
-// f+1 calls overlap: one of them is to a working operator, and more would only
-// feed an overload.
+// run keeps calls in flight until every item has an answer, or has parted.
 func (s *submission) run(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
+	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var (
-		replies  = make(chan reply, s.policy.Seats())
-		inFlight int
-		latest   *door // the last one called, while it has not replied
-		hedgeAt  time.Time
-	)
+	replies := make(chan reply)
 	for len(s.open) > 0 {
-		var next <-chan time.Time
-		if inFlight <= s.policy.Faults() {
-			next = time.After(max(time.Until(s.rota.ready()), time.Until(hedgeAt)))
+		var ready <-chan time.Time
+		d, when := s.rota.next()
+		if d != nil {
+			ready = time.After(time.Until(when))
 		}
 		select {
-		case <-next:
-			if latest != nil {
-				latest.shun()
-				s.rota.leave(latest)
+		case <-ready:
+			wait, items := s.rota.call(ctx, d), slices.Clone(s.open)
+			if d != s.rota.at[0] { // or all lines would give their turns to the same requests
+				rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 			}
-			var wait time.Duration
-			latest, wait = s.rota.take(ctx)
-			hedgeAt = time.Now().Add(wait - shortWait + hedgeDelay)
-			inFlight++
-			go func(d *door, items []*item) { replies <- s.send(ctx, d, wait, items) }(latest, s.open)
+			go func() {
+				select {
+				case replies <- s.send(calls, d, wait, items):
+				case <-calls.Done():
+				}
+			}()
 		case r := <-replies:
-			inFlight--
-			if r.door == latest {
-				latest, hedgeAt = nil, time.Time{}
-			}
 			if ctx.Err() == nil {
-				s.receive(r)
+				s.receive(ctx, r)
 			}
 		case <-ctx.Done():
 			for _, it := range s.open {
 				it.ack.Err = explain(ctx.Err(), "receipt", s.lastErr)
 			}
 			s.sweep()
-			return
 		}
 	}
 }
 
-// send makes one call, and checks its receipts.
+// send makes one call, and checks its acknowledgements.
 func (c *Client) send(ctx context.Context, d *door, wait time.Duration, items []*item) reply {
-	ctx, cancel := context.WithTimeout(ctx, wait+submitTimeout)
+	call, cancel := context.WithTimeout(ctx, wait+submitTimeout)
 	defer cancel()
-	x := Exchange{Operator: d.number, Start: time.Now(), IDs: make([]request.ID, len(items))}
+	r := reply{door: d, items: items, acks: make([]Ack, len(items))}
+	r.Exchange = Exchange{Operator: d.number, Submission: true, Start: time.Now(), IDs: make([]request.ID, len(items))}
 	reqs := make([]*request.Request, len(items))
 	for i, it := range items {
-		reqs[i], x.IDs[i] = it.req, it.id
+		reqs[i], r.IDs[i] = it.req, it.id
 	}
-	x.Receipts, x.Errs, x.Err = d.api.submit(ctx, wait, reqs)
-	x.End = time.Now()
-	for i, receipt := range x.Receipts {
-		if receipt == nil {
-			continue
+	r.Statuses, r.Errs, r.Err = d.api.submit(call, wait, reqs)
+	r.End = time.Now()
+	source, badNews := &viewSource{door: d}, false
+	for i, status := range r.Statuses {
+		if status != nil {
+			if r.acks[i], r.Errs[i] = c.proven(ctx, source, reqs[i], status); r.Errs[i] != nil {
+				d.shun()
+			}
 		}
-		if x.Errs[i] = c.verifyReceipt(ctx, d, receipt, x.IDs[i]); x.Errs[i] != nil {
-			x.Receipts[i] = nil
-			d.shun()
-		}
+		badNews = badNews || isRefusal(r.Errs[i]) || kindOf(status, r.Errs[i]) != noClaim
 	}
-	if slices.ContainsFunc(x.Errs, isRefusal) {
-		c.askAmendments(ctx, d) // to know whose refusals count
+	if badNews {
+		c.askAmendments(ctx, d) // to know whose word counts
 	}
-	return reply{door: d, wait: wait, items: items, Exchange: x}
+	c.confirm(ctx, &r)
+	return r
 }
 
-func (s *submission) receive(r reply) {
+func (s *submission) receive(ctx context.Context, r reply) {
 	s.observe(r.Exchange)
-	s.rota.note(r)
+	stays := s.rota.note(r)
 	if r.Err != nil {
 		r.door.shun()
 		s.lastErr = fmt.Errorf("operator %d: %w", r.Operator, r.Err)
-	} else {
-		for i, it := range r.items {
-			if !it.answered() {
-				s.answer(it, r.Operator, r.Receipts[i], r.Errs[i])
-			}
-		}
 	}
-
+	inReply := make(map[*item]int, len(r.Statuses))
+	for i := range r.Statuses {
+		inReply[r.items[i]] = i
+	}
 	p, batch := s.Policy(), s.openBatch()
 	for _, it := range s.open {
+		if i, ok := inReply[it]; ok {
+			s.answer(it, r, i)
+		}
 		if !it.answered() && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
 		}
 	}
+	if s.sweep(); stays {
+		s.part(ctx, r.Operator)
+	}
+}
+
+// part sends on the items that an operator has turned down, while the others wait there.
+func (s *submission) part(ctx context.Context, operator int) {
+	parts := split(s.open, func(it *item) bool { return it.turnedDownBy(operator) })
+	if len(parts) < 2 {
+		return
+	}
+	other := &submission{Client: s.Client, rota: s.newQueuer(0), open: parts[true], answered: s.answered, group: s.group, makeWay: func() {}, lastErr: s.lastErr}
+	for _, d := range other.rota.known {
+		if other.open[0].turnedDownBy(d.number) {
+			other.rota.remove(d)
+			other.rota.giveBack(d)
+		}
+	}
+	s.open = parts[false]
 	s.sweep()
+	s.group.Go(func() { other.run(ctx) })
 }
 
 // sweep hands over the items that have their answers.
 func (s *submission) sweep() {
-	var open []*item // a new slice: calls in flight have the old one
+	var open []*item
 	var answered []int
 	for _, it := range s.open {
 		if it.answered() {
@@ -252,18 +268,25 @@ func isRefusal(err error) bool {
 }
 
 // answer takes what one operator said of one request.
-func (s *submission) answer(it *item, operator int, receipt *request.HeldReceipt, err error) {
-	if receipt != nil {
-		*it.ack = Ack{Receipt: receipt, Operator: operator}
-		return
+func (s *submission) answer(it *item, r reply, i int) {
+	status, err := r.Statuses[i], r.Errs[i]
+	if err != nil {
+		s.lastErr = fmt.Errorf("operator %d: %w", r.Operator, err)
 	}
-	s.lastErr = fmt.Errorf("operator %d: %w", operator, err)
-	if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.Checking {
+	switch {
+	case r.acks[i].Receipt != nil:
+		*it.ack = r.acks[i]
+	case status != nil:
+		delete(it.refusals, r.Operator)
 		it.ack.Checked = true
+		_, it.ack.Err = it.hear(s.inForce(), r.Operator, status, err, r.End)
+	case isRefusal(err):
+		s.refuse(it, r.Operator, err)
 	}
-	if !isRefusal(err) {
-		return
-	}
+}
+
+// refuse counts one operator's refusal.
+func (s *submission) refuse(it *item, operator int, err error) {
 	problem, members := api.NewProblem(err), s.inForce().Members()
 	if it.refusals == nil {
 		it.refusals = make(map[int]*api.Problem)

@@ -11,13 +11,14 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
 )
 
 const (
-	// Outcomes come just after closes. So the steps between status calls start
-	// short at each close, and grow with the time since.
+	// Outcomes come just after acknowledgements or closes. So the steps between status
+	// calls start short at each, and grow with the time since.
 	minStep = 2 * time.Second
 	maxStep = 2 * time.Minute
 	// The owners of a batch come back spread over this fraction of a period,
@@ -45,6 +46,7 @@ type Outcome struct {
 // Wait returns the outcome of each of any number of acknowledged requests. It
 // asks the operators in turn until each request has a certificate that
 // verifies, or enough of them agree that it never will, or ctx ends.
+// A revocation, and any request where the policy is not instant, waits for its batch's close.
 func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
 	outcomes := make([]Outcome, len(reqs))
 	c.wait(ctx, reqs, outcomes, func([]int) {})
@@ -55,7 +57,7 @@ func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
 func (c *Client) wait(ctx context.Context, reqs []*request.Request, outcomes []Outcome, ended func(indices []int)) {
 	watched := make([]*watch, len(reqs))
 	for i, r := range reqs {
-		watched[i] = &watch{index: i, req: r, id: r.ID(c.policy), outcome: &outcomes[i]}
+		watched[i] = &watch{index: i, hearsay: hearsay{req: r, id: r.ID(c.policy)}, outcome: &outcomes[i]}
 	}
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(watched, api.MaxBulk) {
@@ -65,6 +67,20 @@ func (c *Client) wait(ctx context.Context, reqs []*request.Request, outcomes []O
 	group.Wait()
 }
 
+// A watch is one request that is being waited for.
+type watch struct {
+	hearsay
+	index   int
+	outcome *Outcome
+	revoked bool
+	// shortAt has the operators that have said, since it was last sent, that its entry lacks signatures which are due.
+	shortAt policy.Set
+	// pendingAt has the doors that say they are still working on it.
+	pendingAt policy.Set
+}
+
+func (w *watch) done() bool { return w.outcome.Certificate != nil || w.revoked || w.outcome.Err != nil }
+
 // A vigil waits for one call's worth of requests, on one goroutine.
 type vigil struct {
 	*Client
@@ -73,6 +89,7 @@ type vigil struct {
 	ended    func(indices []int)
 	began    time.Time
 	lag      time.Duration // its own share of the spread
+	asked    policy.Set
 	grace    time.Duration
 	timeouts int   // since the last answer
 	lastErr  error // the latest call's setback, to explain giving up
@@ -89,8 +106,10 @@ func (v *vigil) run(ctx context.Context) {
 			return
 		}
 		hold, resume := v.pace()
-		if next = (time.Time{}); v.ask(ctx, v.rota.take(), hold) {
+		d := v.rota.take()
+		if next = (time.Time{}); v.ask(ctx, d, hold) {
 			next = resume
+			v.resend(ctx, d, hold)
 		}
 		v.sweep()
 	}
@@ -121,6 +140,8 @@ func (v *vigil) pace() (hold time.Duration, resume time.Time) {
 	if slices.ContainsFunc(v.open, func(w *watch) bool { return w.req.Batch < open }) {
 		step = min(step, max(v.policy.Period-untilClose, minStep))
 		hold = min(step, maxHold)
+	} else if v.inForce().Instant && slices.ContainsFunc(v.open, func(w *watch) bool { return w.req.Revocation == nil }) {
+		hold = min(step, maxHold)
 	}
 	return hold, now.Add(min(step, untilClose))
 }
@@ -135,7 +156,7 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 		x.IDs[i] = w.id
 	}
 	x.Statuses, x.Errs, x.Err = d.api.Statuses(call, x.IDs, hold)
-	x.End = time.Now()
+	x.End, v.asked = time.Now(), v.asked.With(d.number)
 	if ctx.Err() != nil {
 		return false
 	}
@@ -147,28 +168,68 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 		}
 	}
 	quiet = x.Err == nil
-	inForce := v.inForce()
 	source := &viewSource{door: d}
 	for i, status := range x.Statuses {
-		w := v.open[i]
-		if status != nil && len(status.Certificate) > 0 {
-			if x.Errs[i] = v.check(ctx, source, w.req, status.Certificate); x.Errs[i] == nil {
-				w.outcome.Certificate = status.Certificate
-			} else if errors.Is(x.Errs[i], verify.ErrRevoked) {
-				w.hear(inForce, d.number, status, x.Errs[i], x.End)
-			}
-			quiet = false
-		} else if status != nil && status.State == api.Revoked {
-			if x.Errs[i] = v.checkRevoked(ctx, source, w.req, status.Batch); x.Errs[i] == nil {
-				w.revoked, w.outcome.Batch = true, *status.Batch
-			}
-			quiet = false
-		} else if w.hear(inForce, d.number, status, x.Errs[i], x.End) || isRetry(x.Errs[i]) {
+		var news bool
+		if news, x.Errs[i] = v.take(ctx, source, v.open[i], status, x.Errs[i]); news {
 			quiet = false
 		}
 	}
 	v.finish(d, x)
 	return quiet
+}
+
+// take takes one operator's answer about one request. It reports whether that is worth
+// a second opinion now, and what is wrong with it.
+func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *api.Status, err error) (news bool, _ error) {
+	switch {
+	case status == nil:
+	case status.State == api.Revoked:
+		if err = v.checkRevoked(ctx, source, w.req, status.Batch); err == nil {
+			w.revoked, w.outcome.Batch = true, *status.Batch
+		} else if status.Batch != nil && *status.Batch >= v.openBatch() {
+			err = nil // There is no list yet.
+		}
+		return w.revoked || w.req.Revocation == nil, err
+	case status.Inclusion != nil || len(status.Certificate) > 0:
+		var ack Ack
+		if ack, err = v.proven(ctx, source, w.req, status); ack.Certificate != nil || err != nil && !errors.Is(err, verify.ErrRevoked) {
+			w.outcome.Certificate = ack.Certificate
+			return true, err
+		}
+	}
+	p := v.inForce()
+	if err == nil && status.State == api.Included && (p.Instant || status.Batch != nil && *status.Batch < v.openBatch()) {
+		w.shortAt = w.shortAt.With(source.door.number)
+	}
+	news, w.outcome.Err = w.hear(p, source.door.number, status, err, time.Now())
+	if w.pendingAt &^= policy.Set(0).With(source.door.number); err == nil && status.State == api.Pending {
+		w.pendingAt = w.pendingAt.With(source.door.number)
+	}
+	// Only its door knows of a request that is still being checked.
+	if errors.Is(w.outcome.Err, api.ErrUnknown) && w.id.CountsIn(v.Policy(), v.openBatch()) && (w.pendingAt != 0 || p.Members()&^v.asked != 0) {
+		w.outcome.Err = nil
+	}
+	return news || isRetry(err), err
+}
+
+// resend submits the requests whose entries stay short. Only a door that has a request
+// can have it entered again, and the first may have forgotten it.
+func (v *vigil) resend(ctx context.Context, d *door, hold time.Duration) {
+	var short []*item
+	for i, w := range v.open {
+		if !w.done() && w.shortAt.Len() > v.policy.Faults() && !w.req.Expired(v.Policy(), v.openBatch()) {
+			w.shortAt, short = 0, append(short, &item{index: i, hearsay: w.hearsay})
+		}
+	}
+	if len(short) == 0 {
+		return
+	}
+	r := v.send(ctx, d, min(hold, checkWait), short)
+	v.observe(r.Exchange)
+	for i, it := range short {
+		v.open[it.index].outcome.Certificate = r.acks[i].Certificate
+	}
 }
 
 // finish accounts for a call.

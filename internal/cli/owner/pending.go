@@ -18,7 +18,7 @@ type pending struct {
 	Version int              `json:"version"`
 	ID      request.ID       `json:"id"`
 	Request []byte           `json:"request"`
-	Receipt *request.HeldReceipt `json:"receipt,omitempty"`
+	Receipt *request.Receipt `json:"receipt,omitempty"`
 	// Settings, if set, replace the site's once they have brought a certificate, so that a
 	// mistake in a later command cannot stop its renewals.
 	Settings string `json:"settings,omitempty"`

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -15,40 +14,40 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const (
-	// reminderGap is how long a wait may go unmentioned, at the least.
-	reminderGap = 10 * time.Minute
-	// glanceTime is how long a look at the verdicts may keep the next call for a receipt waiting.
-	glanceTime = time.Second
-)
+// reminderGap is how long a wait may go unmentioned, at the least.
+const reminderGap = 10 * time.Minute
 
 // progress tells the owner of one request what is new in each call.
 type progress struct {
 	*printer
-	policy *policy.Policy
-	now    func() time.Time
-	retry  string // how to send a new request
+	policy  func() *policy.Policy // as amended
+	revokes bool
+	now     func() time.Time
 
 	mu    sync.Mutex
 	yes   policy.Set
 	batch uint64 // of the receipt
 }
 
-func newProgress(p *policy.Policy, out *printer, now func() time.Time) *progress {
-	return &progress{policy: p, printer: out, now: now, retry: "add --new"}
+func (s *session) newProgress(revokes bool) *progress {
+	return &progress{printer: s.printer, policy: s.client.Policy, revokes: revokes, now: s.now}
 }
 
 func (p *progress) acknowledged(ack client.Ack) {
-	var holders policy.Set
-	for _, h := range ack.Receipt.Holds {
-		holders = holders.With(h.Operator)
+	if ack.Certificate == nil {
+		p.printf("Receipt verified: operators %v have signed slice %d, which has the request as entry %d.",
+			ack.Inclusion.Slice.Signers(), ack.Inclusion.Slice.Number, ack.Receipt.Index)
+		p.waitFor(ack.Receipt)
 	}
-	p.printf("Receipt verified: operators %v hold the request, and promise an outcome in batch %d or %d.",
-		holders, ack.Receipt.Batch, ack.Receipt.Batch+1)
+}
+
+// granted is acknowledged for a revocation.
+func (p *progress) granted(ack client.Ack) {
+	p.printf("Acknowledged: the revocation is in batch %d, whether or not you wait. Relying parties learn of it from that batch's window.", ack.Receipt.Batch)
 	p.waitFor(ack.Receipt)
 }
 
-func (p *progress) waitFor(receipt *request.HeldReceipt) {
+func (p *progress) waitFor(receipt *request.Receipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.batch, p.yes = receipt.Batch, 0
@@ -63,25 +62,9 @@ func (p *progress) observe(x client.Exchange) {
 		p.setback(x.Operator, err)
 	} else if x.Statuses != nil {
 		p.status(x.Statuses[0])
-		if p.silence() >= reminderGap && !x.Statuses[0].Settled() {
+		if p.silence() >= reminderGap && !x.Submission && len(x.Statuses[0].Certificate) == 0 {
 			p.remind()
 		}
-	}
-}
-
-// showChecks tells what the operators have found so far, if a call says that the receipt waits for that.
-func (p *progress) showChecks(ctx context.Context, newest *policy.Policy, via *http.Client, x client.Exchange) {
-	retry, _ := errors.AsType[*api.RetryError](errors.Join(x.Errs...))
-	door := newest.Operator(x.Operator)
-	if retry == nil || !retry.Checking || door == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, glanceTime)
-	defer cancel()
-	if status, err := client.NewOperator(door.URL, via).Status(ctx, x.IDs[0], 0); err == nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.status(status)
 	}
 }
 
@@ -92,8 +75,6 @@ func (p *printer) setback(operator int, err error) {
 	case errors.Is(err, context.DeadlineExceeded):
 		p.once("Operator %d does not answer; trying another.", operator)
 	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
-	case errors.As(err, &retry) && retry.Checking:
-		p.once("The operators are checking the request. Its receipt follows their verdicts.")
 	case errors.As(err, &retry) && retry.InLine:
 		p.once("The CA is busy; waiting in line at operator %d.", operator)
 	case err != nil:
@@ -112,14 +93,16 @@ func (p *progress) status(s *api.Status) {
 	if s.Settled() {
 		return
 	}
-	yes, finalNo := p.yes, policy.Set(0)
+	if s.State == api.Pending {
+		p.once("The operators are checking the request.")
+	}
+	yes := p.yes
 	for _, v := range s.Verdicts {
 		switch {
 		case v.Operator < 1 || v.Operator > policy.MaxOperator: // it may be a newcomer
 		case v.Yes:
 			yes = yes.With(v.Operator)
 		case v.Final:
-			finalNo = finalNo.With(v.Operator)
 			p.once("Operator %d says %v", v.Operator, v)
 		default:
 			p.once("Operator %d says %v (it may try again)", v.Operator, v)
@@ -127,22 +110,22 @@ func (p *progress) status(s *api.Status) {
 	}
 	if yes != p.yes {
 		p.yes = yes
-		p.printf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum)
+		p.printf("Validated by operators %v (%d are needed).", yes, p.policy().Quorum)
 	}
-	if finalNo.Len() > p.policy.Faults() {
-		p.once("With so many against it, expect a rejection at the close. To try again sooner: interrupt, fix the cause, and %s.", p.retry)
-	}
-	if s.State == api.Included && s.MissingSigners != 0 {
+	if s.State == api.Included && s.MissingSigners != 0 && s.Batch != nil && !p.awaitsClose(*s.Batch) {
 		p.once("In the log; waiting for operators %v to sign.", s.MissingSigners)
 	}
 }
 
+// awaitsClose reports whether only a batch's close can bring what is awaited.
+func (p *progress) awaitsClose(batch uint64) bool {
+	return batch >= p.policy().OpenBatch(p.now()) && (p.revokes || !p.policy().At(batch).Instant)
+}
+
 func (p *progress) remind() {
-	now := p.now()
-	batch := max(p.batch, p.policy.OpenBatch(now))
-	if batch > p.batch+1 {
-		p.printf("The batch has closed; waiting for the outcome.")
-		return
+	if p.awaitsClose(p.batch) {
+		p.printf("%s", closing(p.policy(), p.batch, p.now()))
+	} else {
+		p.printf("Waiting for the operators' signatures.")
 	}
-	p.printf("%s", closing(p.policy, batch, now))
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
-// runPeriods bounds a run. A request has two chances, and the timer's gap is four.
+// runPeriods bounds a run. A request lives for three, and the timer's gap is four.
 const runPeriods = 3
 
 // A Renewal renews what is due in and below some directories.
@@ -68,8 +68,8 @@ type visit struct {
 	earlier sync.WaitGroup // the reload for what changed before its order
 }
 
-// Renew sends the requests of all sites that are due together, so that they
-// share a batch. A site that fails holds up no other, and is due at the next
+// Renew sends the requests of all sites that are due together.
+// A site that fails holds up no other, and is due at the next
 // run. If ctx ends first, the next run carries on with the same requests.
 func Renew(ctx context.Context, renewal Renewal) error {
 	r, err := newRenewer(ctx, renewal)

@@ -107,11 +107,8 @@ func (s *site) takeOver(ctx context.Context) error {
 }
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
-	progress := newProgress(s.Policy, s.printer, s.now)
-	s.observe = func(x client.Exchange) {
-		progress.observe(x)
-		progress.showChecks(ctx, s.client.Policy(), s.Client.HTTP, x)
-	}
+	progress := s.newProgress(false)
+	s.observe = progress.observe
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
 	order, err := s.order(solver, s.settings.NewKey || s.wishesNewKey() || resume && s.forcedToChangeKey(), resume)
 	if err != nil {

@@ -66,14 +66,14 @@ func revokeCertificate(ctx context.Context, job Revocation, der []byte) (_ strin
 	if err := s.authorize(&v, job, cert); err != nil {
 		return "", err
 	}
-	report := newProgress(s.Policy, s.printer, s.now)
+	report := s.newProgress(true)
 	s.observe = func(x client.Exchange) {
-		if len(x.Receipts) == 1 && x.Receipts[0] != nil {
+		if len(x.Statuses) == 1 && x.Statuses[0] != nil {
 			s.once("The revocation's ID is %v.", x.IDs[0])
 		}
 		report.observe(x)
 	}
-	v.Acknowledged, report.retry = report.acknowledged, "run the command again"
+	v.Acknowledged = report.granted
 
 	subject := fmt.Sprintf("certificate %d, for %s,", cert.Index, strings.Join(cert.Names, " "))
 	if job.Compromised {

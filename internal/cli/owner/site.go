@@ -78,9 +78,11 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 	}
 	o.Request, o.Receipt = p.request, p.Receipt
 	o.Acknowledged = func(ack client.Ack) error {
-		s.pending.Receipt, s.sent = ack.Receipt, true
+		if s.sent = true; ack.Certificate != nil {
+			return nil // That is kept in its place.
+		}
+		s.pending.Receipt = ack.Receipt
 		err := s.savePending(s.pending)
-		s.pending.Receipt = nil // it is large, and the client has it
 		if noRoom(err) {
 			return fmt.Errorf("%w: %w", errNoRoomForReceipt, err)
 		}

@@ -61,7 +61,7 @@ func (t *tally) show(sites int) (stop func()) {
 				continue
 			}
 			last = counts
-			if waiting {
+			if waiting && !t.client.Policy().At(t.Policy.OpenBatch(t.now())).Instant {
 				counts += " " + closing(t.Policy, t.Policy.OpenBatch(t.now()), t.now())
 			}
 			t.printf("%s", counts)

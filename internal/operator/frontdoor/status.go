@@ -66,10 +66,10 @@ func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 // take 60 MB.
 func (d *door) stream(w http.ResponseWriter, statuses iter.Seq2[*api.Status, error]) {
 	writeHeader(w, http.StatusOK)
-	encoder, before, p := json.NewEncoder(w), `{"results":[`, d.issuer.Newest()
+	encoder, before := json.NewEncoder(w), `{"results":[`
 	var packer api.Packer
 	for status, err := range statuses {
-		result := packer.Next(p, status, err)
+		result := packer.Next(status, err)
 		_, _ = io.WriteString(w, before) // Encode reports a failure.
 		if encoder.Encode(result) != nil {
 			return // the caller has gone

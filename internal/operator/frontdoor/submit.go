@@ -160,8 +160,30 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 		}
 		d.cores.Release(1)
 	}
+	d.recall(ctx, s, problems)
 	s.sift(problems)
 	return nil
+}
+
+// recall gives their statuses to revocations that have nothing left to revoke because they
+// were themselves granted. Their owners may have missed the answer.
+func (d *door) recall(ctx context.Context, s *submission, problems []*api.Problem) {
+	var ids []request.ID
+	var indices []int
+	for n, problem := range problems {
+		if problem != nil && problem.Type == request.AlreadyRevoked.String() {
+			ids, indices = append(ids, s.entries[n].ID), append(indices, s.indices[n])
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	for status := range d.statuses(ctx, ids) {
+		if status != nil && status.State != api.Rejected {
+			s.results[indices[0]].Status = status
+		}
+		indices = indices[1:]
+	}
 }
 
 // screen takes what is wrong with a request's proof, and applies the rules. A revocation

@@ -1,11 +1,10 @@
 // Package issuertest stands in for a whole consortium behind the public API,
-// for tests of what lies outside it. Its receipts, log and signatures are real.
+// for tests of what lies outside it. Its slices, log and signatures are real.
 // It validates nothing: the test decides each outcome.
 package issuertest
 
 import (
 	"context"
-	"crypto"
 	"iter"
 	"log/slog"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // Operators is the size of the consortium, and Everyone is all of it.
@@ -34,9 +32,13 @@ const (
 type Issuer struct {
 	Policy *policy.Policy
 	Store  *logstore.Store
+	// AtOnce, if set, judges each request as it is submitted, and returns those who say yes.
+	AtOnce func(*request.Request) policy.Set
 
 	t    testing.TB
 	keys []*keys.Keys
+
+	judging sync.Mutex
 
 	mu       sync.Mutex
 	known    map[request.ID]*record
@@ -63,35 +65,41 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 	check(t, err)
 	i := &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
 	if p.Instant {
-		i.sliced = &slicedLog{CA: policytest.NewCA(template)}
-		i.sliced.Format = window.Format3
+		i.sliced = newSlicedLog(template)
 	}
 	return i
 }
 
-// Submit packs the requests into one parcel, which the first five operators hold.
-func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
-	leaves := make([]mtc.Hash, len(reqs))
-	for n, r := range reqs {
-		id := i.remember(r)
-		leaves[n] = mtc.LeafHash(id[:])
+// NewSliced is New with a log of format 3, whether or not the template is Instant.
+func NewSliced(t testing.TB, template policy.Policy) *Issuer {
+	i := New(t, template)
+	template.Start = i.Policy.Start
+	i.sliced = newSlicedLog(template)
+	return i
+}
+
+// Submit takes requests, which are pending until they are judged.
+func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) error {
+	for _, r := range reqs {
+		i.remember(r)
 	}
-	tree, batch := mtc.NewTree(leaves), i.Policy.OpenBatch(time.Now())
-	parcel := request.ParcelName(i.Policy, len(reqs), tree.Root(), tree.Root())
-	holds := make([]request.Hold, i.Policy.Quorum)
-	for n := range holds {
-		holds[n] = request.Hold{Operator: n + 1, Batch: batch, Parcels: []mtc.Hash{parcel}}
-		signature, err := i.keys[n].Peer.Sign(nil, holds[n].Message(i.Policy), crypto.Hash(0))
-		if err != nil {
-			return nil, err
+	if i.AtOnce != nil {
+		i.judging.Lock()
+		defer i.judging.Unlock()
+		for yes, some := range byYes(i.Pending(), i.AtOnce) {
+			i.Judge(yes, "saw another value", some...)
 		}
-		holds[n].Signature = signature
 	}
-	receipts := make([]*request.HeldReceipt, len(reqs))
-	for n := range receipts {
-		receipts[n] = &request.HeldReceipt{Batch: batch, Digest: tree.Root(), Count: len(reqs), Index: n, Path: tree.Proof(n), Holds: holds}
+	return nil
+}
+
+func byYes(reqs []*request.Request, yes func(*request.Request) policy.Set) map[policy.Set][]*request.Request {
+	groups := map[policy.Set][]*request.Request{}
+	for _, r := range reqs {
+		set := yes(r)
+		groups[set] = append(groups[set], r)
 	}
-	return receipts, nil
+	return groups
 }
 
 func (i *Issuer) remember(r *request.Request) request.ID {
@@ -117,8 +125,9 @@ func (i *Issuer) Pending() (reqs []*request.Request) {
 }
 
 // Judge gives requests a yes from some operators, and from the rest a final no
-// with the given detail. The next Publish settles them, or in format 3 a slice enters each good one at once.
+// with the given detail. The next Publish settles them, or in format 3 they are rejected or share a slice at once.
 func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) {
+	var judged []*record
 	for _, r := range reqs {
 		var verdicts []api.Verdict
 		for operator := range Everyone.All() {
@@ -131,13 +140,29 @@ func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) 
 		id := i.remember(r)
 		i.mu.Lock()
 		i.known[id].status.Verdicts = verdicts
-		if i.sliced != nil && yes.Len() >= i.Policy.Quorum {
-			i.slice(i.known[id])
-		} else {
-			i.accepted = append(i.accepted, i.known[id])
-		}
+		judged = append(judged, i.known[id])
 		i.mu.Unlock()
 	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	switch {
+	case i.sliced == nil:
+		i.accepted = append(i.accepted, judged...)
+		return
+	case yes.Len() < i.Policy.Quorum:
+		for _, r := range judged {
+			r.status.State = api.Rejected
+		}
+	case len(judged) > 0:
+		i.slice(judged)
+	}
+	i.announce()
+}
+
+// announce wakes the held calls. It needs mu.
+func (i *Issuer) announce() {
+	close(i.changed)
+	i.changed = make(chan struct{})
 }
 
 // Status implements frontdoor.Issuer.
@@ -163,11 +188,12 @@ func (i *Issuer) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.
 func (i *Issuer) status(r *record) (*api.Status, error) {
 	status := r.status
 	status.Verdicts = slices.Clone(status.Verdicts)
-	if status.State != api.Included || status.Certificate != nil {
+	if status.State != api.Included || *status.Batch >= i.Store.Count() {
 		return &status, nil
 	}
 	at := status.Entries[0]
-	if signers := i.Store.Signers(at.Batch); (at.Validators & signers).Len() < i.Policy.Quorum {
+	status.Inclusion = nil
+	if signers := i.Store.Signers(at.Batch); status.Certificate == nil && (at.Validators&signers).Len() < i.Policy.Quorum {
 		status.MissingSigners, status.LastChancePassed = at.Validators&^signers, true
 		return &status, nil
 	}

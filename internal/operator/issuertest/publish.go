@@ -62,8 +62,7 @@ func (i *Issuer) sign(w *window.Window, signers policy.Set) {
 		signed = signed.Merge(signature)
 	}
 	check(i.t, i.Store.Publish(signed))
-	close(i.changed)
-	i.changed = make(chan struct{})
+	i.announce()
 }
 
 // settle gives each judged request its outcome, and returns those included.

@@ -28,7 +28,7 @@ import (
 // A Fake is an *Issuer, or a wrapper that changes some of its answers.
 type Fake interface {
 	frontdoor.Issuer
-	Submit(context.Context, []*request.Request) ([]*request.HeldReceipt, error)
+	Submit(context.Context, []*request.Request) error
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 }
 
@@ -53,22 +53,34 @@ func (noLine) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdo
 	return make([]frontdoor.Greeting, len(entries)), nil
 }
 
-func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, _ time.Duration) ([]frontdoor.Result, error) {
-	reqs := make([]*request.Request, len(entries))
+func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.Duration) ([]frontdoor.Result, error) {
+	reqs, ids := make([]*request.Request, len(entries)), make([]request.ID, len(entries))
 	for n, e := range entries {
-		reqs[n] = e.Request
-	}
-	receipts, err := l.Submit(ctx, reqs)
-	if err != nil && !errors.As(err, new(*api.Problem)) {
-		return nil, err
+		reqs[n], ids[n] = e.Request, e.ID
 	}
 	results := make([]frontdoor.Result, len(entries))
-	for n := range results {
-		if results[n].Err = err; err == nil {
-			results[n].Receipt = receipts[n]
+	if err := l.Submit(ctx, reqs); errors.As(err, new(*api.Problem)) {
+		return slices.Repeat([]frontdoor.Result{{Err: err}}, len(entries)), nil
+	} else if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	for {
+		changed, news := l.Changed(), false
+		statuses, errs := l.Status(ctx, ids...)
+		for n, status := range statuses {
+			results[n] = frontdoor.Result{Status: status, Err: errs[n]}
+			news = news || status == nil || status.State != api.Pending
+		}
+		if news || ctx.Err() != nil {
+			return results, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
-	return results, nil
 }
 
 // Serve returns an operator's public handler: the real front door before

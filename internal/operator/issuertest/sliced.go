@@ -16,16 +16,34 @@ type slicedLog struct {
 	signed []window.Cosignature // on the open batch's slices
 }
 
-// slice enters a request, and gives it its standalone certificate. It needs mu.
-func (i *Issuer) slice(r *record) {
-	index := i.sliced.Frontier().Size()
-	r.status.Certificate = i.sliced.Slice(policytest.Subject{Key: r.request.Key, Names: r.request.Names, Validators: validators(r)})[0]
-	batch := i.sliced.Last.Batch
-	r.status.State, r.status.Batch = api.Included, &batch
-	r.status.Entries = []api.Entry{{Batch: batch, Index: index, Validators: validators(r)}}
-	i.sliced.signed = append(i.sliced.signed, i.sliced.SignSlice(slices.Collect(validators(r).All())...).Cosignatures()...)
-	close(i.changed)
-	i.changed = make(chan struct{})
+func newSlicedLog(template policy.Policy) *slicedLog {
+	l := &slicedLog{CA: policytest.NewCA(template)}
+	l.Format = window.Format3
+	return l
+}
+
+// slice enters requests that have the same validators, who sign it. It needs mu.
+func (i *Issuer) slice(records []*record) {
+	first, by := i.sliced.Frontier().Size(), validators(records[0])
+	subjects := make([]policytest.Subject, len(records))
+	for n, r := range records {
+		subjects[n] = policytest.Subject{Key: r.request.Key, Names: r.request.Names, Validators: by}
+	}
+	certificates := i.sliced.Slice(subjects...)
+	signed := i.sliced.SignSlice(slices.Collect(by.All())...)
+	for n, r := range records {
+		entry := api.Entry{Batch: signed.Batch, Index: first + uint64(n), Validators: by}
+		path, err := i.sliced.Nodes().Path(entry.Index, 0, signed.Size)
+		check(i.t, err)
+		r.status.State, r.status.Batch, r.status.Entries = api.Included, &entry.Batch, []api.Entry{entry}
+		r.status.Inclusion = &api.Inclusion{Entry: entry, Path: path, Slice: signed}
+		if i.Policy.Instant {
+			r.status.Certificate = certificates[n]
+		}
+	}
+	if i.Policy.Instant {
+		i.sliced.signed = append(i.sliced.signed, signed.Cosignatures()...)
+	}
 }
 
 // closeSlices is Publish in format 3.
