@@ -97,9 +97,8 @@ func NewVerdict(operator int, v request.Verdict, names []string) Verdict {
 	if v.Yes() {
 		return Verdict{Operator: operator, Yes: true}
 	}
-	detail, others := v.Others()
-	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: detail}
-	for _, i := range others {
+	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: v.Detail}
+	for i := range v.Others.All() {
 		if i < len(names) {
 			out.Others = strings.TrimSpace(out.Others + " " + names[i])
 		}

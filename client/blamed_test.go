@@ -12,10 +12,14 @@ import (
 func TestARejectionListsTheNamesThatEnoughOperatorsBlame(t *testing.T) {
 	names := []string{"a.test", "b.test", "c.test", "d.test"}
 	no := func(operator, name int, others ...uint8) api.Verdict {
-		return api.NewVerdict(operator, request.Refusal(request.DNS, name, "no address").WithOthers(others), names)
+		v := request.Refusal(request.DNS, name, "no address")
+		for _, other := range others {
+			v.Others = v.Others.With(other)
+		}
+		return api.NewVerdict(operator, v, names)
 	}
 	// Operators 6 and 7 lie, and one speaks twice.
-	verdicts := []api.Verdict{no(1, 1, 3), no(2, 3, 1), no(3, 1, 3), no(6, 2, 0, 200), no(7, 2, 0), no(7, 2, 0)}
+	verdicts := []api.Verdict{no(1, 1, 3), no(2, 3, 1), no(3, 1, 3), no(6, 2, 0, 99), no(7, 2, 0), no(7, 2, 0)}
 	rejection := &RejectedError{Status: &api.Status{Names: names, Verdicts: verdicts}, Failed: blamed(names, verdicts, 2)}
 	if !slices.Equal(rejection.Failed, []string{"b.test", "d.test"}) || !strings.Contains(rejection.Error(), "b.test: no address; also failed: d.test") {
 		t.Errorf("got %v: %v", rejection.Failed, rejection)

@@ -2,38 +2,38 @@ package request
 
 import (
 	"encoding/hex"
+	"iter"
 	"strings"
 )
 
-// A no has room for one name. The others that failed are a bitmap at the start of its
-// detail, which is the operator's own text: a site's words only ever follow.
-const othersPrefix, othersSuffix = "[also ", "] "
+// A NameSet is some of a request's names: bit i%8 of byte i/8 stands for the one at index i.
+type NameSet [(MaxNames + 7) / 8]byte
 
-// WithOthers returns a no that also blames the names at some indexes.
-func (v Verdict) WithOthers(indexes []uint8) Verdict {
-	var bitmap []byte
-	for _, i := range indexes {
-		bitmap = append(bitmap, make([]byte, max(0, int(i)/8+1-len(bitmap)))...)
-		bitmap[i/8] |= 1 << (i % 8)
-	}
-	if bitmap != nil {
-		v.Detail = Printable(othersPrefix+hex.EncodeToString(bitmap)+othersSuffix+v.Detail, MaxDetailSize)
-	}
-	return v
+// With returns the set with the name at an index, which is below [MaxNames].
+func (s NameSet) With(index uint8) NameSet {
+	s[index/8] |= 1 << (index % 8)
+	return s
 }
 
-// Others undoes WithOthers: it returns the detail as it was, and the indexes in order.
-func (v Verdict) Others() (detail string, indexes []int) {
-	rest, marked := strings.CutPrefix(v.Detail, othersPrefix)
-	digits, detail, ended := strings.Cut(rest, othersSuffix)
-	bitmap, err := hex.DecodeString(digits)
-	if !marked || !ended || err != nil {
-		return v.Detail, nil
-	}
-	for i := range 8 * len(bitmap) {
-		if bitmap[i/8]>>(i%8)&1 != 0 {
-			indexes = append(indexes, i)
+// All yields the indexes in order.
+func (s NameSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range 8 * len(s) {
+			if s[i/8]>>(i%8)&1 != 0 && !yield(i) {
+				return
+			}
 		}
 	}
-	return detail, indexes
+}
+
+// Unfolded is for a no from an outcome list of format 1 or 2, which has its Others at the
+// start of its detail. It moves them to their field.
+func (v Verdict) Unfolded() Verdict {
+	rest, marked := strings.CutPrefix(v.Detail, "[also ")
+	digits, detail, ended := strings.Cut(rest, "] ")
+	if bitmap, err := hex.DecodeString(digits); marked && ended && err == nil {
+		v.Detail = detail
+		copy(v.Others[:], bitmap)
+	}
+	return v
 }

@@ -58,6 +58,8 @@ type Verdict struct {
 	Final bool
 	// Name is the index, in the request's names, of the one that failed.
 	Name uint8
+	// Others are the names besides that one which had failed by then.
+	Others NameSet
 	// Detail says what the operator saw, in at most MaxDetailSize bytes of
 	// printable ASCII. It does not repeat the name, so that equal reasons are
 	// stored once.

@@ -6,8 +6,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// findings are what the names of an order have shown so far. Another request costs its
-// owner a batch, so a no waits a moment for the names that are under way, and blames all that fail.
+// findings are what the names of an order have shown so far. An owner should not find its faults
+// one request at a time, so a no waits a moment for the names that are under way, and blames all that fail.
 type findings struct {
 	failed  map[uint8]bool   // by index, for each name that has had an attempt: whether its last one did
 	refusal *request.Verdict // the final no, while it waits
@@ -58,12 +58,11 @@ func (o *order) refused() bool {
 func (o *order) settleRefusal() {
 	o.mu.Lock()
 	verdict := *o.findings.refusal
-	var others []uint8
 	for index, failed := range o.findings.failed {
 		if failed && index != verdict.Name {
-			others = append(others, index)
+			verdict.Others = verdict.Others.With(index)
 		}
 	}
 	o.mu.Unlock()
-	o.settle(verdict.WithOthers(others))
+	o.settle(verdict)
 }

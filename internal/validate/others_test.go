@@ -20,7 +20,7 @@ func TestANoBlamesEveryNameThatFails(t *testing.T) {
 		for !no.Final {
 			no = w.next(verdicts)
 		}
-		_, blamed := no.Others()
+		blamed := slices.Collect(no.Others.All())
 		if blamed = slices.Sorted(slices.Values(append(blamed, int(no.Name)))); !slices.Equal(blamed, []int{1, 2, 4}) {
 			w.Errorf("%+v blames %v", no, blamed)
 		}

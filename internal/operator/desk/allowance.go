@@ -51,15 +51,8 @@ type reserved struct {
 	keys  int
 }
 
-// SetLeft says what the operators have left for this door in the open batch.
-func (d *Desk) SetLeft(left ration.Left) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.allowance.left = left
-}
-
 // Charge charges a claim of the ACME door, or returns an *api.RetryError. The refund is for
-// a request that gets no receipt.
+// a request that the operators never get to.
 func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -97,7 +90,7 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 
 // checkAllowance refuses what a payer cannot afford in the open batch. It needs mu.
 func (d *Desk) checkAllowance(c ration.Claim, count int) error {
-	a, p, now := &d.allowance, d.operator.Newest(), d.now()
+	a, p, now := &d.allowance, d.operator.Newest(), d.with.Now()
 	if open := p.OpenBatch(now); a.bytes == nil || open != a.batch { // The clock may have been ahead.
 		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
 		a.given = ration.NewGiven(a.domain)
@@ -110,7 +103,7 @@ func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 		}
 		wait := again.Sub(now)
 		if a.bytes[purse{c.Payer, c.Issues}] == 0 && a.left.Bytes > 0 { // More is given out as the period passes.
-			wait = min(wait, line.HoldSpan(p.Period))
+			wait = min(wait, max(p.Period/30, line.Span))
 		}
 		return &api.RetryError{Reason: reason, After: wait}
 	}

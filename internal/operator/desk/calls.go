@@ -3,7 +3,6 @@ package desk
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,200 +10,237 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
-	// hedgeTime is how long a client waits at one door before it tries another too.
-	hedgeTime = 1500 * time.Millisecond
 	// fullPause is how long those that a full line turns away are told to wait, at least.
 	fullPause = 5 * time.Second
-	// newsPause is how long a call with news waits for more verdicts, once nothing of it is in line.
-	newsPause = time.Second
-	// crowdedHold is for a call that only waits for verdicts, while the listener's room is needed for
-	// ACME's polls. Its receipts are kept, so its owner can come back for them.
+	// crowdedHold is for a call that has nothing in line, while the listener's room is needed for ACME.
+	// Its requests go on without it.
 	crowdedHold = 500 * time.Millisecond
 )
 
-// A call is one Enter. The desk's lock guards it.
-type call struct {
-	results []frontdoor.Result
-	open    int
-	inLine  map[int]bool  // the requests that are open, and that no quorum holds yet
-	news    bool          // some request has come further during the call
-	some    chan struct{} // has a value once there is a receipt
-	through chan struct{} // has a value once there is news, and nothing is in line
-	all     chan struct{} // closed once nothing is open
-
-	dismissed bool  // it is held no longer
-	closed    error // why the door was closed then, if it was
-	// away is the part of its hold that there was no room for, and that its owner is to wait elsewhere.
-	away time.Duration
-}
-
-// A seat is a request's part in a call.
-type seat struct {
-	*call
-	index int
-}
-
-func (s seat) answer(receipt *request.HeldReceipt, err error) {
-	s.results[s.index] = frontdoor.Result{Receipt: receipt, Err: err}
-	if s.open--; s.open == 0 {
-		close(s.all)
-	} else if receipt != nil && len(s.some) == 0 {
-		s.some <- struct{}{}
-	}
-	s.leaveLine(false)
-}
-
-func (s seat) hasNews() { s.leaveLine(true) }
-
-func (s seat) leaveLine(news bool) {
-	delete(s.inLine, s.index)
-	if s.news = s.news || news; s.news && len(s.inLine) == 0 && len(s.through) == 0 {
-		s.through <- struct{}{}
-	}
-}
-
-func (w *waiter) answer(receipt *request.HeldReceipt, err error) {
-	for _, s := range w.seats {
-		s.answer(receipt, err)
-	}
-	w.seats = nil
-}
-
-func (d *Desk) errFull() error {
+func errFull() error {
 	return &api.RetryError{Reason: "the line is full", After: (fullPause + rand.N(fullPause)).Round(time.Millisecond)}
 }
 
+func errInLine(after time.Duration) error {
+	return &api.RetryError{Reason: "the request is waiting in line", After: after, InLine: true}
+}
+
+func errUnanswered() error {
+	return &api.RetryError{Reason: "too few operators have answered for the request; send it again", After: time.Second}
+}
+
 // Recognize implements frontdoor.Line.
-func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
-	closed := d.operator.Closed()
-	if closed != nil && !d.withholdsAny(entries) {
-		d.refused(len(entries))
+func (d *Desk) Recognize(ctx context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
+	if closed := d.operator.Closed(); closed != nil {
+		d.with.Refused(len(entries))
 		return nil, closed
 	}
-	d.operator.GiveWay()
 	greetings := make([]frontdoor.Greeting, len(entries))
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	for i, e := range entries {
-		g := &greetings[i]
-		if g.Known = d.receipts.has(e.Ticket); g.Known {
-			continue // It has been paid for, and may be what has filled the door's share.
+		greetings[i] = d.greet(e)
+	}
+	d.mu.Unlock()
+	for i, g := range greetings {
+		if g.Err == nil {
+			continue
 		}
-		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, cmp.Or(closed, d.checkAllowance(d.claimOf(e.Owner, e.Request)))
-		if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.requests.Admits(e.Owner) {
-			d.requests.dropped.Inc()
-			g.Err = d.errFull()
-		}
-		if g.Err != nil {
-			d.refused(1)
+		if d.logged(ctx, entries[i].ID) != nil {
+			greetings[i].Err = nil // It may be what has used up its source's allowance.
+		} else {
+			d.with.Refused(1)
 		}
 	}
 	return greetings, nil
 }
 
-func (d *Desk) withholdsAny(entries []frontdoor.Entry) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.ContainsFunc(entries, func(e frontdoor.Entry) bool { return d.receipts.has(e.Ticket) })
+// greet needs mu.
+func (d *Desk) greet(e frontdoor.Entry) frontdoor.Greeting {
+	if d.machine.Knows(e.ID) {
+		a := d.cases[e.ID]
+		return frontdoor.Greeting{Known: a != nil && a.ticket == e.Ticket}
+	}
+	g := frontdoor.Greeting{Known: d.line.Find(e.Ticket) != nil, Err: d.checkAllowance(d.claimOf(e.Owner, e.Request))}
+	if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.line.Admits(e.Owner) {
+		d.native.dropped.Inc()
+		g.Err = errFull()
+	}
+	return g
+}
+
+// logged returns nil if the log does not have a request, or cannot tell. The core will not enter one twice.
+func (d *Desk) logged(ctx context.Context, id request.ID) *api.Status {
+	if status, err := d.operator.Logged(ctx, id); err == nil {
+		return status
+	}
+	return nil
 }
 
 // Enter implements frontdoor.Line.
 func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.Duration) ([]frontdoor.Result, error) {
-	c := &call{
-		results: make([]frontdoor.Result, len(entries)), open: len(entries), inLine: make(map[int]bool, len(entries)),
-		some: make(chan struct{}, 1), through: make(chan struct{}, 1), all: make(chan struct{}),
-	}
-	ids := make([]request.ID, len(entries))
-	for i, e := range entries {
-		ids[i], c.inLine[i] = e.ID, true
-	}
-	backings, room := d.operator.Backings(ids), serve.RoomFor(ctx)
-	var places []*place
-	d.mu.Lock()
-	shut := d.shut
-	for i, e := range entries {
-		// What another door has brought needs no second parcel while it is checked.
-		if b := backings[i]; b == node.Undecided || b == node.Lapsed || d.receipts.has(e.Ticket) {
-			d.withhold(e.Ticket, e.ID, nil, seat{c, i})
-			d.release(e.Ticket, b)
-		} else {
-			places = append(places, d.seat(e, seat{c, i}, b == node.Decided))
-		}
-	}
-	if len(places) == 0 && room < serve.Ample && hold > crowdedHold {
-		hold, c.away = crowdedHold, hold-crowdedHold
-	}
-	d.mu.Unlock()
-	for _, p := range places {
-		if p.Names == 0 {
-			d.pack(p)
-		}
+	c, room := newCall(entries), serve.RoomFor(ctx)
+	shut := d.begin(ctx, c)
+	var away time.Duration
+	if len(c.places) == 0 && room < serve.Ample && hold > crowdedHold {
+		hold, away = crowdedHold, min(hold-crowdedHold, fullPause)
 	}
 	if d.operator.Closed() == nil {
 		c.hold(ctx, hold, shut)
 	}
-	if d.dismiss(c, entries, places); ctx.Err() != nil {
-		d.takeBack(c, entries)
-	}
-	select {
-	case <-c.all: // Those that have had their turns get their answers within seconds.
-		return c.results, nil
-	case <-ctx.Done():
+	closed := d.operator.Closed()
+	if d.dismiss(c, closed); ctx.Err() != nil {
 		return nil, &api.RetryError{Reason: "the call was cancelled"}
+	}
+	d.report(ctx, c)
+	for i, r := range c.results {
+		switch {
+		case r.Status == nil || r.Status.State != api.Pending:
+		case closed != nil: // The answers may not be reaching this door.
+			c.results[i] = frontdoor.Result{Err: closed}
+		default:
+			r.Status.RetryAfter = away.Seconds()
+		}
+	}
+	return c.results, nil
+}
+
+// Submit takes requests whose proofs are good, with no line and no allowance, and returns once all are
+// acknowledged. Its error is a *native.RejectedError as soon as one is rejected, or an *api.RetryError.
+func (d *Desk) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+	entries := make([]frontdoor.Entry, len(requests))
+	for i, r := range requests {
+		entries[i] = frontdoor.Entry{ID: r.ID(d.operator.Newest()), Request: r}
+	}
+	if closed := d.operator.Closed(); closed != nil {
+		return nil, closed
+	}
+	c := newCall(entries)
+	c.inside = true
+	shut := d.begin(ctx, c)
+	select {
+	case <-c.over:
+	case <-shut:
+	case <-ctx.Done():
+	}
+	d.dismiss(c, nil)
+	d.report(ctx, c)
+	return receipts(c.results)
+}
+
+func receipts(results []frontdoor.Result) (all []*request.Receipt, err error) {
+	for _, r := range results {
+		switch s := r.Status; {
+		case s == nil || s.State == api.Pending:
+			err = cmp.Or(err, r.Err, errUnanswered())
+		case s.State == api.Rejected:
+			return nil, &native.RejectedError{Status: s}
+		case len(s.Entries) > 0:
+			all = append(all, &request.Receipt{Batch: s.Entries[0].Batch, Index: s.Entries[0].Index})
+		default:
+			all = append(all, &request.Receipt{Batch: *s.Batch})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// begin seats each request of a call, and returns the channel that [Desk.Shut] will close.
+func (d *Desk) begin(ctx context.Context, c *call) (shut <-chan struct{}) {
+	found := make([]*api.Status, len(c.entries))
+	for i, e := range c.entries {
+		found[i] = d.logged(ctx, e.ID)
+	}
+	d.step(func() {
+		for i, status := range found {
+			d.seat(seat{c, i}, status)
+		}
+		shut = d.shut
+	})
+	return shut
+}
+
+// seat takes what the log has of a request, which may be nil. It needs a step.
+func (d *Desk) seat(s seat, logged *api.Status) {
+	e := s.entries[s.index]
+	switch a := d.cases[e.ID]; {
+	case logged != nil && (s.inside || !d.isShort(logged)):
+		s.results[s.index].Status = logged
+		s.advance(done)
+	case a != nil:
+		d.attend(a, s)
+	case d.machine.Knows(e.ID) && e.Request.Method.IsChallenge(): // It is rejected. Any other is judged afresh.
+		s.advance(done)
+	case logged != nil:
+		s.hasNews()
+		d.open(e.ID, e.Request, &admitted{ticket: e.Ticket, seats: seats{s}})
+	case s.inside:
+		d.open(e.ID, e.Request, &admitted{seats: seats{s}})
+	default:
+		d.queue(s)
 	}
 }
 
-// seat returns a request's place, which is new unless it is waiting already. A
-// revocation with no challenge costs no check, and stands in no line.
-func (d *Desk) seat(e frontdoor.Entry, s seat, decided bool) *place {
-	r, p := e.Request, d.requests.Find(e.Ticket)
+// isShort reports whether a request that the log has may need another entry.
+func (d *Desk) isShort(s *api.Status) bool {
+	if s.Settled() || s.LastChancePassed || len(s.Entries) == 0 {
+		return false
+	}
+	batch := s.Entries[len(s.Entries)-1].Batch
+	return d.machine.Policy.At(batch).Instant || batch < d.machine.Batch
+}
+
+// queue gives a request its place, which is new unless it is waiting already. A revocation
+// with no challenge costs no check, and stands in no line. It needs a step.
+func (d *Desk) queue(s seat) {
+	e := s.entries[s.index]
+	r, p := e.Request, d.line.Find(e.Ticket)
 	known := p != nil
 	if !known {
 		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: r.Method != request.DNS01}}
 	}
 	w := &p.Value
-	w.request, w.names, w.seats, w.decided = r, r.Names, append(w.seats, s), decided
+	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)
 	switch {
+	case !r.Method.IsChallenge():
+		d.admit(p)
+		return
 	case known:
-		if d.requests.Back(time.Now(), p); w.resting {
-			d.requests.Pause(p)
+		if d.line.Back(time.Now(), p); w.resting {
+			d.line.Pause(p)
 		}
-		d.nudge()
-	case r.Method.IsChallenge():
+		d.turnsDue.raise()
+	default:
 		p.Names = len(r.Names)
-		d.join(&d.requests, p)
+		d.join(p)
 	}
-	return p
+	s.places = append(s.places, p)
 }
 
-// hold waits for all of a call's answers, but for only a quarter as long once some are receipts.
-// Nor does news wait long for a site that is slow.
-func (c *call) hold(ctx context.Context, hold time.Duration, shut <-chan struct{}) {
-	end, some, through := time.After(hold), c.some, c.through
-	var delay, pause <-chan time.Time
-	for {
-		select {
-		case <-some:
-			delay, some = time.After(hold/4), nil
-			continue
-		case <-through:
-			pause, through = time.After(newsPause), nil
-			continue
-		case <-c.all:
-		case <-pause:
-		case <-end:
-		case <-delay:
-		case <-shut:
-		case <-ctx.Done():
-		}
-		return
+// admit has a request checked, if its source's allowance covers it, and reports whether it has. It needs a step.
+func (d *Desk) admit(p *place) bool {
+	w := &p.Value
+	a := &admitted{ticket: p.Ticket, source: p.Source, seats: w.seats}
+	w.seats = nil
+	claim, count := d.claimOf(p.Owner, w.request)
+	if err := d.checkAllowance(claim, count); err != nil {
+		d.with.Refused(1)
+		a.seats.end(err)
+		return false
 	}
+	a.refund = d.allowance.charge(claim, count)
+	if !d.open(w.id, w.request, a) {
+		a.refund()
+		return false
+	}
+	a.seats.dropDismissed()
+	return true
 }
 
 // Shut lets the held calls go to other doors, once the operator says that it is closed.
@@ -215,120 +251,50 @@ func (d *Desk) Shut() {
 	d.shut = make(chan struct{})
 }
 
-// dismiss tells those of a call that are still waiting when to come back.
-func (d *Desk) dismiss(c *call, entries []frontdoor.Entry, places []*place) {
-	closed := d.operator.Closed()
+// dismiss ends a call's wait. Those still in line are told when to come back, or why the door is closed.
+func (d *Desk) dismiss(c *call, closed error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c.dismissed, c.closed = true, closed
-	for _, p := range places {
-		if p.Waiting() {
-			d.putOff(p)
-		}
-	}
-	for _, e := range entries {
-		if w := d.receipts.awaited[e.Ticket]; w != nil {
-			d.file(e.Ticket, w)
-		}
-	}
-}
-
-// putOff answers those of a waiting place's calls that are no longer held. It needs mu.
-func (d *Desk) putOff(p *place) {
-	w, now := &p.Value, time.Now()
-	w.seats = slices.DeleteFunc(w.seats, func(s seat) bool {
-		switch {
-		case !s.dismissed:
-			return false
-		case s.closed != nil:
-			d.refused(1)
-			s.answer(nil, s.closed)
-		default:
-			s.answer(nil, &api.RetryError{Reason: "the request is waiting in line", After: d.requests.ComeBack(now, p), InLine: true})
-		}
-		return true
-	})
-	if !w.calling() {
-		w.request, w.names = nil, nil
-		d.requests.Away(now, p)
-	}
-}
-
-// forward sends requests on that have had their turns. One that has waited may be in
-// line at other doors too. If a parcel has it, its owner is about to get a receipt
-// there and stop calling, so it rests, but only once: that answer may be lost.
-func (d *Desk) forward(turns []*place) {
-	within := d.operator.Newest().Period / 4
-	var waited []*place
-	var ids []request.ID
-	for _, p := range turns {
-		if time.Since(p.Joined()) < hedgeTime || p.Value.doubled {
-			d.claim(&d.requests, p, within, d.pack)
-		} else {
-			waited, ids = append(waited, p), append(ids, p.Value.id)
-		}
-	}
-	if len(ids) == 0 {
-		return
-	}
-	go func() {
-		for i, pending := range d.operator.Pending(ids) {
-			if p := waited[i]; pending {
-				p.Value.doubled = true
-				d.rest(&d.requests, p, 2*hedgeTime)
-			} else {
-				d.claim(&d.requests, p, within, d.pack)
+	now := time.Now()
+	for _, p := range c.places {
+		for _, s := range p.Value.seats {
+			if s.call == c {
+				s.results[s.index].Err = cmp.Or(closed, errInLine(d.line.ComeBack(now, p)))
 			}
 		}
-	}()
-}
-
-// pack sends a request for its receipt, if its source's allowance covers it.
-func (d *Desk) pack(p *place) {
-	w, q := &p.Value, &d.requests
-	d.mu.Lock()
-	claim, count := d.claimOf(p.Owner, w.request)
-	if err := d.checkAllowance(claim, count); err != nil {
-		defer d.mu.Unlock()
-		q.given -= p.Names
-		d.refused(1)
-		w.answer(nil, err)
-		return
 	}
-	refund := d.allowance.charge(claim, count)
-	d.senders[binary.LittleEndian.Uint16(w.id[len(w.id)-2:])] = sender{w.id, p.Source}
-	d.mu.Unlock()
-	if p.Names > 0 {
-		q.waits.Observe(time.Since(p.Joined()).Seconds())
+	if c.dismissed = true; closed != nil {
+		d.with.Refused(c.at[inLine])
 	}
-	d.operator.Pack(w.request, func(receipt *request.HeldReceipt, err error) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if q.arrived += p.Names; err != nil {
-			refund()
+	for _, p := range slices.DeleteFunc(c.places, func(p *place) bool { return !p.Waiting() }) {
+		d.putOff(p)
+	}
+	for _, e := range c.entries {
+		if a := d.cases[e.ID]; a != nil {
+			a.seats.dropDismissed()
 		}
-		if err != nil || w.decided {
-			w.answer(receipt, err)
-			return
-		}
-		d.withhold(p.Ticket, w.id, receipt, w.seats...)
-		w.seats = nil
-	})
-}
-
-// A sender is the source of a request that this door has let in.
-type sender struct {
-	id     request.ID
-	source string
-}
-
-// NoteRequest takes this operator's verdict on a request, through whichever door it came.
-func (d *Desk) NoteRequest(id request.ID, account string, passed bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	o := line.Owner{Account: account}
-	if s := d.senders[binary.LittleEndian.Uint16(id[len(id)-2:])]; s.id == id {
-		o.Source = s.source
 	}
-	d.record.Note(o, passed)
+}
+
+// putOff has a waiting place passed over, if no call is held for it any more. It needs mu.
+func (d *Desk) putOff(p *place) {
+	w := &p.Value
+	if w.seats.dropDismissed(); !w.calling() {
+		w.request, w.names = nil, nil
+		d.line.Away(time.Now(), p)
+	}
+}
+
+// report gives a status to each request of a dismissed call that has had its turn.
+func (d *Desk) report(ctx context.Context, c *call) {
+	for i, e := range c.entries {
+		r := &c.results[i]
+		if r.Err != nil || r.Status != nil {
+			continue
+		}
+		here := d.Status(e.ID) // First, or one that is settled in between would be in neither.
+		if r.Status = cmp.Or(d.logged(ctx, e.ID), here); r.Status == nil {
+			r.Err = errUnanswered()
+		}
+	}
 }

@@ -8,16 +8,18 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/admin"
 )
 
-type meters struct {
-	door    string
+type meters struct{ native, acme doorMeters }
+
+type doorMeters struct {
 	waits   prometheus.Histogram
 	dropped prometheus.Counter
 }
 
-func newMeters(door string) meters {
+func newMeters() meters { return meters{newDoorMeters("native"), newDoorMeters("acme")} }
+
+func newDoorMeters(door string) doorMeters {
 	labels := prometheus.Labels{"door": door}
-	return meters{
-		door: door,
+	return doorMeters{
 		waits: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "lantern_line_wait_seconds", Help: "Time from joining the line to a turn.", ConstLabels: labels,
 			Buckets: []float64{0.1, 0.5, 1, 2.5, 5, 10, 30, 60, 200, 600},
@@ -28,17 +30,22 @@ func newMeters(door string) meters {
 	}
 }
 
+func (m *meters) metersOf(p *place) doorMeters {
+	if isOrder(p) {
+		return m.acme
+	}
+	return m.native
+}
+
 // Collectors returns the desk's metrics.
 func (d *Desk) Collectors() []prometheus.Collector {
 	gauges := admin.Collector(func(m admin.Metrics) {
-		for _, q := range []*queue{&d.requests, &d.orders} {
-			d.mu.Lock()
-			length, room := q.Len(), d.room(q, time.Now())
-			d.mu.Unlock()
-			m := m.With("door", q.door)
-			m.Gauge("line_length", "Requests or orders that wait for a turn at this front door.", float64(length))
-			m.Gauge("line_room", "Names that this front door may let in now.", float64(max(room, 0)))
-		}
+		d.mu.Lock()
+		length, room, pending := d.line.Len(), d.room(time.Now()), len(d.cases)
+		d.mu.Unlock()
+		m.Gauge("line_length", "Requests and orders that wait for a turn at this front door.", float64(length))
+		m.Gauge("line_room", "Names that this front door may let in now.", float64(max(room, 0)))
+		m.Gauge("native_pending", "Native requests and revocations that have had their turns here, and are not settled.", float64(pending))
 	})
-	return []prometheus.Collector{gauges, d.requests.waits, d.requests.dropped, d.orders.waits, d.orders.dropped}
+	return []prometheus.Collector{gauges, d.native.waits, d.native.dropped, d.acme.waits, d.acme.dropped}
 }

@@ -1,0 +1,260 @@
+package desk
+
+import (
+	"context"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// gatherTime lets messages share their packets.
+	gatherTime = 5 * time.Millisecond
+	// timerTick is how late the machine's timers may be.
+	timerTick = 100 * time.Millisecond
+	// rejectionPause lets many rejections share one waking of those who watch for them.
+	rejectionPause = 500 * time.Millisecond
+)
+
+// An admitted is what a desk keeps with a request that the machine has open.
+type admitted struct {
+	ticket       line.Ticket
+	source       string
+	refund       func() // may be nil
+	acknowledged bool
+	seats        seats
+
+	withdraw func() // once the core has it; only for runMachine
+}
+
+// step calls f with the lock, and then acts on the machine's news. Only in a step may the machine be changed.
+func (d *Desk) step(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.advance()
+	f()
+	d.takeNews()
+	d.effectsDue.raise()
+}
+
+func (d *Desk) advance() {
+	d.machine.Advance(time.Since(d.born))
+	d.takeNews()
+}
+
+// open gives the machine a request, unless it has it or has no room. It needs a step.
+func (d *Desk) open(id request.ID, r *request.Request, a *admitted) bool {
+	if known := d.cases[id]; known != nil {
+		d.attend(known, a.seats...)
+		return false
+	}
+	if !d.machine.Open(id, r) {
+		d.with.Refused(1)
+		a.seats.end(errFull())
+		return false
+	}
+	d.cases[id] = a
+	for _, s := range a.seats {
+		s.advance(checked)
+	}
+	d.takeNews()
+	return true
+}
+
+// attend has more calls wait for a request. It needs mu.
+func (d *Desk) attend(a *admitted, more ...seat) {
+	for _, s := range more {
+		s.advance(checked)
+	}
+	if a.seats = append(a.seats, more...); a.acknowledged {
+		a.seats.acknowledge(d.machine.Policy.At(d.machine.Batch).Instant)
+	}
+}
+
+func (d *Desk) takeNews() {
+	for _, n := range d.machine.News() {
+		switch a := d.cases[n.ID]; n.Event {
+		case native.Failing:
+			for _, s := range a.seats {
+				s.hasNews()
+			}
+		case native.Passed:
+			d.issuing = append(d.issuing, func() { d.issue(a, n) })
+		case native.Acknowledged:
+			a.acknowledged = true
+			d.with.Acknowledged(1)
+			d.attend(a)
+		default:
+			d.end(a, n)
+		}
+	}
+}
+
+func (d *Desk) issue(a *admitted, n native.News) {
+	if a.withdraw != nil {
+		d.operator.Passed(n.ID, n.Passers)
+		return
+	}
+	a.withdraw = d.operator.Issue(n.Request, n.Passers, func(answer slicer.Answer) {
+		if answer.Stage != slicer.Sealed {
+			d.step(func() { d.machine.Issued(answer) })
+		}
+	})
+}
+
+func (d *Desk) end(a *admitted, n native.News) {
+	delete(d.cases, n.ID)
+	d.issuing = append(d.issuing, func() {
+		if a.withdraw != nil {
+			a.withdraw()
+		}
+	})
+	if n.Event == native.Abandoned && a.refund != nil {
+		a.refund()
+	}
+	if a.seats.end(nil); n.Event == native.Rejected && !d.rejecting {
+		d.rejecting = true
+		time.AfterFunc(rejectionPause, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			close(d.rejections)
+			d.rejections, d.rejecting = make(chan struct{}), false
+		})
+	}
+}
+
+// Status returns that of a request which is pending or rejected at this door, or else nil. The log outranks it.
+func (d *Desk) Status(id request.ID) *api.Status {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.machine.Status(id)
+}
+
+// Rejections returns a channel that is closed soon after this door next rejects a request.
+func (d *Desk) Rejections() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.rejections
+}
+
+// Receive takes a packet from another operator. With one call at a time for each, a liar gets one core.
+func (d *Desk) Receive(from int, packet []byte) {
+	messages, err := native.Parse(d.operator.Newest(), packet)
+	if err != nil {
+		d.complaints.Do(func() {
+			d.with.Logger.Warn("a peer sent a malformed packet about native requests", "operator", from, "error", err)
+		})
+		return
+	}
+	d.step(func() {
+		for _, m := range messages {
+			d.machine.Receive(from, m)
+		}
+	})
+}
+
+// runMachine carries out the machine's effects, and runs its timers.
+func (d *Desk) runMachine(ctx context.Context) {
+	ticks := time.Tick(timerTick)
+	for pace.For(ctx, gatherTime) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		case <-d.effectsDue:
+		}
+		packets, jobs, issuing := d.effects()
+		for _, issue := range issuing {
+			issue()
+		}
+		for _, p := range packets {
+			d.with.Send(p.To, p.Data)
+		}
+		for _, job := range jobs {
+			d.with.Check(job)
+		}
+	}
+}
+
+func (d *Desk) effects() (_ []native.Packet, jobs []validate.Job, issuing []func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.advance()
+	ready := d.machine.Ready()
+	for _, c := range ready.Checks {
+		jobs = append(jobs, d.job(c))
+	}
+	for _, c := range ready.Dropped {
+		w := c.Runner.(*watch)
+		w.dropped.Store(true)
+		d.checks.end(w)
+	}
+	issuing, d.issuing = d.issuing, nil
+	return ready.Packets, jobs, issuing
+}
+
+// job needs mu.
+func (d *Desk) job(c *native.Check) validate.Job {
+	names := 0
+	if c.Request.Method.IsChallenge() {
+		names = len(c.Request.Names)
+	}
+	w := d.watch(c.Door, names)
+	c.Runner = w
+	return validate.Job{
+		ID: c.ID, Request: c.Request, Door: c.Door, Started: func() { d.started(w) },
+		Need: func() validate.Need {
+			if w.dropped.Load() {
+				return validate.Unwanted
+			}
+			return validate.Urgent
+		},
+		Done: func(v request.Verdict) {
+			account, _ := request.Thumbprint(c.Request.Account) // The operators' revocation has none.
+			d.step(func() {
+				if w.trying > 0 || v.Yes() {
+					d.note(c, account, v)
+				}
+				d.checks.end(w)
+				d.machine.Checked(c, v)
+			})
+		},
+	}
+}
+
+// note adds this operator's verdict to its owner's record. A lying door can ask in any account's name, so a
+// failure counts only if this door has seen the proof. A revocation earns no favour: see revoke.Judge.Sweep.
+func (d *Desk) note(c *native.Check, account string, v request.Verdict) {
+	switch a := d.cases[c.ID]; {
+	case v.Problem == request.ServerInternal, c.Request.Revocation != nil && v.Yes():
+	case a != nil:
+		d.record.Note(line.Owner{Source: a.source, Account: account}, v.Yes())
+	case v.Yes():
+		d.record.Note(line.Owner{Account: account}, true)
+	}
+}
+
+// Facts implements slicedriver.Desk, for all but ACME orders. It gives only the Pass.
+func (d *Desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return verdict.Facts{Pass: d.machine.Pass(it.ID)}
+}
+
+// Stamp implements slicedriver.Desk. Only an ACME order keeps an earlier one.
+func (d *Desk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
+
+// Grant implements slicedriver.Desk. A pass has its evidence on disk already, and binds nothing.
+func (d *Desk) Grant(seal.Ref, seal.Item, verdict.Order) request.Verdict { return request.Verdict{} }
+
+// Sync implements slicedriver.Desk.
+func (d *Desk) Sync() error { return nil }

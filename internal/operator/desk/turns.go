@@ -1,0 +1,176 @@
+package desk
+
+import (
+	"context"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// arrivalTime is long enough for what has had its turn to reach the other operators, and their pulses to tell of it.
+	arrivalTime = 500 * time.Millisecond
+	// probeEvery is how often there is a turn however many names lag. It shows whether the
+	// other operators are slow, or only some sites are slow to them.
+	probeEvery = time.Second
+	// minRest bounds how often a place is looked at again.
+	minRest = time.Second
+	// hostQueue is how long names may queue at a busy host once they have had their turns.
+	hostQueue = 2 * line.Span
+	// turnsAtOnce bounds how long the lock is held.
+	turnsAtOnce = 256
+)
+
+type place = line.Place[waiter]
+
+// A waiter is what a desk keeps with a place.
+type waiter struct {
+	names   []string // while its owner is calling
+	visited bool
+	resting bool // it may not have a turn yet, even if its owner is calling
+
+	// For a native request:
+	request *request.Request // while its owner is calling
+	id      request.ID
+	seats   seats
+
+	turn func(granted bool) // for an order, until it leaves or is called
+}
+
+func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
+
+func isOrder(p *place) bool { return p.Ticket == line.Ticket{} }
+
+func (d *Desk) giveTurns(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.turnsDue:
+		}
+		crowded := d.with.Validator.Crowded()
+		d.step(func() {
+			turns := d.nextTurns()
+			if !crowded {
+				d.letIn(turns...)
+				return
+			}
+			for _, p := range turns {
+				go d.claim(ctx, p, p.Value.names, d.checks.doorsLike(len(d.machine.Policy.Operators)))
+			}
+		})
+	}
+}
+
+// room needs mu.
+func (d *Desk) room(now time.Time) int {
+	room := d.credit - d.given
+	if now.Sub(d.lastTurn) < probeEvery {
+		room -= d.lagging + d.machine.Lag()
+	}
+	return room
+}
+
+// fits reports whether there are sockets for an owner of some standing. It needs mu.
+func (d *Desk) fits(s line.Standing) bool { return d.fit[s] > d.given }
+
+// nextTurns takes from the line as many places as there is room for. It needs mu.
+func (d *Desk) nextTurns() (turns []*place) {
+	now := time.Now()
+	for d.line.Sweep(now); d.room(now) > 0; {
+		p := d.line.Next(now, d.fits)
+		if p == nil {
+			break
+		}
+		if d.given, d.lastTurn, turns = d.given+p.Names, now, append(turns, p); len(turns) == turnsAtOnce {
+			d.turnsDue.raise()
+			break
+		}
+	}
+	if d.line.Len() > 0 && (d.room(now) <= 0 || !d.fits(line.Failed)) {
+		d.checks.busyAt = now
+	}
+	return turns
+}
+
+// letIn uses the turns of places whose owners are still there. It needs a step.
+func (d *Desk) letIn(turns ...*place) {
+	names := 0
+	for _, p := range turns {
+		switch {
+		case p.Value.turn != nil:
+			d.grant(p)
+		case !p.Value.calling() || !d.admit(p):
+			d.given -= p.Names
+			d.turnsDue.raise()
+			continue
+		}
+		names += p.Names
+		d.metersOf(p).waits.Observe(time.Since(p.Joined()).Seconds())
+	}
+	if names > 0 {
+		time.AfterFunc(arrivalTime, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.arrived += names
+		})
+	}
+}
+
+// claim uses a turn, unless its host has a queue. One host that takes few checks would
+// otherwise fill everyone's room.
+func (d *Desk) claim(ctx context.Context, p *place, names []string, doors int) {
+	wait := d.with.Validator.Claim(ctx, names, p.Value.visited, doors, p.Standing().Part(hostQueue))
+	d.step(func() {
+		if wait > 0 {
+			d.rest(p, min(wait, hostQueue/4))
+		} else {
+			d.letIn(p)
+		}
+	})
+}
+
+// rest takes a turn back. The place is at the front again after a time, and until
+// then keeps nobody waiting. It needs mu.
+func (d *Desk) rest(p *place, rest time.Duration) {
+	d.given -= p.Names
+	d.turnsDue.raise()
+	if !p.Value.calling() {
+		return
+	}
+	if d.line.Restore(time.Now(), p); !p.Waiting() {
+		d.drop(p)
+		return
+	}
+	p.Value.resting = true
+	d.line.Pause(p)
+	d.putOff(p)
+	time.AfterFunc(max(rest, minRest), func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if p.Value.resting = false; p.Waiting() && p.Value.calling() {
+			d.line.Back(time.Now(), p)
+			d.turnsDue.raise()
+		}
+	})
+}
+
+// join needs mu.
+func (d *Desk) join(p *place) {
+	if dropped := d.line.Join(time.Now(), p); dropped != nil {
+		d.drop(dropped)
+	}
+	d.turnsDue.raise()
+}
+
+// drop tells the owner of a place that the line has no room for it. It needs mu.
+func (d *Desk) drop(p *place) {
+	d.metersOf(p).dropped.Inc()
+	d.with.Refused(1)
+	if turn := p.Value.turn; turn != nil {
+		p.Value.turn = nil
+		go turn(false)
+	}
+	p.Value.seats.end(errFull())
+}
