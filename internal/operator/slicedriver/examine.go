@@ -15,20 +15,29 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 	orders := false
 	for i := range t.Items {
 		it := &t.Items[i]
-		if it.Request.Method == request.ACME && it.Request.Revocation == nil {
+		if stamp, held := with.held(it.ID, t.Batch); held {
+			it.Stamp, it.Held = stamp, true
+		} else if it.Request.Method == request.ACME && it.Request.Revocation == nil {
 			it.Stamp, orders = with.Desk.Stamp(it.Request, t.Batch), true
 		}
 		// A door that cannot tell packs a revocation as if nothing were repeated. The endorsers know if that is so.
 		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil && !errors.Is(err, ErrNotIndexed) {
 			return err
 		}
-		it.Partial = it.Request.Batch < with.Origins.Whole()
+		it.Partial = it.Request.Batch < with.Origins.Whole() && (!it.Held || it.Stamp < with.Origins.Whole())
 	}
 	t.Slice = with.Origins.Last()
 	if !orders {
 		return nil
 	}
 	return with.Desk.Sync()
+}
+
+func (with Tools) held(id request.ID, batch uint64) (stamp uint64, held bool) {
+	if with.Held == nil {
+		return 0, false
+	}
+	return with.Held(id, batch)
 }
 
 func (with Tools) examine(t *slicer.Examine) error {
@@ -38,6 +47,10 @@ func (with Tools) examine(t *slicer.Examine) error {
 			facts, err := with.facts(t, it)
 			if err != nil {
 				return err
+			}
+			if it.Held {
+				stamp, held := with.held(it.ID, parcel.Batch)
+				facts.Held = held && stamp == it.Stamp
 			}
 			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
 			if v.Yes() {
@@ -57,7 +70,7 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 	f.Now = t.Clock
 	// A door can make up a revocation, and each entry that one names costs a tile's reading.
 	unproven := it.Request.Revocation != nil && (!f.Proof.Holds() || !f.Pass.Holds())
-	if unproven || it.Request.Batch < with.Origins.Whole() {
+	if unproven || it.Since() < with.Origins.Whole() {
 		return f, nil
 	}
 	entries, granted, err := with.logged(it.Request, it.ID)

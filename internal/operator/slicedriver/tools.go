@@ -30,6 +30,8 @@ type Tools struct {
 	Prune func(below uint64) error
 	// Keep stores a proof that an operator lied.
 	Keep func(evidence []byte)
+	// Held returns the stamp that a request has in a batch, if an earlier release held it. It may be nil.
+	Held func(id request.ID, batch uint64) (stamp uint64, held bool)
 }
 
 // A Log is the operator's public log. A write is synced when it returns, and a repeat is harmless.

@@ -42,6 +42,9 @@ type Item struct {
 	// Stamp is the batch in which an ACME order was first packed, so that every operator
 	// knows when it has ended. Any other request has the batch of its parcel.
 	Stamp uint64
+	// Held says that an earlier release held the request, and gave it no outcome. Its endorsers vouch for
+	// that, and for its stamp. It outlasts its lifetime, since no pause may cost it its chance.
+	Held bool
 	// Related has the entries that a request for a certificate already has. For a revocation it has
 	// the other entries of the requests whose entries it names. Endorsers vouch for it, and so
 	// agreement needs no index of the log. It has no keys, and at most [request.MaxListSize] bytes.
@@ -53,7 +56,15 @@ type Item struct {
 func (it Item) CountsIn(p *policy.Policy, batch uint64) bool {
 	r := it.Request
 	lives := batch < r.Batch+p.At(r.Batch).Lifetime && (!it.IsOrder() || !r.Expired(p, it.Stamp))
-	return lives && r.Batch <= it.Stamp && it.Stamp <= batch && batch <= it.Stamp+1
+	return (lives || it.Held) && r.Batch <= it.Stamp && it.Stamp <= batch && batch <= it.Stamp+1
+}
+
+// Since returns the first batch in which a slice can have taken the request.
+func (it Item) Since() uint64 {
+	if it.Held {
+		return it.Stamp
+	}
+	return it.Request.Batch
 }
 
 // IsOrder reports whether the request is an ACME order for a certificate.
@@ -61,7 +72,7 @@ func (it Item) IsOrder() bool { return it.Request.Method == request.ACME && !it.
 
 func (it Item) revokes() bool { return it.Request.Revocation != nil }
 
-func (it Item) size() int { return 8 + 4 + it.Related.Size() + 4 + it.Request.Size() }
+func (it Item) size() int { return 8 + 1 + 4 + it.Related.Size() + 4 + it.Request.Size() }
 
 // A Ref names a parcel, and says what it costs. Endorsers sign all of it, so a
 // seal can be charged to its door before the parcel has been fetched.
@@ -120,6 +131,7 @@ func Pack(p *policy.Policy, door int, batch, serial uint64, items []Item, sign S
 	w.U32(c.Count)
 	for _, it := range c.Items {
 		w.U64(it.Stamp)
+		w.Bool(it.Held)
 		w.U32(it.Request.Size())
 		w = it.Request.Append(w)
 		w.Bytes(it.Related.Marshal())
@@ -162,7 +174,7 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, error) {
 }
 
 func readItem(p *policy.Policy, r *wire.Reader) (it Item, err error) {
-	it.Stamp = r.Batch()
+	it.Stamp, it.Held = r.Batch(), r.Bool()
 	if it.Request, err = request.Parse(r.Bytes()); err != nil {
 		return Item{}, err
 	}

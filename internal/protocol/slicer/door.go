@@ -161,7 +161,7 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 
 // learn takes what the index has of a request. That is up to the core's last slice, or else the given one.
 func (d *door) learn(t *ticket, found Preparing, slice uint64) {
-	t.Stamp = found.Stamp
+	t.Stamp, t.Held = found.Stamp, found.Held
 	if t.revokes() {
 		if t.Related = related(found.Entries); found.Granted && !t.granted {
 			t.granted, t.slice = true, max(slice, d.state.Number())

@@ -59,6 +59,8 @@ type Preparing struct {
 	// Stamp comes as the task's Batch. For an ACME order the host syncs that, unless the
 	// order has a stamp already, which it then puts here.
 	Stamp uint64
+	// Held is a result, as in [seal.Item].
+	Held bool
 	// Entries and Granted are as in [verdict.Facts].
 	Entries []Entry
 	Granted bool

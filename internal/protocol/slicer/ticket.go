@@ -93,12 +93,12 @@ func (e *env) shortWait() time.Duration { return min(max(3*e.tick, time.Second),
 
 // isStranded reports whether a request has only short entries, and is too old in a batch for late signatures.
 func (d *door) isStranded(t *ticket, batch uint64) bool {
-	return len(t.entries) > 0 && !t.shortAt.IsZero() && t.Request.Batch < d.horizon(batch)
+	return len(t.entries) > 0 && !t.shortAt.IsZero() && t.Since() < d.horizon(batch)
 }
 
 // isHopeless reports whether more operators have refused a request for good than a quorum can do without.
-// An ACME order ends only by its stamp, so that every operator says the same of it.
+// An ACME order or a held request ends only by its stamp, so that every operator says the same of it.
 func (d *door) isHopeless(t *ticket) bool {
 	p := d.inForce()
-	return !t.isOrder() && !t.isLogged() && (p.Members()&^t.objectors()).Len() < p.Quorum
+	return !t.isOrder() && !t.isLogged() && !t.Held && (p.Members()&^t.objectors()).Len() < p.Quorum
 }

@@ -25,7 +25,7 @@ const (
 // means "not yet": the door may pack the request again.
 func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	verdicts := []request.Verdict{
-		stamp(p, parcel, it),
+		stamp(p, parcel, it, f),
 		f.Proof.or("the owner's signature has yet to be checked"),
 		f.Rules.or("the names and the key have yet to be checked"),
 		f.Account.or("the account has yet to be confirmed"),
@@ -42,11 +42,13 @@ func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Ve
 	return request.Verdict{}
 }
 
-// stamp is not final for a request from the future, since its batch will open. Only an order keeps
-// an earlier stamp, or one door could enter a request that the others have called expired.
-func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item) request.Verdict {
+// stamp is not final for a request from the future, since its batch will open. Only an order or a held
+// request keeps an earlier stamp, or one door could enter a request that the others have called expired.
+func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	switch {
-	case it.Stamp < parcel.Batch && !it.IsOrder():
+	case it.Held && !f.Held:
+		return notYet("this operator does not know that the request was held")
+	case it.Stamp < parcel.Batch && !it.IsOrder() && !it.Held:
 		return notYet("the request has the stamp of an earlier batch")
 	case it.CountsIn(p, parcel.Batch):
 		return request.Verdict{}
@@ -65,15 +67,16 @@ func pass(it seal.Item, f Facts) request.Verdict {
 }
 
 // order gives an ACME order one door, one key and one stamp. Any two quorums share an honest
-// operator, so no order gets entries for two keys, or one after it was called invalid.
+// operator, so no order gets entries for two keys, or one after it was called invalid. Any door
+// packs a held order, and all give it the same stamp.
 func order(parcel seal.Ref, it seal.Item, o Order) request.Verdict {
 	switch {
 	case !it.IsOrder():
-	case o.Door != 0 && o.Door != parcel.Door:
+	case o.Door != 0 && o.Door != parcel.Door && !it.Held:
 		return request.Refusal(request.Unauthorized, 0, "the order was made at another operator")
 	case o.Bound && o.Key != sha256.Sum256(it.Request.Key):
 		return request.Refusal(request.Unauthorized, 0, "the order was finalized with another key")
-	case o.Bound && o.Stamp != it.Stamp:
+	case o.Bound && o.Stamp != it.Stamp && !it.Held:
 		return request.Refusal(request.Unauthorized, 0, "the order was finalized in another batch")
 	}
 	return request.Verdict{}

@@ -37,6 +37,7 @@ func TestWhatAYesNeeds(t *testing.T) {
 	revoking := func(q *question) {
 		q.Item, q.Pass = sealtest.Revocation(p, 0, batch, 256, false), verdict.Of(request.Verdict{})
 	}
+	held := func(q *question) { q.Item.Held, q.Facts.Held, q.Request.Batch, q.Stamp = true, true, 0, batch-1 }
 	short := func(index uint64, door int) verdict.Entry { return verdict.Entry{Index: index, Door: door} }
 
 	for name, c := range map[string]struct {
@@ -66,6 +67,12 @@ func TestWhatAYesNeeds(t *testing.T) {
 		"a second key":           {func(q *question) { q.Order = q.Order.Bind(sealtest.Item(p, 1, batch)) }, "final: another key"},
 		"a second stamp":         {func(q *question) { q.Order = q.Order.Bind(sealtest.Item(p, 0, batch-1)) }, "final: another batch"},
 		"native, at any door":    {func(q *question) { q.Request.Method, q.Order.Door = request.DNS01, 3 }, "yes"},
+		"held past its lifetime": {held, "yes"},
+		"held, and native":       {func(q *question) { held(q); q.Request.Method = request.DNS01 }, "yes"},
+		"held at another door":   {func(q *question) { held(q); q.Order.Door = 3 }, "yes"},
+		"held with a second key": {func(q *question) { held(q); q.Order = q.Order.Bind(sealtest.Item(p, 1, batch)) }, "final: another key"},
+		"held, says the door":    {func(q *question) { held(q); q.Facts.Held = false }, "not yet: was held"},
+		"held, and over":         {func(q *question) { held(q); q.Stamp-- }, "final: expired"},
 		"no index":               {func(q *question) { q.Indexed = false }, "not yet: fetching"},
 		"a listed key":           {func(q *question) { q.KeyListed = true }, "final: compromised"},
 		"a revoked entry":        {func(q *question) { q.has(verdict.Entry{Index: 256, Revoked: true}) }, "final: revoked"},
