@@ -145,7 +145,9 @@ func (c *commit) index(r apply.Record) (err error) {
 			return err
 		}
 	}
-	if f.Granted = r.Revoked != nil; !f.Granted {
+	if f.Granted = r.Revoked != nil; f.Granted {
+		f.Grant = Grant{Batch: c.batch, Slice: c.last, ListsKeys: len(r.Revoked.Keys()) > 0, Validators: r.Validators}
+	} else {
 		f.Entries = append(f.Entries, Entry{Batch: c.batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
 	}
 	c.found[r.ID] = f

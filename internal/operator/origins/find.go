@@ -25,16 +25,28 @@ type Entry struct {
 type Found struct {
 	Entries []Entry // oldest first
 	Granted bool    // it is a revocation, and was granted
+	Grant   Grant
+}
+
+// A Grant says where a revocation was granted.
+type Grant struct {
+	Batch, Slice uint64
+	ListsKeys    bool
+	Validators   policy.Set
 }
 
 // A request's value is one byte for Granted, and then for each entry:
-// u64 batch ‖ u64 index ‖ u8 door ‖ u64 validators.
+// u64 batch ‖ u64 index ‖ u8 door ‖ u64 validators. A Grant takes the place of one entry.
 const entrySize = 8 + 8 + 1 + 8
 
 func (f Found) marshal() []byte {
 	b := make([]byte, 1, 1+len(f.Entries)*entrySize)
 	if f.Granted {
 		b[0] = 1
+		f.Entries = []Entry{{Batch: f.Grant.Batch, Index: f.Grant.Slice, Validators: f.Grant.Validators}}
+		if f.Grant.ListsKeys {
+			f.Entries[0].Door = 1
+		}
 	}
 	for _, e := range f.Entries {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.Batch), e.Index)
@@ -92,7 +104,11 @@ func (o *Origins) Find(id request.ID) (f Found, _ error) {
 	for b := range slices.Chunk(data[1:], entrySize) {
 		e := Entry{Batch: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:]), Door: int(b[16])}
 		e.Validators, e.Revoked = policy.Set(binary.BigEndian.Uint64(b[17:])), lists.HasIndex(e.Index)
-		f.Entries = append(f.Entries, e)
+		if f.Granted {
+			f.Grant = Grant{Batch: e.Batch, Slice: e.Index, ListsKeys: e.Door != 0, Validators: e.Validators}
+		} else {
+			f.Entries = append(f.Entries, e)
+		}
 	}
 	return f, nil
 }

@@ -40,12 +40,12 @@ func (a *amender) learn(p *policy.Policy) {
 		a.offered = nil
 	}
 	a.floor = back(max(a.Policy.First(), a.chain.Policy().First()), policy.Delay)
-	a.peers.seat(roster(a.newest, max(a.state.Batch(), a.floor)))
+	a.peers.seat(Roster(a.newest, max(a.state.Batch(), a.floor)))
 }
 
-// roster returns the operators worth talking to in a batch. Those who have left stay
+// Roster returns the operators worth talking to in a batch. Those who have left stay
 // for one more, since their last signatures may be late.
-func roster(newest *policy.Policy, batch uint64) (roster policy.Set) {
+func Roster(newest *policy.Policy, batch uint64) (roster policy.Set) {
 	for p := range newest.History() {
 		if roster |= p.Members(); p.First() < batch {
 			break

@@ -137,6 +137,7 @@ func (c *Core) Advance() Ready {
 	c.backfill.repair()
 	c.fetcher.fetch()
 	c.gossip.beat()
+	c.confirm()
 	return c.takeReady()
 }
 

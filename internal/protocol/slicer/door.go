@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
@@ -227,26 +226,27 @@ func (d *door) answer() {
 		return
 	}
 	d.stirred = false
-	last := d.notary.synced[len(d.notary.synced)-1]
+	all := d.notary.signatures()
+	last := all.Last()
 	d.watched = slices.DeleteFunc(d.watched, func(t *ticket) bool {
 		switch {
 		case t.ended:
 		case t.granted && last.Number >= t.slice:
 			d.tell(t, Answer{Stage: Granted, Signed: last})
 		case len(t.entries) > 0 && last.Size > t.entries[0].Index && last.Batch >= t.entries[0].Batch:
-			d.judge(t, last)
+			d.judge(t, all)
 		}
 		return t.ended || t.parked
 	})
 }
 
 // judge answers a request that has an entry in a signed head.
-func (d *door) judge(t *ticket, last *window.SignedSlice) {
-	first := t.entries[0]
+func (d *door) judge(t *ticket, all Signatures) {
+	first, last := t.entries[0], all.Last()
 	d.tell(t, Answer{Stage: Included, Entry: &first, Signed: last})
 	e, signed, missing := d.bestOf(t)
 	if signed != nil && isComplete(d.newest, e, missing) {
-		if t.shortAt = (time.Time{}); d.isSpread(e, signed, missing) {
+		if t.shortAt = (time.Time{}); all.AreSpread(e, missing) {
 			d.tell(t, Answer{Stage: Complete, Entry: &e, Signed: signed})
 		}
 		return
@@ -281,24 +281,6 @@ func (d *door) bestOf(t *ticket) (e Entry, signed *window.SignedSlice, missing p
 		}
 	}
 	return e, signed, missing
-}
-
-// isSpread reports whether an entry's compact form will verify whoever fails from now on. Either every
-// operator has validated and signed it, or 2f peers have synced the signatures of a quorum of its validators.
-func (d *door) isSpread(e Entry, signed *window.SignedSlice, missing policy.Set) bool {
-	if e.Validators&^missing == d.newest.At(e.Batch).Members() {
-		return true
-	}
-	keepers := only(d.Self)
-	for _, p := range d.peers.all {
-		if slices.ContainsFunc(p.pulse.Synced, func(h message.Synced) bool {
-			signers, _ := signersFor(d.newest, e, h)
-			return h.Number >= signed.Number && (signers&e.Validators).Len() >= d.newest.Quorum
-		}) {
-			keepers = keepers.With(p.number)
-		}
-	}
-	return (keepers & d.inForce().Members()).Len() >= d.newest.Quorum
 }
 
 func related(entries []Entry) *revocation.List {

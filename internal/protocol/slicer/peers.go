@@ -29,6 +29,9 @@ type peers struct {
 	recovered bool
 	// unheard is the first slice that cannot have been proposed before the start.
 	unheard uint64
+
+	confirmed uint64 // see [Core.Barrier]
+	backing   backing
 }
 
 // A remote is what this operator knows of a peer.
@@ -47,6 +50,7 @@ type remote struct {
 	answered bool   // this operator has all that it could have told of
 	greet    bool   // it has restarted, and is answered at once
 	askedAt  time.Time
+	backing  backing
 
 	allowance // for this round
 	accused   []message.Kind

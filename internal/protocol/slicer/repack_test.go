@@ -41,7 +41,7 @@ func TestOneThatSignsAgainMayValidateTheNextEntry(t *testing.T) {
 		d.notary.synced = append(d.notary.synced, head)
 	}
 	short := &ticket{entries: []Entry{{Index: 256, Door: 1, Validators: set(1, 2, 3, 4, 5)}}}
-	if d.judge(short, d.notary.synced[1]); !short.gains(d.newest, set(1, 2, 5, 6, 7)) {
+	if d.judge(short, Signatures{synced: d.notary.synced}); !short.gains(d.newest, set(1, 2, 5, 6, 7)) {
 		t.Errorf("a second entry must do without %v", short.missing)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A Summary is where a core stands. It shares nothing that the core changes.
@@ -42,6 +43,11 @@ type Summary struct {
 	// The last slice that is decided, that the stores have, and that has a quorum's signatures.
 	Applied, Stored, Published uint64
 	Round                      int
+	// Head is that of the last decided slice, and Window that of the last close. Either may be nil.
+	Head       *window.Slice
+	Window     *window.Window
+	Signatures Signatures
+	Confirmed  uint64 // see [Core.Barrier]
 
 	// Unsettled has the bytes that each door's parcels count for: see [Budget].
 	Unsettled map[int]int
@@ -79,6 +85,7 @@ func (c *Core) Summary() Summary {
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
+		Head: c.state.Head(), Window: c.state.Window(), Signatures: c.notary.signatures(), Confirmed: c.peers.confirmed,
 		Held: Held{
 			Requests: len(c.door.tickets), Packs: len(c.sealer.packs), Parcels: len(c.pool.all), Settled: len(c.pool.settled),
 			Unexamined: len(c.endorser.queue), Candidates: len(c.voter.candidates), Unstored: len(c.storer.queue),
