@@ -1,0 +1,25 @@
+package logclient_test
+
+import (
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+func TestTheNewestSliceHasAQuorumAndTwoSourcesCannotHideIt(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5, 3)
+	hiding, late, forging := l.Fork(), l.Fork(), l.Fork()
+	late.Grow(1, logtest.Everyone)
+	forging.Grow(9, 0b11110)
+	want := l.Grow(5, logtest.Everyone)
+	sources, err := logclient.NewAll([]string{hiding.URL, late.URL, forging.URL, l.URL}, l.Policy(), nil)
+	logtest.Must(t, err)
+	for range 50 { // It asks in a random order.
+		got, err := logclient.NewestSlice(t.Context(), sources, l.Policy(), 1, 0)
+		if err != nil || got == nil || got.Hash() != want.Hash() {
+			t.Fatalf("it has another slice, or none: %v", err)
+		}
+	}
+}
