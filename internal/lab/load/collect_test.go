@@ -4,79 +4,98 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
-func TestOnlyABadRequestMayBeRejectedOrLeftAfterItsReceipt(t *testing.T) {
-	for state, want := range map[api.State]judge.Rule{api.Rejected: judge.GoodRejected, api.Pending: judge.Unsettled} {
-		for _, expect := range []scenario.Outcome{scenario.Issued, scenario.Rejected} {
-			synctest.Test(t, func(t *testing.T) {
-				o := newOrderer(t, scenario.Prompt)
-				o.Scenario.Load.StopAfter.Duration, o.Class.Expect = time.Second, expect
-				status := &api.Status{State: state, Batch: new(uint64), Detail: "no", Verdicts: []api.Verdict{{Operator: 1, Problem: "dns"}}}
-				o.hear(t.Context(), answer{ticket: &ticket{serial: o.Serial}, from: o.roster[0], published: 1, status: status})
-				if got := o.violations.List(); (len(got) == 1 && got[0].Rule == want) != (expect == scenario.Issued) || len(got) > 1 {
-					t.Errorf("%s, and expected to be %s: %v", state, expect, got)
-				}
-			})
-		}
+func broken(o *orderer) (rules []judge.Rule) {
+	for _, v := range o.violations.List() {
+		rules = append(rules, v.Rule)
 	}
+	return rules
 }
 
-func TestAGoodRequestThatIsStillOpenAtTheStopIsUnsettled(t *testing.T) {
-	o := newOrderer(t, scenario.Prompt)
-	o.Scenario.Load.StopAfter.Duration = time.Second
-	o.abandon([]ticket{{serial: o.Serial}})
-	if got := o.violations.List(); len(got) != 1 || got[0].Rule != judge.Unsettled {
-		t.Error(got)
-	}
-}
-
-func TestOnlyALapseIsExcusedAndOnlyIfTheScenarioSaysSo(t *testing.T) {
-	no := []api.Verdict{{Operator: 1, Problem: "dns"}}
-	for name, c := range map[string]struct {
-		lapses, receipt bool
-		verdicts        []api.Verdict
-		violations      int
-	}{
-		"a lapse":                   {true, false, nil, 0},
-		"a lapse where none may be": {false, false, nil, 1},
-		"after a receipt":           {true, true, nil, 1},
-		"with an honest no":         {true, false, no, 1},
+func TestOnlyABadRequestMayEndInvalidOrBeLeftAtTheStop(t *testing.T) {
+	for want, end := range map[judge.Rule]func(*orderer){
+		judge.GoodRejected: func(o *orderer) { o.endedInvalid(new(ticket), acmeclient.ErrInvalid) },
+		judge.Unsettled:    func(o *orderer) { o.unsettled(&o.Site, "being checked at the end") },
 	} {
-		o := newOrderer(t, scenario.Prompt)
-		o.Scenario.Bounds.Lapses = c.lapses
-		status := &api.Status{State: api.Rejected, Batch: new(uint64), Detail: "too few", Verdicts: c.verdicts}
-		o.hear(t.Context(), answer{ticket: &ticket{serial: o.Serial, receipt: c.receipt}, from: o.roster[0], published: 1, status: status})
-		if got := o.violations.List(); len(got) != c.violations {
-			t.Errorf("%s: %v", name, got)
+		for expect, rules := range map[scenario.Outcome][]judge.Rule{scenario.Issued: {want}, scenario.Rejected: nil} {
+			o := newOrderer(t, scenario.Prompt)
+			o.Scenario.Load.StopAfter.Duration, o.Class.Expect, o.door = time.Second, expect, 1
+			if end(o); !slices.Equal(broken(o), rules) {
+				t.Errorf("%s, and expected to be %s: %v", want, expect, broken(o))
+			}
 		}
 	}
 }
 
-func TestAFloodsRequestThatIsBeingCheckedIsFollowed(t *testing.T) {
+func TestAnOrderThatEndedInvalidMustNotBeInTheLog(t *testing.T) {
+	o := newOrderer(t, scenario.Prompt)
+	o.Class.Expect, o.door = scenario.Either, 1
+	ticket := ticket{serial: o.Serial, told: api.Pending}
+	o.endedInvalid(&ticket, acmeclient.ErrInvalid)
+	if o.hear(t.Context(), answer{ticket: &ticket, from: o.roster[0], published: 2, err: api.ErrUnknown}) != done || broken(o) != nil {
+		t.Errorf("unknown to the log: %v", broken(o))
+	}
+	o.hear(t.Context(), answer{ticket: &ticket, from: o.roster[0], published: 2, status: &api.Status{State: api.Included}})
+	if !slices.Equal(broken(o), []judge.Rule{judge.OutcomesDiffer}) {
+		t.Errorf("in the log: %v", broken(o))
+	}
+}
+
+func TestNothingMayBePendingOrRejectedAfterItsAcknowledgement(t *testing.T) {
+	for _, state := range []api.State{api.Pending, api.Rejected} {
+		o := newOrderer(t, scenario.Prompt)
+		o.Class.Expect = scenario.Either
+		o.hear(t.Context(), answer{ticket: &ticket{serial: o.Serial, told: api.Included}, from: o.roster[0], published: 1, status: &api.Status{State: state}})
+		if !slices.Equal(broken(o), []judge.Rule{judge.Forgotten}) {
+			t.Errorf("%s: %v", state, broken(o))
+		}
+	}
+}
+
+func TestAFloodsRejectionNeedsAReasonToo(t *testing.T) {
 	o := newOrderer(t, scenario.Prompt)
 	o.Flood, o.Keys = true, o.Population.SubjectKeys()
-	o.flooding = &http.Client{Transport: cannedAnswer(`{"results":[{"problem":{"type":"` + api.TypeTryLater + `","in_line":true,"checking":true}}]}`)}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // so that its follower calls nobody
 	errands := []*errand{o.errand}
-	o.submit(ctx, t.Context(), errands, o.requests(errands))
-	o.followers.running.Wait()
-	if tickets := o.queue.drain(); len(tickets) != 1 || o.counts.Ack.Spread().Count != 0 {
-		t.Errorf("%d are followed, and the times to a receipt are %+v", len(tickets), o.counts.Ack.Spread())
+	reqs := o.requests(errands)
+	o.flooding = &http.Client{Transport: cannedAnswer(`{"results":[{"status":{"id":"` + reqs[0].ID(o.policy).String() + `","state":"rejected"}}]}`)}
+	if o.submit(t.Context(), t.Context(), errands, reqs); !slices.Equal(broken(o), []judge.Rule{judge.NoReason}) || len(o.queue.drain()) != 1 {
+		t.Errorf("found %v", broken(o))
+	}
+}
+
+func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
+	for client, want := range map[scenario.Client]time.Duration{
+		scenario.Lego: 30 * time.Second, scenario.Certbot: 90 * time.Second, scenario.Caddy: 5 * time.Minute, scenario.Dehydrated: time.Hour,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			o, began := newOrderer(t, client), time.Now()
+			server, err := acmeclient.Dial(ctx, &http.Client{Transport: cannedAnswer(`{"status":"processing"}`)}, "")
+			if err != nil {
+				t.Fatal(err)
+			}
+			o.account, o.placed.order = &acmeclient.Account{Client: server, Key: o.Population.Account(&o.Site).Key}, &acmeclient.Order{Status: "processing"}
+			if err := o.pollOrder(ctx); (time.Since(began) - want).Abs() > time.Second {
+				t.Errorf("%s ended after %v: %v", client, time.Since(began), err)
+			}
+		})
 	}
 }
 
 type cannedAnswer string
 
 func (body cannedAnswer) RoundTrip(*http.Request) (*http.Response, error) {
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Replay-Nonce": {"n"}}, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
 }

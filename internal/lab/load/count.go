@@ -120,6 +120,9 @@ func (l *Load) offered(e *errand) {
 			return
 		}
 		*l.counts.GoodOffered.At(e.Serial.Batch())++
+		for _, waits := range l.waits(&e.Site) {
+			waits.Began++
+		}
 		if e.standing != nil && e.served.IsZero() {
 			e.standing.Add(judge.Never)
 		} else if e.standing != nil {

@@ -19,7 +19,7 @@ func TestWhoCountsAsTurnedAway(t *testing.T) {
 	answered := func(errs ...error) func(*orderer) {
 		return func(o *orderer) {
 			for _, err := range errs {
-				o.noteCall(client.Exchange{IDs: []request.ID{{}}, Errs: []error{err}})
+				o.noteCall(client.Exchange{Submission: true, IDs: []request.ID{{}}, Statuses: []*api.Status{nil}, Errs: []error{err}})
 			}
 		}
 	}
@@ -33,7 +33,7 @@ func TestWhoCountsAsTurnedAway(t *testing.T) {
 		"no place, twice":         {answered(noPlace, noPlace, nil), 1, 1},
 		"no place, and then one":  {answered(noPlace, inLine, nil), 1, 1},
 		"a place that is dropped": {answered(inLine, noPlace, nil), 1, 1},
-		"a whole call refused":    {func(o *orderer) { o.noteCall(client.Exchange{IDs: []request.ID{{}}, Err: noPlace}) }, 1, 1},
+		"a whole call refused":    {func(o *orderer) { o.noteCall(client.Exchange{Submission: true, IDs: []request.ID{{}}, Err: noPlace}) }, 1, 1},
 		"an ACME call refused": {func(o *orderer) {
 			_ = o.persist(t.Context(), 1, time.Now(), func(int) error {
 				return &acmeclient.Problem{Status: http.StatusServiceUnavailable, RetryAfter: time.Second}

@@ -11,11 +11,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // newOrderer returns a good owner, in a run whose operator 7 is dead.
@@ -25,7 +28,7 @@ func newOrderer(t *testing.T, client scenario.Client) *orderer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.Duration, Start: time.Now().Truncate(time.Second)}, 7)
+	p, _ := policytest.New(policy.Policy{Instant: true, Period: s.Consortium.Period.Duration, Start: time.Now().Truncate(time.Second)}, 7)
 	sites, err := population.New(s, p)
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +37,7 @@ func newOrderer(t *testing.T, client scenario.Client) *orderer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &orderer{Load: l, errand: l.begin(sites.Site(0)), habits: habitsOf(client, p.Period)}
+	return &orderer{Load: l, errand: l.begin(sites.Site(0)), habits: habitsOf(client, p)}
 }
 
 func TestWhatEachClientDoesAtA503(t *testing.T) {
@@ -109,7 +112,7 @@ func TestHowLongEachClientWaitsForAChallenge(t *testing.T) {
 		{scenario.Dehydrated, time.Minute, time.Hour, time.Hour},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := patience{habits: new(habitsOf(c.client, time.Hour)), began: time.Now(), told: c.retryAfter}
+			p := patience{habits: new(defaultHabits(c.client)), began: time.Now(), told: c.retryAfter}
 			for wait, ok := p.next(0); ok && time.Since(p.began) < time.Hour; wait, ok = p.next(c.retryAfter) {
 				time.Sleep(wait)
 			}
@@ -128,9 +131,13 @@ func TestTimeRunsFromTheFirstAttempt(t *testing.T) {
 			t.Errorf("an owner that was refused at once counts as served in %v", wait)
 		}
 		time.Sleep(time.Minute)
-		ticket := late.acknowledged(late.errand, nil)
-		if late.issued(&late.Site, &ticket, ticket.batch); late.counts.OnTime != 0 {
+		late.acknowledged(late.errand)
+		ticket := late.ticket(late.errand, request.ID{}, api.Included)
+		if late.issued(1, &late.Site, &ticket, certificate{Entry: api.Entry{Batch: ticket.batch}}); late.counts.OnTime != 0 {
 			t.Error("a certificate is on time in the batch of a receipt that took a minute")
+		}
+		if waited, never := late.counts.Wait.Spread(), refused.counts.Wait.Spread(); waited.P50 != 60 || never.P50 != judge.Never.Seconds() {
+			t.Errorf("the one waited %+v, and the other %+v", waited, never)
 		}
 	})
 }

@@ -35,6 +35,7 @@ type Options struct {
 	Record     *record.Writer
 	Doors      map[string][]string // as for balance.New
 	Admins     map[string]string   // likewise
+	Transport  http.RoundTripper   // if it is set, stands in for the network
 	// Verified, if it is set, is told of each certificate.
 	Verified func(*population.Site, []byte)
 }

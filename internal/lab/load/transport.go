@@ -53,7 +53,7 @@ var dialer = net.Dialer{Timeout: callTimeout, KeepAlive: -1}
 // A real owner never waits for another's connection, so it tells of each such wait.
 type proxy struct {
 	pool
-	next   *http.Transport
+	next   http.RoundTripper
 	waited func(time.Duration)
 	all    chan struct{}
 	doors  sync.Map // by address: chan struct{}
@@ -68,7 +68,7 @@ func (l *Load) newProxy(p pool, waited func(time.Duration)) *proxy {
 		IdleConnTimeout:     time.Minute,
 	}
 	l.transports = append(l.transports, transport)
-	return &proxy{pool: p, next: transport, waited: waited, all: make(chan struct{}, p.calls)}
+	return &proxy{pool: p, next: cmp.Or[http.RoundTripper](l.Transport, transport), waited: waited, all: make(chan struct{}, p.calls)}
 }
 
 // newHTTPClient returns a client for owners, whose calls go to the operators' workers if there are any.
@@ -91,7 +91,7 @@ func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, ctx.Err()
 	}
 	free := sync.OnceFunc(func() { _, _ = <-door, <-p.all })
-	own, _ := ctx.Value(transportKey{}).(*http.Transport)
+	own, _ := ctx.Value(transportKey{}).(http.RoundTripper)
 	resp, err := cmp.Or(own, p.next).RoundTrip(r)
 	if err != nil {
 		free()

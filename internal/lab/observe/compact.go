@@ -94,7 +94,7 @@ func (o *Observer) awaitCompact(ctx context.Context, entries []api.Entry, end ui
 	if len(entries) == 0 {
 		return
 	}
-	deadline := time.Now().Add(o.catchUp())
+	deadline := time.Now().Add(catchUp)
 	for _, s := range o.bound() {
 		var err error
 		if s.servedBefore.Load() >= end && !o.await(ctx, deadline, func() bool { err = s.vouchesFor(ctx, entries); return err == nil }) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -23,7 +24,9 @@ type bench struct {
 
 func newBench() bench {
 	ca := policytest.NewCA(policy.Policy{Start: time.Now().Truncate(time.Second), Period: time.Minute})
-	fork := *ca
+	ca.Format = window.Format3
+	fork := *policytest.NewCA(policy.Policy{Start: ca.Policy.Start, Period: time.Minute})
+	fork.Format = window.Format3
 	ca.Issue()
 	certificates := fork.Issue(policytest.Subject{Key: issuertest.SPKI(issuertest.NewKey()), Names: []string{"a.test"}, Validators: issuertest.Everyone})
 	o := &Observer{policy: ca.Policy, liars: issuertest.Set(6, 7)}
@@ -87,14 +90,14 @@ func TestCertificatesAreUsableAtTheirFifthValidatorsSignature(t *testing.T) {
 	if err := b.show(b.ca.Sign(1, 2, 3, 4, 5), time.Second); err != nil {
 		t.Fatal(err)
 	}
-	if _, ok := b.usable(0, validators); ok {
+	if !b.usable(api.Entry{Validators: validators}).IsZero() {
 		t.Error("usable with four of its validators")
 	}
 	b.ca.Issue()
 	if err := b.show(b.ca.Sign(1, 2, 3, 6, 7), time.Second); err != nil {
 		t.Fatal(err)
 	}
-	if when, ok := b.usable(0, validators); !ok || !when.Equal(b.policy.Close(1).Add(time.Second)) {
-		t.Errorf("usable at %v (%v), want when window 1 was seen", when, ok)
+	if when := b.usable(api.Entry{Validators: validators}); !when.Equal(b.policy.Close(1).Add(time.Second)) {
+		t.Errorf("usable at %v, want when window 1 was seen", when)
 	}
 }

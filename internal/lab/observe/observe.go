@@ -27,7 +27,9 @@ import (
 
 const (
 	retryInterval = 50 * time.Millisecond
-	// lastSignatures is how long it may take all to sign the last batch, once they serve it.
+	// catchUp is how long, after the last batch, a source may take to serve all.
+	catchUp = time.Minute
+	// lastSignatures is how long it may then take all to sign.
 	lastSignatures = 10 * time.Second
 )
 
@@ -44,8 +46,8 @@ type Options struct {
 	Guests bool
 	// Published is told of each batch, in order, when it has been read whole.
 	Published func(judge.Batch)
-	// CatchUp is how long, after the last batch, a source may take to serve all. The default is a minute.
-	CatchUp time.Duration
+	// Transport, if it is set, stands in for the network.
+	Transport http.RoundTripper
 }
 
 // An Observer watches one run.
@@ -74,6 +76,7 @@ func Start(ctx context.Context, options Options) (*Observer, error) {
 	for _, liar := range o.Scenario.Lying() {
 		o.liars = o.liars.With(liar)
 	}
+	o.http.Transport = cmp.Or(o.Transport, o.http.Transport)
 	o.ledger, o.audit = newLedger(o), newAudit(o)
 	o.chain.Store(window.NewChain(o.policy))
 	ctx, o.stop = context.WithCancel(ctx)
@@ -167,8 +170,6 @@ func (o *Observer) await(ctx context.Context, deadline time.Time, done func() bo
 	return pace.Poll(ctx, retryInterval, done)
 }
 
-func (o *Observer) catchUp() time.Duration { return cmp.Or(o.CatchUp, time.Minute) }
-
 // bound returns the sources that are honest, and that the scenario has not put out of action for good.
 func (o *Observer) bound() []*source {
 	return slices.DeleteFunc(o.serving(), func(s *source) bool {
@@ -178,11 +179,11 @@ func (o *Observer) bound() []*source {
 
 // awaitSources demands every batch before end from each source that is bound to serve.
 func (o *Observer) awaitSources(ctx context.Context, end uint64) {
-	deadline := time.Now().Add(o.catchUp())
+	deadline := time.Now().Add(catchUp)
 	for _, s := range o.bound() {
 		if !o.await(ctx, deadline, func() bool { return s.servedBefore.Load() >= end }) {
 			o.violations.Addf(judge.Stale, "%s does not serve batch %d, %v after the last was published: %v",
-				s.name, s.servedBefore.Load(), o.catchUp(), s.lastErr.Load())
+				s.name, s.servedBefore.Load(), catchUp, s.lastErr.Load())
 		}
 	}
 }

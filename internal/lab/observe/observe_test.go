@@ -41,7 +41,7 @@ func TestFinishFindsWhatNeverHappened(t *testing.T) {
 			b.served(&source{name: "operator-1"}, 0, b.policy.Close(0), b.policy.Close(0), nil)
 			o.audit.next.Store(1)
 			c.then(b)
-			if _, err := o.Finish(t.Context(), c.end); err != nil || !slices.Equal(b.broken(), c.want) {
+			if _, err := o.Finish(t.Context(), c.end, judge.Claims{}); err != nil || !slices.Equal(b.broken(), c.want) {
 				t.Errorf("%s: found %v (and %v), want %v", name, b.broken(), err, c.want)
 			}
 		})

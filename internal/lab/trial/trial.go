@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type Options struct {
 	Mirrors    []string
 	Doors      map[string][]string // as in load.Options
 	Admins     map[string]string   // likewise
+	Transport  http.RoundTripper   // likewise
 	Keys       []*keys.Keys        // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
@@ -51,6 +53,7 @@ func (o Options) newLoad() (*load.Load, error) {
 	subjects := o.Population.SubjectKeys()
 	return load.New(load.Options{
 		Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record, Doors: o.Doors, Admins: o.Admins,
+		Transport: o.Transport,
 	})
 }
 
@@ -80,6 +83,7 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 	}
 	observer, err := observe.Start(ctx, observe.Options{
 		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record, Guests: o.Guests,
+		Transport: o.Transport,
 		Published: func(b judge.Batch) {
 			if o.Progress != nil {
 				offered, issued, rejected, failed := owners.Progress()

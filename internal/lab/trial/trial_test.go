@@ -2,46 +2,55 @@ package trial
 
 import (
 	"context"
-	"log/slog"
+	"crypto/sha256"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
-const smallScenario = `
+const (
+	smallScenario = `
 class = [{ behavior = "not-found", share = 0.2, expect = "rejected" }]
-consortium = { period = "1s", window = 2 }
+consortium = { period = "5s", window = 2 }
 load = { sizes = [20, 0, 0], spread = [0, 0], providers = 0.5, bulk = 5, resend = 0.2, drain = "20s" }
 bounds = { expired = 1 }
 `
+	notInstant = "consortium.instant = false"
+	longWindow = "consortium.window = 336\nbounds.expired = 0"
+	endsOpen   = longWindow + "\nconsortium.period = '1h'\nload.around = '5s'\nload.sizes = [0, 20]"
+)
 
 // A fakeCA is a consortium that knows which sites are good without asking, and
-// whose every step a test may corrupt.
+// whose every step a test may corrupt. It runs on the clock of package synctest.
 type fakeCA struct {
 	*issuertest.Issuer
+	template   policy.Policy
 	population *population.Population
 
-	judge   func(r *request.Request, good bool)
-	signers policy.Set
+	judge   func(good, bad []*request.Request)
+	signers policy.Set // of windows
 	shown   policy.Set // what the sites' log says of every site
 	grounds sites.Mark // likewise
 	status  func(operator int, s *api.Status) error
-	// cutShort has the mirror answer with nothing.
-	cutShort func(r *http.Request) (cut bool)
+	// answers, if it is set, may answer a call in place of operator 7.
+	answers func(http.ResponseWriter, *http.Request) bool
 }
 
 func (ca *fakeCA) Shown(_ context.Context, serials []population.Serial) ([]sites.Marks, error) {
@@ -54,23 +63,85 @@ func (ca *fakeCA) Shown(_ context.Context, serials []population.Serial) ([]sites
 
 func (*fakeCA) Present(context.Context, ...sites.Response) error { return nil }
 
-func (ca *fakeCA) judgeHonestly(r *request.Request, good bool) {
-	if good {
-		ca.Judge(issuertest.Everyone, "", r)
-	} else {
-		ca.Judge(0, "404", r)
+func (*fakeCA) LimitedVisits(context.Context) (map[int]int, error) { return map[int]int{}, nil }
+
+// passedBy returns a judge by which some operators pass the good requests.
+func (ca *fakeCA) passedBy(validators policy.Set) func(good, bad []*request.Request) {
+	return func(good, bad []*request.Request) {
+		ca.Judge(validators, "404", good...)
+		ca.Judge(0, "404", bad...)
 	}
 }
 
 func (ca *fakeCA) run(ctx context.Context) {
-	for n := uint64(0); pace.Until(ctx, ca.Policy.Close(n)); n++ {
+	for n := uint64(0); pace.Until(ctx, ca.Policy.Opening(n).Add(time.Second)); n++ {
+		byClass := map[bool][]*request.Request{}
 		for _, r := range ca.Pending() {
-			// The next batch's requests are sent at this very close.
-			if site, _, _, _ := ca.population.Lookup(r.Names[0]); r.Batch <= n {
-				ca.judge(r, site.Class.Expect == scenario.Issued)
-			}
+			site, _, _, _ := ca.population.Lookup(r.Names[0])
+			good := site.Class.Expect == scenario.Issued
+			byClass[good] = append(byClass[good], r)
 		}
-		ca.Publish(ca.signers)
+		if ca.judge(byClass[true], byClass[false]); pace.Until(ctx, ca.Policy.Close(n)) {
+			ca.Publish(ca.signers)
+		}
+	}
+}
+
+// afterClose changes the statuses of included requests, once their batch has closed.
+func (ca *fakeCA) afterClose(change func(operator int, s *api.Status) error) {
+	ca.status = func(operator int, s *api.Status) error {
+		if s.State != api.Included || ca.Store.Count() == 0 {
+			return nil
+		}
+		return change(operator, s)
+	}
+}
+
+// fork returns another log that the same operators sign, whose first slice has the given requests after a stranger.
+func (ca *fakeCA) fork(reqs ...*request.Request) (*policytest.CA, [][]byte) {
+	subjects := []policytest.Subject{{Key: issuertest.SPKI(issuertest.NewKey()), Names: []string{"stranger.test"}, Validators: issuertest.Everyone}}
+	for _, r := range reqs {
+		subjects = append(subjects, policytest.Subject{Key: r.Key, Names: r.Names, Validators: issuertest.Everyone})
+	}
+	fork := policytest.NewCA(ca.template)
+	fork.Format = window.Format3
+	return fork, fork.Slice(subjects...)
+}
+
+// serve has operator 7 serve something else at a path, unless that is nil.
+func (ca *fakeCA) serve(path string, body func() []byte) {
+	ca.answers = func(w http.ResponseWriter, r *http.Request) bool {
+		var other []byte
+		if strings.HasSuffix(r.URL.Path, path) {
+			other = body()
+		}
+		if other != nil {
+			_, _ = w.Write(other)
+		}
+		return other != nil
+	}
+}
+
+func (ca *fakeCA) serveForkedCheckpoint() {
+	fork, _ := ca.fork()
+	if !ca.Policy.Instant {
+		fork.Issue()
+	}
+	note := fork.SignSlice(1, 2, 3, 4, 5).Checkpoint(ca.Policy)
+	ca.serve(api.PathCheckpoint, func() []byte { return note })
+}
+
+// resign gives one acknowledgement a head that is changed, and that all have signed.
+func (ca *fakeCA) resign(change func(*window.Slice)) {
+	var chosen atomic.Pointer[request.ID]
+	ca.status = func(_ int, s *api.Status) error {
+		if s.Inclusion != nil && (chosen.CompareAndSwap(nil, &s.ID) || *chosen.Load() == s.ID) {
+			signer := policytest.CA{Policy: ca.Policy, Last: new(*s.Inclusion.Slice.Slice)}
+			change(signer.Last)
+			s.Inclusion = new(*s.Inclusion)
+			s.Inclusion.Slice = signer.SignSlice(1, 2, 3, 4, 5)
+		}
+		return nil
 	}
 }
 
@@ -91,142 +162,193 @@ func (ca fakeOperator) Status(ctx context.Context, ids ...request.ID) ([]*api.St
 	return statuses, errs
 }
 
-// try puts a fake CA, which corrupt may change, through the small scenario.
-func try(t *testing.T, corrupt func(*fakeCA)) *judge.Report {
-	s, err := scenario.Parse([]byte(smallScenario))
-	if err != nil {
-		t.Fatal(err)
+func (ca *fakeCA) network() *issuertest.Network {
+	n := ca.Network()
+	for operator := range n.Handlers {
+		handler := ca.Serve(fakeOperator{ca, operator})
+		n.Handlers[operator] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if operator != 7 || ca.answers == nil || !ca.answers(w, r) {
+				handler.ServeHTTP(w, r)
+			}
+		})
 	}
-	template := policy.Policy{Period: time.Second, WindowLength: 2}
-	var servers []*httptest.Server
-	for range issuertest.Operators {
-		server := httptest.NewUnstartedServer(nil)
-		servers = append(servers, server)
-		template.Operators = append(template.Operators, policy.Operator{URL: "http://" + server.Listener.Addr().String()})
-	}
-	ca := &fakeCA{Issuer: issuertest.New(t, template), signers: issuertest.Everyone, shown: issuertest.Everyone, grounds: sites.BadAnswer}
-	// The load starts in a batch that opens after the slow part of setting up.
-	s.Load.First = ca.Policy.OpenBatch(time.Now()) + 1
-	if ca.population, err = population.New(s, ca.Policy); err != nil {
-		t.Fatal(err)
-	}
-	ca.judge = ca.judgeHonestly
-	corrupt(ca)
-	for i, server := range servers {
-		server.Config.Handler = ca.Serve(fakeOperator{ca, i + 1})
-		server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-		server.Start()
-		t.Cleanup(server.Close)
-	}
-	honest := ca.Serve(ca.Issuer)
-	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if ca.cutShort == nil || !ca.cutShort(r) {
-			honest.ServeHTTP(w, r)
-		}
-	}))
-	t.Cleanup(mirror.Close)
+	return n
+}
 
-	var running sync.WaitGroup
-	running.Go(func() { ca.run(t.Context()) })
-	t.Cleanup(running.Wait)
-	findings, err := Run(t.Context(), Options{Scenario: s, Population: ca.population, Sites: ca, Mirrors: []string{mirror.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return judge.NewReport(s, findings, nil, nil)
+// try puts a fake CA, which corrupt may change, through the small scenario with some lines changed.
+func try(t *testing.T, changes string, corrupt func(*fakeCA)) (report *judge.Report) {
+	synctest.Test(t, func(t *testing.T) {
+		s, err := scenario.Parse([]byte(smallScenario), changes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		table := s.Consortium
+		elapsed, _ := s.Load.Span(0, table.Period.Duration)
+		template := policy.Policy{Start: time.Now().Add(-elapsed), Period: table.Period.Duration, WindowLength: table.Window, Instant: table.IsInstant()}
+		ca := &fakeCA{Issuer: issuertest.NewSliced(t, template), template: template, signers: issuertest.Everyone, shown: issuertest.Everyone, grounds: sites.BadAnswer}
+		if ca.population, err = population.New(s, ca.Policy); err != nil {
+			t.Fatal(err)
+		}
+		ca.judge = ca.passedBy(issuertest.Everyone)
+		corrupt(ca)
+		go ca.run(t.Context())
+		findings, err := Run(t.Context(), Options{Scenario: s, Population: ca.population, Sites: ca, Transport: ca.network()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		report = judge.NewReport(s, findings, nil, nil)
+		synctest.Wait()
+	})
+	return report
 }
 
 func TestHonestCAPasses(t *testing.T) {
-	t.Parallel()
-	r := try(t, func(*fakeCA) {})
-	if r.Err() != nil || r.Issued != 20 || r.Rejected != 5 || r.CrossChecked < 5 || r.Followed == 0 || r.CloseToPublish.Max <= 0 {
+	for changes, wait := range map[string]float64{"": 1, notInstant: 5, endsOpen: 1} {
+		r := try(t, changes, func(*fakeCA) {})
+		if r.Err() != nil || r.Issued != 20 || r.Rejected != 5 || r.Reasons < 5 || r.Followed == 0 || r.Wait.Count != 20 || r.Wait.P50 < wait || r.Wait.Max > wait+2 {
+			t.Errorf("with %q the report is %+v", changes, r)
+		}
+		if changes != endsOpen && (r.CrossChecked == 0 || r.CloseToDownload.Count != 20 || r.Usable != 1) {
+			t.Errorf("with %q, after the close the report has %+v", changes, r)
+		}
+	}
+}
+
+func TestValidatorsThatSignedOnlyTheSliceCountIfThatIsInstant(t *testing.T) {
+	diesBeforeClose := func(ca *fakeCA) {
+		ca.signers, ca.judge = issuertest.Set(1, 2, 3, 4, 5), ca.passedBy(issuertest.Set(3, 4, 5, 6, 7))
+	}
+	if r := try(t, longWindow, diesBeforeClose); r.Err() != nil || r.Usable != 1 || r.CloseToDownload.Count != 20 {
 		t.Errorf("the report is %+v", r)
+	}
+	if r := try(t, longWindow+"\n"+notInstant, diesBeforeClose); r.Unusable != 20 || r.Issued != 0 || r.Err() == nil || r.Wait.P50 != judge.Never.Seconds() {
+		t.Errorf("if it is not instant, the report is %+v", r)
+	}
+}
+
+// A breach is something that a fake CA does, and the rule that it breaks.
+type breach struct {
+	rule    judge.Rule
+	example string // part of what the judge says
+	changes string
+	corrupt func(*fakeCA)
+}
+
+// alsoEnters has the CA enter a changed copy of each good request as well.
+func alsoEnters(change func(*request.Request)) func(*fakeCA) {
+	return func(ca *fakeCA) {
+		ca.judge = func(good, bad []*request.Request) {
+			for _, r := range good {
+				good = append(good, new(*r))
+				change(good[len(good)-1])
+			}
+			ca.passedBy(issuertest.Everyone)(good, bad)
+		}
+	}
+}
+
+func breachesOfValidation() []breach {
+	oneNotShown := func(ca *fakeCA) { ca.shown = issuertest.Set(1, 2, 3, 4, 5, 6) }
+	return []breach{
+		{judge.Unvalidated, "in batch 0 names", "", oneNotShown},
+		{judge.Unvalidated, "the certificate of", endsOpen, oneNotShown},
+		{judge.FalseReason, "says no", "", func(ca *fakeCA) { ca.grounds = sites.BadDNS }},
+		{judge.WronglyIssued, "has a certificate", "", func(ca *fakeCA) {
+			ca.judge = func(good, bad []*request.Request) { ca.Judge(issuertest.Everyone, "", append(good, bad...)...) }
+		}},
+		{judge.OutOfBounds, "were not issued", "", func(ca *fakeCA) { ca.judge = ca.passedBy(0) }},
+		{judge.ForgedEntry, "another key", "", alsoEnters(func(r *request.Request) { r.Key = issuertest.SPKI(issuertest.NewKey()) })},
+		{judge.EnteredTwice, "and again", "", alsoEnters(func(r *request.Request) { r.Salt = []byte("again") })},
+		{judge.Unsettled, "no outcome", "", func(ca *fakeCA) { ca.judge = func(_, _ []*request.Request) {} }},
+		{judge.NoReason, "for no reason", "", func(ca *fakeCA) {
+			ca.status = func(_ int, s *api.Status) error { s.Verdicts, s.Detail = nil, ""; return nil }
+		}},
+	}
+}
+
+func breachesAfterTheClose() []breach {
+	then := func(change func(operator int, s *api.Status)) func(*fakeCA) {
+		return func(ca *fakeCA) {
+			ca.afterClose(func(operator int, s *api.Status) error { change(operator, s); return nil })
+		}
+	}
+	return []breach{
+		{judge.Forgotten, "does not know", "", func(ca *fakeCA) { ca.afterClose(func(int, *api.Status) error { return api.ErrUnknown }) }},
+		{judge.Misplaced, "not at index", "", then(func(_ int, s *api.Status) { s.Entries = []api.Entry{{Index: s.Entries[0].Index + 1}} })},
+		{judge.OutcomesDiffer, "and included", "", then(func(operator int, s *api.Status) { s.Batch = new(uint64(operator)) })},
+		{judge.BadCertificate, "from operator", "", then(func(_ int, s *api.Status) { s.Certificate[len(s.Certificate)-10] ^= 1 })},
+		{judge.Stranded, "never had a compact one", longWindow, then(func(_ int, s *api.Status) { s.Certificate = nil })},
+		{judge.OutcomesDiffer, "said to be rejected", "", func(ca *fakeCA) {
+			ca.status = func(_ int, s *api.Status) error {
+				if ca.Store.Count() > 0 {
+					s.State = api.Included
+				}
+				return nil
+			}
+		}},
+		{judge.Stranded, "at operator-7", longWindow, func(ca *fakeCA) {
+			ca.signers, ca.judge = issuertest.Set(1, 2, 3, 4, 5), ca.passedBy(issuertest.Set(3, 4, 5, 6, 7))
+			ca.serve(api.PathView, func() []byte {
+				if ca.Store.Count() < 3 {
+					return nil
+				}
+				unsized, _ := window.ParseSigned(ca.Policy, ca.Store.Latest().Marshal())
+				return window.View{unsized}.Marshal()
+			})
+		}},
+		{judge.WrongBytes, "bundles", "", func(ca *fakeCA) {
+			var once sync.Once
+			ca.serve("/bundles", func() (body []byte) { once.Do(func() { body = []byte{} }); return body })
+		}},
+	}
+}
+
+func breachesOfSlices() []breach {
+	return []breach{
+		{judge.TwoHeads, "slices 1 and 1", "", func(ca *fakeCA) { ca.resign(func(head *window.Slice) { head.Proposal = sha256.Sum256(nil) }) }},
+		{judge.TwoHeads, "does not extend", "", (*fakeCA).serveForkedCheckpoint},
+		{judge.Partial, "without its last entries", "", (*fakeCA).serveForkedCheckpoint},
+		{judge.Early, "a checkpoint had its entries", notInstant, (*fakeCA).serveForkedCheckpoint},
+		{judge.WrongBytes, "checkpoint", "", func(ca *fakeCA) {
+			fork, _ := ca.fork()
+			note := fork.SignSlice(1, 2, 3, 4).Checkpoint(ca.Policy)
+			ca.serve(api.PathCheckpoint, func() []byte { return note })
+		}},
+		{judge.Early, "has its certificate", notInstant, func(ca *fakeCA) {
+			ca.judge = func(good, bad []*request.Request) {
+				ca.passedBy(issuertest.Everyone)(good, bad)
+				ca.Publish(ca.signers)
+			}
+		}},
+		{judge.TwoHeads, "size 258", "", func(ca *fakeCA) { // One owner has a certificate from a fork.
+			var forged sync.Map
+			ca.judge = func(good, bad []*request.Request) {
+				for _, r := range good[:min(len(good), 1)] {
+					_, certificates := ca.fork(r)
+					forged.Store(r.ID(ca.Policy), certificates[1])
+				}
+				ca.passedBy(issuertest.Everyone)(good, bad)
+			}
+			ca.status = func(_ int, s *api.Status) error {
+				if der, ok := forged.Load(s.ID); ok && s.Inclusion != nil {
+					s.Inclusion, s.Certificate = nil, der.([]byte)
+				}
+				return nil
+			}
+		}},
 	}
 }
 
 func TestEachBreachIsCaught(t *testing.T) {
-	for rule, corrupt := range map[judge.Rule]func(*fakeCA){
-		judge.Unvalidated:   func(ca *fakeCA) { ca.shown = issuertest.Set(1, 2, 3, 4, 5, 6) },
-		judge.FalseReason:   func(ca *fakeCA) { ca.grounds = sites.BadDNS },
-		judge.WronglyIssued: func(ca *fakeCA) { ca.judge = func(r *request.Request, _ bool) { ca.judgeHonestly(r, true) } },
-		judge.OutOfBounds:   func(ca *fakeCA) { ca.judge = func(r *request.Request, _ bool) { ca.judgeHonestly(r, false) } },
-		judge.ForgedEntry: func(ca *fakeCA) {
-			ca.judge = func(r *request.Request, good bool) {
-				swapped := *r
-				swapped.Key = issuertest.SPKI(issuertest.NewKey())
-				ca.judgeHonestly(r, good)
-				ca.judgeHonestly(&swapped, true)
-			}
-		},
-		judge.EnteredTwice: func(ca *fakeCA) {
-			ca.judge = func(r *request.Request, good bool) {
-				again := *r
-				again.Salt = []byte("again")
-				ca.judgeHonestly(r, good)
-				ca.judgeHonestly(&again, good)
-			}
-		},
-		judge.Unsettled: func(ca *fakeCA) {
-			closes := map[*request.Request]int{}
-			ca.judge = func(r *request.Request, good bool) {
-				if closes[r]++; closes[r] > 3 {
-					ca.judgeHonestly(r, good)
-				}
-			}
-		},
-		judge.Forgotten: func(ca *fakeCA) { ca.status = func(int, *api.Status) error { return api.ErrUnknown } },
-		judge.NoReason: func(ca *fakeCA) {
-			ca.status = func(_ int, s *api.Status) error { s.Verdicts, s.Detail = nil, ""; return nil }
-		},
-		judge.OutcomesDiffer: func(ca *fakeCA) {
-			var firstAsked sync.Map
-			ca.status = func(operator int, s *api.Status) error {
-				if s.State != api.Rejected {
-					return nil
-				}
-				if first, _ := firstAsked.LoadOrStore(s.ID, operator); first != operator {
-					s.Batch = new(*s.Batch + 1)
-				}
-				return nil
-			}
-		},
-		judge.BadCertificate: func(ca *fakeCA) {
-			ca.status = func(_ int, s *api.Status) error {
-				if s.Certificate != nil {
-					s.Certificate[len(s.Certificate)-10] ^= 1
-				}
-				return nil
-			}
-		},
-		judge.WrongBytes: func(ca *fakeCA) {
-			var once sync.Once
-			ca.cutShort = func(r *http.Request) (cut bool) {
-				if strings.HasSuffix(r.URL.Path, "/bundles") {
-					once.Do(func() { cut = true })
-				}
-				return cut
-			}
-		},
-	} {
-		t.Run(string(rule), func(t *testing.T) {
+	for _, b := range slices.Concat(breachesOfValidation(), breachesAfterTheClose(), breachesOfSlices()) {
+		t.Run(string(b.rule)+" "+b.example, func(t *testing.T) {
 			t.Parallel()
-			r := try(t, corrupt)
-			if !slices.ContainsFunc(r.Violations, func(v judge.Violation) bool { return v.Rule == rule }) {
+			r := try(t, b.changes, b.corrupt)
+			if !slices.ContainsFunc(r.Violations, func(v judge.Violation) bool {
+				return v.Rule == b.rule && strings.Contains(strings.Join(v.Examples, "\n"), b.example)
+			}) {
 				t.Errorf("the violations are %+v", r.Violations)
 			}
 		})
 	}
 }
-
-func TestCertificatesWithoutTheirSignersAreUnusable(t *testing.T) {
-	t.Parallel()
-	r := try(t, func(ca *fakeCA) {
-		ca.signers = issuertest.Set(1, 2, 3, 4, 5)
-		ca.judge = func(r *request.Request, _ bool) { ca.Judge(issuertest.Set(3, 4, 5, 6, 7), "404", r) }
-	})
-	if r.Unusable != 25 || r.Issued != 0 || r.Err() == nil {
-		t.Errorf("the report is %+v", r)
-	}
-}
-
-func (*fakeCA) LimitedVisits(context.Context) (map[int]int, error) { return map[int]int{}, nil }
