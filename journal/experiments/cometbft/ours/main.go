@@ -1,5 +1,6 @@
 // Command ours is a node whose core is internal/protocol/agree. Standings and recovery are
 // a small copy of the rules in internal/protocol/node, which cannot run without lanes.
+// It builds against commit 7b43e8ed.
 package main
 
 import (
