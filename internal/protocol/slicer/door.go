@@ -138,6 +138,8 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 		}
 		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
 		switch t.known = t.known || !task.Items[i].Partial; {
+		case !t.known && (!t.isLogged() || d.isStranded(t, task.Batch)):
+			d.tell(t, Answer{Stage: Forgotten})
 		case !t.known || t.Stamp > task.Batch:
 			t.spent = true // The next batch may show more.
 			d.release(t)

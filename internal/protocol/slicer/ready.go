@@ -57,19 +57,20 @@ type Stage uint8
 
 // A request's answers come in this order, and end with one that is final. Any before that may be left out.
 const (
-	Sealed   Stage = 1 + iota // a seal has a quorum's yeses for it
-	Included                  // a quorum has signed a head that has its entry: the acknowledgement
-	Complete                  // a quorum of an entry's validators have signed, and peers have their signatures
-	Granted                   // it is a revocation, and a quorum has signed a head that has it
-	Rejected                  // it has no entry that stands, and this door can get it none
-	Stranded                  // its lifetime has ended with only short entries
+	Sealed    Stage = 1 + iota // a seal has a quorum's yeses for it
+	Included                   // a quorum has signed a head that has its entry: the acknowledgement
+	Complete                   // a quorum of an entry's validators have signed, and peers have their signatures
+	Granted                    // it is a revocation, and a quorum has signed a head that has it
+	Rejected                   // it has no entry that stands, and this door can get it none
+	Stranded                   // its lifetime has ended with only short entries
+	Forgotten                  // its lifetime has ended, and this door's index does not reach back to it: it may have an entry
 )
 
 // Final reports whether no answer follows.
 func (s Stage) Final() bool { return s >= Complete }
 
 func (s Stage) String() string {
-	return [...]string{"submitted", "sealed", "included", "complete", "granted", "rejected", "stranded"}[s]
+	return [...]string{"submitted", "sealed", "included", "complete", "granted", "rejected", "stranded", "forgotten"}[s]
 }
 
 // An Answer is news of a request that was given to [Core.Submit].

@@ -97,6 +97,17 @@ func TestNothingGrowsWithTheNumberOfSlices(t *testing.T) {
 	}
 }
 
+func TestARestartTakesUpOnlyTheHeadsThatAreStillOfUse(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	for range snapshotEvery + 1 {
+		c.op(1).issue()
+	}
+	c.op(2).crash()
+	if c.op(2).boot(); c.op(2).summary().Held.Heads > lateSlices+3 {
+		t.Errorf("it holds %+v", c.op(2).summary().Held)
+	}
+}
+
 func TestAnEmptyOperatorReplaysOnlyALifetimeAndCanTeachAnother(t *testing.T) {
 	c := newCast(t, policy.Policy{Instant: true, Period: 10 * time.Second}, 4)
 	var last Answer
@@ -150,7 +161,7 @@ func TestARequestIsNotRejectedByAnIndexWithAGap(t *testing.T) {
 	c.lose = func(_, to int, m *message.Message) bool { return to == 1 && m.Kind != message.SliceReply }
 	c.wait(8 * c.founding.Period)
 	c.lose = nil
-	c.expect(id, 2*c.founding.Period, Sealed)
+	c.expect(id, 2*c.founding.Period, Forgotten)
 	if entries := c.op(2).windows[0].Head().Size(); entries != 1 || c.op(1).leaps != 1 {
 		t.Errorf("batch 0 has %d entries, and the door has leapt %d times", entries, c.op(1).leaps)
 	}
@@ -182,14 +193,7 @@ func TestAHeadOfAPastBatchIsNoTarget(t *testing.T) {
 	head := *c.op(1).issue().Signed.Slice
 	c.passClose()
 	head.Number = c.op(1).summary().Applied + 1
-	forged := &window.SignedSlice{Slice: &head}
-	for operator := 2; operator <= 4; operator++ {
-		_, key := policytest.Keys(operator, 0).Signers()
-		signature, err := window.SignSlice(c.founding, &head, operator, key, c.clock)
-		c.check(err)
-		forged = forged.Merge(signature)
-	}
-	c.forge(4, 1, message.SliceSigned, forged)
+	c.forge(4, 1, message.SliceSigned, c.signedBy(head, 2, 3, 4))
 	c.op(1).issue()
 }
 

@@ -45,3 +45,33 @@ func TestOneThatSignsAgainMayValidateTheNextEntry(t *testing.T) {
 		t.Errorf("a second entry must do without %v", short.missing)
 	}
 }
+
+// Only five had passed the order when it was finalized, and one of them signs no more.
+func TestASixthPassMendsAShortEntry(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 5)
+	c.expect(id, 10*time.Second, Included)
+	c.op(6).refuses = request.Verdict{}
+	c.op(1).event(func(core *Core) { core.Passed(id, set(6)) })
+	answer := c.expect(id, 2*time.Second, Complete)
+	if c.op(1).certificate(answer); !answer.Entry.Validators.Has(6) {
+		t.Errorf("validated by %v", answer.Entry.Validators)
+	}
+}
+
+// The same, but the sixth passer answers three seconds after the others.
+func TestARepackWaitsForASlowSixthPasser(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(7).crash()
+	c.op(5).stalls = is[*Sign]
+	c.op(6).stalls = func(t Task) bool {
+		e, ok := t.(*Examine)
+		return ok && c.clock.Sub(e.Clock) < 3*time.Second
+	}
+	id := c.op(1).submit(c.order())
+	c.expect(id, 10*time.Second, Complete)
+	if entries, _ := c.op(1).find(id); len(entries) != 2 {
+		t.Errorf("it has the entries %v", entries)
+	}
+}

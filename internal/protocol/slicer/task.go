@@ -65,7 +65,7 @@ type Preparing struct {
 	Entries []Entry
 	Granted bool
 	// Partial says that the index lacks a batch which may have the request, as it can after a [Follow]
-	// or past the horizon. Unless an earlier answer was whole, the request is then neither packed nor rejected.
+	// or past the horizon. Unless an earlier answer was whole, the request is then [Forgotten].
 	Partial bool
 }
 

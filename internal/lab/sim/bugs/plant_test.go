@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 )
@@ -67,7 +66,7 @@ func plant(t *testing.T, b *bug) planted {
 func (p planted) simulate(flags []string) {
 	lab := p.build("build", "./cmd/lantern-lab")
 	sim := p.command("nice", slices.Concat([]string{lab, "sim", "--seeds", *seeds, "--workers", "4"}, flags)...)
-	p.report(p.expect(sim, `(?m)^seed \d+: .*`, "by the simulation"))
+	p.report(p.expect(sim, failedSeed, "by the simulation"))
 }
 
 // test gives each run a new process, and so new random seeds for maps and the scheduler.
@@ -77,7 +76,7 @@ func (p planted) test(pkg, name string) {
 	for i := range *runs {
 		test := p.command(program, "-test.short", "-test.failfast", "-test.timeout=3m", "-test.run=^"+name+"$")
 		test.Dir = filepath.Join(root, pkg)
-		caught = p.expect(test, `(?m)^(--- FAIL|panic:).*(\n.*)?`, fmt.Sprintf("in run %d of %d", i+1, *runs))
+		caught = p.expect(test, failedTest, fmt.Sprintf("in run %d of %d", i+1, *runs))
 	}
 	p.report(caught)
 }
@@ -96,8 +95,8 @@ func (p planted) build(verb string, args ...string) (program string) {
 // expect wants a command to fail, and to name a failure in that form.
 func (p planted) expect(cmd *exec.Cmd, failure, where string) (caught []byte) {
 	out, err := cmd.CombinedOutput()
-	if caught = regexp.MustCompile(failure).Find(out); err == nil || caught == nil {
-		p.Fatalf("%s is not caught %s; the output ends:\n%s", filepath.Base(p.Name()), where, out[max(0, len(out)-500):])
+	if caught = catchIn(out, err, failure); caught == nil {
+		p.Fatalf("%s is not caught %s (%v); the output ends:\n%s", filepath.Base(p.Name()), where, err, out[max(0, len(out)-500):])
 	}
 	return caught
 }

@@ -1,0 +1,72 @@
+package slicer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// report has an operator tell every door the same.
+func (a *actor) report(l message.Load, arrived int) {
+	loads := map[int]message.Load{}
+	for door := range a.newest.Members().All() {
+		loads[door] = l
+	}
+	a.event(func(c *Core) { c.SetLoad(Load{For: loads, Arrived: arrived}) })
+}
+
+func TestADoorHasTheRoomAndTheDiskOfAQuorum(t *testing.T) {
+	c := newCast(t, instant, 7)
+	for i, room := range []int{30, 60, 90, 120, 150, 1 << 28, 1 << 28} {
+		l := message.Load{Room: room, Disk: int64(room)}
+		l.Fit[0] = 2 * room
+		c.actors[i].report(l, 1000)
+	}
+	c.wait(time.Second)
+	c.op(1).report(message.Load{Room: 30, Disk: 30}, 1005) // The peers' room does not yet allow for these.
+	s := c.op(1).summary()
+	if names, fit := s.Credit(); names != 1030 || fit[0] != 1060 || s.DiskLeft() != 90 {
+		t.Errorf("the credit is %d and %v, and the disk %d", names, fit, s.DiskLeft())
+	}
+	for _, a := range c.actors[4:] {
+		a.crash()
+	}
+	s = c.op(1).summary()
+	if names, _ := s.Credit(); names != 0 || s.DiskLeft() != 30 {
+		t.Errorf("without a quorum the credit is %d, and the disk %d", names, s.DiskLeft())
+	}
+}
+
+func TestASummaryDescribesEachPeer(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(2).skew, c.op(3).refuses = 3*time.Second, request.Refusal(request.CAA, 0, "forbidden")
+	c.op(4).report(message.Load{Unable: true}, 0)
+	c.op(7).crash()
+	c.op(1).issue()
+	s := c.op(1).summary()
+	if s.Able() != set(1, 2, 3, 5, 6) || s.Peers[0].ClockOffset != 3*time.Second || s.Peers[0].Score != (Score{1, 0}) || s.Peers[1].Score != (Score{1, 1}) {
+		t.Errorf("%v are able, of %+v", s.Able(), s.Peers)
+	}
+}
+
+func TestOneThatPassesAndGivesNoYesIsDoubtedForAWhile(t *testing.T) {
+	c := newCast(t, hourly, 7)
+	c.op(5).refuses, c.op(6).refuses, c.op(7).stalls = notYet("not yet"), notYet("not yet"), is[*Examine]
+	blameless := c.op(1).submit(c.order())
+	if c.wait(5 * time.Second); c.op(1).summary().Doubted != 0 {
+		t.Errorf("three refused, and %v are doubted", c.op(1).summary().Doubted)
+	}
+	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 7)
+	if c.wait(5 * time.Second); c.op(1).summary().Doubted != set(7) {
+		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
+	}
+	c.op(1).event(func(core *Core) {
+		core.Withdraw(blameless)
+		core.Withdraw(id)
+	})
+	if c.wait(2 * renegedFor); c.op(1).summary().Doubted != 0 {
+		t.Errorf("%v are still doubted", c.op(1).summary().Doubted)
+	}
+}
