@@ -21,7 +21,7 @@ func (s *Script) FalseAnswers(turn int, encoded [][]byte) *api.StatusResponse {
 			continue
 		}
 		entry := api.Entry{Batch: slice.Batch, Index: slice.Size - 1, Validators: p.Members()}
-		answer.Results[i] = packer.Next(p, &api.Status{
+		answer.Results[i] = packer.Next(&api.Status{
 			ID: r.ID(p), State: api.Included, Batch: &entry.Batch, Entries: []api.Entry{entry}, Inclusion: &api.Inclusion{Entry: entry, Slice: slice},
 		}, nil)
 	}

@@ -126,7 +126,9 @@ func TestEachLieShowsInWhatPeersGet(t *testing.T) {
 		return len(signed) == 1 && signed[0].Root != b.ca.Last.Root
 	}
 	forges := func(b *bench) bool {
-		return slices.ContainsFunc(b.submitted, func(r *request.Request) bool { return isForged(r) && r.Verify(b.Policy()) == nil })
+		return slices.ContainsFunc(b.submitted, func(r *request.Request) bool {
+			return isForged(r) && request.NewVerifier(b.Policy()).Verify(r, r.ID(b.Policy())) == nil
+		})
 	}
 	for lie, shows := range map[scenario.Lie]func(*bench) bool{
 		scenario.AddEntry: func(b *bench) bool {
