@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
 	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(), newWorkerCommand(),
-		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newObservationsCommand(), newDowngradeCommand())
+		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newObservationsCommand())
 	return root
 }
 

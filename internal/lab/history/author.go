@@ -32,7 +32,7 @@ type Author struct {
 	Before mtc.Edge
 	// Lists are the outcome lists that an operator would keep, up to format 2. They are
 	// all empty: no request stands behind the entries.
-	Lists tally.History
+	Lists []*tally.List
 
 	edge mtc.Edge // at Window
 }
@@ -59,12 +59,12 @@ func (a *Author) NextRevoking(entries int, revoked *revocation.List) []bundle.Bu
 
 func (a *Author) closeWhole(number uint64, outline bundle.Outline) {
 	var previous mtc.Hash
-	if last := a.Lists.Last(); last != nil {
-		previous = last.Name
+	if a.Window != nil {
+		previous = a.Window.Outcomes
 	}
 	edge, head := a.Format.AppendBatch(a.edge, outline.Full, outline.Last)
-	list := tally.Empty(a.Policy, number, previous, edge)
-	kept := a.Lists[max(len(a.Lists)+1-tally.HistoryLength(a.Policy, list.Batch), 0):]
+	list := tally.NewList(a.Policy, tally.Header{Format: window.Format1, Batch: number, Previous: previous, Edge: edge}, nil)
+	kept := a.Lists[max(len(a.Lists)-int(number-tally.FirstKept(a.Policy, number)), 0):]
 	a.Lists = append(kept[:len(kept):len(kept)], list)
 	a.Window, a.edge = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name), edge
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
@@ -28,7 +29,15 @@ import (
 // A History is what an operator needs, beside the log, to carry on from it.
 type History struct {
 	Latest *window.Signed // nil if there are no batches
-	Lists  tally.History
+	Lists  []*tally.List
+}
+
+// Seed gives a data directory the last outcome lists. With those and the log, operators go on as after an upgrade.
+func (h *History) Seed(data string, p *policy.Policy) (err error) {
+	for _, list := range h.Lists {
+		err = errors.Join(err, archive.Write(filepath.Join(data, archive.Folder), p, list, nil))
+	}
+	return err
 }
 
 // Build writes a history, signed by all operators but an absent one, as a log store in dir.

@@ -26,7 +26,7 @@ func Reentered(dir string, log *logstore.Store, w *window.Window, from uint64) (
 
 // Reentered is the function of that name for an open archive, which then mends the damage that it meets.
 func (r *Reader) Reentered(w *window.Window, from uint64) (groups [][]uint64, unread []uint64, _ error) {
-	for n := from; n <= w.Number; n++ {
+	for n := from; n < end(w); n++ {
 		ids, err := r.enteredLate(n)
 		if errors.Is(err, ErrDamaged) {
 			r.Close()

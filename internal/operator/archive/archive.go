@@ -1,4 +1,4 @@
-// Package archive keeps the outcome of every request for [Retention] after it is
+// Package archive keeps every outcome of formats 1 and 2 for [Retention] after it is
 // published, and for as long as its batch is live, on disk, with the request itself
 // less its proof. Those and the log are all that an owner's answer is made from, and
 // they say which account can revoke an entry.
@@ -7,8 +7,7 @@
 // honest operator has checked: see thin.go. A live batch's list is kept, however
 // short the disk: without it, this operator and two liars could stop a revocation by account.
 //
-// It works beside the protocol, which never waits for it. It copies each list
-// from the write-ahead log, which is not pruned until it has, and fetches from
+// It copies the last lists from the write-ahead log that an earlier release left, and fetches from
 // peers the lists that it missed or that have gone bad. Nothing fetched is taken
 // on trust: a signed window names the list's header, the header names its pages,
 // and a page has each request's ID, which is a hash of the request. Only the names
@@ -70,7 +69,7 @@ type Options struct {
 	Dir    string // made if it is missing
 	Disk   disk.Disk
 	Log    Log
-	// Read returns a message from the write-ahead log, as wal.Log.Read does.
+	// Read returns the body of a message in an earlier release's write-ahead log, and fails as wal.Log.Read does.
 	Read func(name mtc.Hash) ([]byte, error)
 	// Peer returns a client whose calls go to that operator's [Archive.ServeHTTP].
 	Peer func(operator int) *http.Client
@@ -82,8 +81,8 @@ type Options struct {
 // An Archive is safe for concurrent use.
 type Archive struct {
 	Options
-	toCopy, toFetch, toMend chan struct{}                         // each wakes its loop
-	serving                 [policy.MaxOperator + 1]*rate.Limiter // of the bytes sent to each peer
+	toFetch, toMend chan struct{}                         // each wakes its loop
+	serving         [policy.MaxOperator + 1]*rate.Limiter // of the bytes sent to each peer
 
 	mu sync.Mutex
 	// The lists from floor to next-1 are held, but for the gaps. Until dated is
@@ -130,7 +129,7 @@ func Open(o Options) (*Archive, error) {
 	}
 	a := &Archive{
 		Options: o, gaps: map[uint64]*gap{}, badMarks: map[uint64]bool{},
-		toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1), toMend: make(chan struct{}, 1),
+		toFetch: make(chan struct{}, 1), toMend: make(chan struct{}, 1),
 	}
 	for peer := range a.serving {
 		a.serving[peer] = rate.NewLimiter(servingRate, maxSection)
@@ -153,11 +152,30 @@ func batchesIn(dir string) (batches []uint64, _ error) {
 	return batches, err
 }
 
-// Needs returns the first batch that the write-ahead log must keep for the archive.
-func (a *Archive) Needs() uint64 {
+// end returns the first batch that has no list, as far as a window shows.
+func end(w *window.Window) uint64 {
+	if w.Format == window.Format3 {
+		return w.Boundary3
+	}
+	return w.Number + 1
+}
+
+// Copied reports whether the archive has taken all that it can from the write-ahead log.
+func (a *Archive) Copied() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return tally.FirstParcel(a.newest(), a.next)
+	latest := a.Log.Latest()
+	return latest == nil || a.next >= end(latest.Window)
+}
+
+// Header returns that of list n, unchecked, if it is on the disk. It needs no Run.
+func (a *Archive) Header(n uint64) ([]byte, error) {
+	f, err := openFile(a.Dir, n)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.section(headerSection)
 }
 
 // Missing returns how many lists are still to be fetched.
@@ -200,7 +218,6 @@ func (a *Archive) holds(n uint64) error {
 	case n < a.floor && a.dated:
 		return ErrGone
 	case n < a.floor || n >= a.next:
-		wake(a.toCopy)
 		return ErrNotYet
 	case g == nil:
 		return nil

@@ -249,7 +249,6 @@ func (a *Archive) statusOf(n uint64) int {
 	case n < a.floor && a.dated, g != nil && !g.damaged:
 		return http.StatusNotFound
 	case n < a.floor, n >= a.next, g != nil:
-		wake(a.toCopy)
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusOK

@@ -42,8 +42,7 @@ func (r *Reader) Close() {
 	clear(r.files)
 }
 
-// Find returns a request, less its proof, and all its outcomes in order. Every
-// batch in which it could have had one must have been published. It returns none
+// Find returns a request, less its proof, and all its outcomes in order. It returns none
 // only if the request was in no batch, and fails with ErrNotYet, ErrGone or ErrUnsure if the
 // archive cannot tell, or with ErrLapsed. The request is nil if it failed, and was not kept.
 func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
@@ -56,7 +55,7 @@ func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 		return nil, nil, ErrLapsed
 	}
 	var doubt error
-	for n := id.Batch(); n < id.Batch()+p.At(id.Batch()).Lifetime; n++ {
+	for n := id.Batch(); n < min(id.Batch()+p.At(id.Batch()).Lifetime, r.end()); n++ {
 		f, err := r.open(n)
 		if err == nil && f.thin {
 			err = r.archive.failedToReadMarks(n, findMark(r.archive.Dir, n, id))
@@ -70,6 +69,14 @@ func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	return nil, nil, doubt
 }
 
+func (r *Reader) end() uint64 {
+	latest := r.archive.Log.Latest()
+	if latest == nil {
+		return 0
+	}
+	return end(latest.Window)
+}
+
 // isThin reports whether list n is held, and may leave out requests that wait or have lapsed.
 func (r *Reader) isThin(n uint64) bool {
 	f, err := r.open(n)
@@ -79,7 +86,7 @@ func (r *Reader) isThin(n uint64) bool {
 // FindThrough is Find in the batches up to one that has been published, but never fails with ErrLapsed or ErrUnsure.
 func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request, results []Result, _ error) {
 	var doubt error // why an earlier list could not be searched
-	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.newest(), id)); n++ {
+	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.newest(), id)) && n < r.end(); n++ {
 		if len(results) == 0 && n >= id.Batch()+r.archive.newest().At(id.Batch()).Lifetime && !r.isThin(n-1) {
 			return nil, nil, doubt
 		}

@@ -31,33 +31,27 @@ func (a *Archive) Run(ctx context.Context) error {
 	return loops.Wait()
 }
 
-// follow copies each list from the write-ahead log once it is published.
+// follow copies each list from the write-ahead log, and drops each in its time.
 func (a *Archive) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, again := a.Log.Changed(), (<-chan time.Time)(nil)
 		if latest := a.Log.Latest(); latest != nil {
 			a.expire(latest.Number)
-			if a.copyUpTo(ctx, latest.Number) != nil {
+			if a.copyUpTo(ctx, end(latest.Window)) != nil {
 				again = time.After(retryPause)
 			}
 		}
 		select {
 		case <-changed:
-			// The last signatures, the mirrors and the batch's owners go first.
-			select {
-			case <-time.After(min(a.Policy.Period/8, 10*time.Second)):
-			case <-a.toCopy:
-			case <-ctx.Done():
-			}
 		case <-again:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// copyUpTo leaves each list up to the latest either held or a gap.
-func (a *Archive) copyUpTo(ctx context.Context, latest uint64) error {
-	for n := a.next; n <= latest; n++ { // Only this goroutine changes next.
+// copyUpTo leaves each list before the end either held or a gap.
+func (a *Archive) copyUpTo(ctx context.Context, end uint64) error {
+	for n := a.next; n < end; n++ { // Only this goroutine changes next.
 		held, err := a.copy(ctx, n)
 		if err != nil {
 			return err

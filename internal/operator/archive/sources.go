@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
@@ -30,17 +29,8 @@ type working struct {
 	buffer   piece
 }
 
-func (s *working) body(name mtc.Hash) ([]byte, error) {
-	raw, err := s.read(name)
-	if err != nil {
-		return nil, err
-	}
-	_, body, err := message.Split(raw)
-	return body, err
-}
-
 func (s *working) header(name mtc.Hash) (*tally.Header, error) {
-	body, err := s.body(name)
+	body, err := s.read(name)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +38,7 @@ func (s *working) header(name mtc.Hash) (*tally.Header, error) {
 }
 
 func (s *working) piece(_ int, name mtc.Hash, t thrift) (*piece, error) {
-	body, err := s.body(name)
+	body, err := s.read(name)
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +71,11 @@ func (s *working) piece(_ int, name mtc.Hash, t thrift) (*piece, error) {
 
 func (s *working) request(o tally.Outcome) (*request.Request, error) {
 	if o.Parcel != s.parcel {
-		body, err := s.body(o.Parcel)
+		body, err := s.read(o.Parcel)
 		if err != nil {
 			return nil, err
 		}
-		if s.requests, err = lane.Requests(s.policy, body); err != nil {
+		if s.requests, err = lane.ParseParcel(body); err != nil {
 			return nil, err
 		}
 		s.parcel = o.Parcel

@@ -3,12 +3,14 @@ package archive
 import (
 	"encoding/binary"
 	"math/bits"
+	"os"
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // failedRoom is the bytes of failed requests after which a list keeps no more of them. They
@@ -133,8 +135,24 @@ func (w *writer) finish(dir string) error {
 		names.Hashes(w.names)
 		w.section(names)
 	}
-	if err := w.install(pathOf(dir, w.batch)); err != nil || !w.sparing() {
+	return w.install(pathOf(dir, w.batch))
+}
+
+// Write stores a made-up list in an archive's folder. requests has that of each outcome, in order.
+func Write(dir string, p *policy.Policy, list *tally.List, requests []*request.Request) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return nameSpare(w.disk, dir, w.batch)
+	w := newWriter(p, nil, dir, &list.Header)
+	defer w.close()
+	for number, page := range list.Pages {
+		whole := &piece{page: page}
+		for line := range page.Len() {
+			r := *requests[number*tally.PageSize+line]
+			r.Proof = nil
+			whole.keep(line, r.Append(nil), hasFailed(p, page.Outcome(line)))
+		}
+		w.add(whole)
+	}
+	return w.finish(dir)
 }

@@ -1,11 +1,9 @@
 package lane
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"unique"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -20,10 +18,6 @@ const (
 	MaxHolds    = 128
 	MaxVerdicts = 8192 // of yes, and of no
 )
-
-// maxRecords is the most records in a lane. An operator writes at most ten a
-// second when the period is long, so they last it over seven hours.
-const maxRecords = 1 << 18
 
 // A Record is one link of a lane.
 type Record struct {
@@ -42,12 +36,11 @@ type Record struct {
 	Amendment   []byte            // encoded, for the tally to take; not in format 1
 
 	// Checked dates every yes of the record, in Unix seconds: none rests on an older
-	// CAA check. Zero stands for the opening of the oldest request's batch t.
+	// CAA check. Zero stands for the opening of each request's batch.
 	Checked int64
 
-	// Head is the signed part, and what a receipt quotes. It commits to all the
-	// fields above. Sign and ParseRecord set it, and Name, its hash.
-	Head request.Hold
+	// Head commits to all the fields above. Sign and ParseRecord set it, and Name, its hash.
+	Head Head
 	Name mtc.Hash
 }
 
@@ -103,10 +96,15 @@ func (c *Record) Sign(p *policy.Policy, sign func(message []byte) []byte) []byte
 // setHead derives Head and Name from the unsigned encoding, and returns the
 // message that the author signs.
 func (c *Record) setHead(p *policy.Policy, unsigned []byte) []byte {
-	c.Head = request.Hold{Operator: c.Operator, Batch: c.Batch, Rest: sha256.Sum256(unsigned)}
+	const version = 1
+	w := wire.Writer{version, byte(c.Operator)}
+	w.U64(c.Batch)
+	w.U16(len(c.Holds))
 	for _, h := range c.Holds {
-		c.Head.Parcels = append(c.Head.Parcels, h.Name)
+		w.Hash(h.Name)
 	}
+	w.Hash(sha256.Sum256(unsigned))
+	c.Head = Head{batch: c.Batch, unsigned: w}
 	message := c.Head.Message(p)
 	c.Name = sha256.Sum256(message)
 	return message
@@ -144,7 +142,7 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 		if !c.Format1 {
 			size = r.U16()
 		}
-		cosignature := ReadCosignature(r, size)
+		cosignature := readCosignature(r, size)
 		if c.Cosignature = &cosignature; cosignature.Operator != c.Operator {
 			r.Fail("another operator's signature on a window")
 		}
@@ -163,49 +161,26 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 	return c, nil
 }
 
-// date returns the date of the record's yeses.
-func (c *Record) date(p *policy.Policy) int64 {
-	if c.Checked != 0 || len(c.Yes) == 0 {
-		return c.Checked
-	}
-	oldest := slices.MinFunc(c.Yes, func(a, b request.ID) int { return cmp.Compare(a.Batch(), b.Batch()) })
-	return p.Opening(oldest.Batch()).Unix()
+// A Head is the signed part of a record.
+type Head struct {
+	batch     uint64
+	unsigned  wire.Writer
+	Signature []byte
 }
 
-// Load returns how much of its lane's cap the record takes.
-func (c *Record) Load() Load {
-	load := Load{Records: 1, Stated: uint64(4 + len(c.Holds) + len(c.Yes) + len(c.No)), Details: uint64(len(c.Amendment))}
-	if c.Cosignature != nil {
-		load.Stated += 32
+// Message returns the bytes that the author signed.
+func (h *Head) Message(p *policy.Policy) []byte {
+	if p = p.At(h.batch); p.Revision() > 0 {
+		inForce := p.RevisionHash()
+		return p.Message("amended lane", append(inForce[:], h.unsigned...))
 	}
-	for _, h := range c.Holds {
-		load.Held += uint64(max(h.Cost, 1))
-	}
-	for _, no := range c.No {
-		load.Details += uint64(len(no.Detail))
-	}
-	return load
+	return p.Message("lane", h.unsigned)
 }
 
-// A Load measures a lane, or part of one, against the cap.
-type Load struct {
-	Records uint64
-	Held    uint64 // the cost of the parcels that it names
-	Stated  uint64 // its verdicts, and a little for each record
-	Details uint64 // the bytes of its noes' details, and of amendments
-}
-
-func (l Load) Plus(m Load) Load {
-	return Load{l.Records + m.Records, l.Held + m.Held, l.Stated + m.Stated, l.Details + m.Details}
-}
-
-// overhead is the room for a lane's records themselves, beside their verdicts.
-const overhead = 4 * maxRecords
-
-// Fits reports whether a lane of this load is within the cap of the policy in force for it. The room for
-// verdicts is for two on each request of a full batch and of both liars' lanes.
-func (l Load) Fits(p *policy.Policy) bool {
-	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+overhead && l.Details <= 128*p.Capacity+overhead
+// An Objection is one operator's no.
+type Objection struct {
+	Operator int
+	request.Verdict
 }
 
 // WriteNo encodes a verdict of no, whose detail must be [request.Printable].
@@ -227,8 +202,7 @@ func ReadNo(r *wire.Reader) request.Verdict {
 	return v
 }
 
-// ReadCosignature decodes an operator's signature on a window.
-func ReadCosignature(r *wire.Reader, size int) window.Signature {
+func readCosignature(r *wire.Reader, size int) window.Signature {
 	s, err := window.ParseSignature(r.Raw(size))
 	if err != nil {
 		r.Fail("%w", err)

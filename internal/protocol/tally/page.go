@@ -31,15 +31,14 @@ type Outcome struct {
 	Position    int
 	Entry       uint64 // if included, its place in the batch
 	Finding
-
-	abridged *Page // that lacks the finding, if one does: see [Outcome.Whole]
 }
 
-// Lapsed reports whether the request was rejected for want of verdicts, and not
-// because f+1 operators said no.
-func (o Outcome) Lapsed(p *policy.Policy) bool {
-	return o.State == Rejected && len(o.No) <= p.Faults() && !o.Barred(p.Quorum)
-}
+// Barred reports whether the request was rejected although a quorum said yes.
+func (o Outcome) Barred(quorum int) bool { return o.State == Rejected && o.Yes.Len() >= quorum }
+
+// Stranded reports whether the line only keeps in view an earlier entry that was short of
+// signers. Its Yes is that entry's validators.
+func (o Outcome) Stranded() bool { return o.State == Waiting && !o.FirstChance }
 
 // A Finding is the operators' verdicts on a request. For an included one, Yes
 // is its entry's validators.
@@ -58,9 +57,12 @@ func (f Finding) append(w wire.Writer) wire.Writer {
 	return w
 }
 
-// pageSize is the number of outcomes in a page. The longest reasons from the
+// PageSize is the number of outcomes in a page. The longest reasons from the
 // most operators still fit one message.
-const pageSize = 512
+const PageSize = 512
+
+// keysPerPage is for the pages with no lines that end a list, and have the keys that its batch listed.
+const keysPerPage = 1 << 15
 
 // The layout of a line. Lines have one size, so any can be read in place.
 const (
@@ -77,30 +79,28 @@ const (
 // fetched. Its lines point into tables of its distinct parcels and findings.
 type Page struct {
 	Name mtc.Hash
-	Body []byte // nil once it is abridged
+	Body []byte
 
 	parcels  []mtc.Hash
 	findings []Finding
 	lines    []byte
-	keys     []mtc.Hash // see addKeys
 }
 
-// encodePage encodes outcomes first to end-1. lines is an empty buffer.
-func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome, lines wire.Writer) *Page {
+// NewPage returns the page that has the given outcomes, of which there are at most PageSize.
+func NewPage(p *policy.Policy, outcomes []Outcome) *Page {
 	page := &Page{}
 	parcels, findings := map[mtc.Hash]int{}, map[string]int{}
-	var table, finding wire.Writer
+	var table, finding, lines wire.Writer
 	var parcel, found int // a line mostly has those of the line before
-	for i := first; i < end; i++ {
-		o := outcome(i)
+	for i, o := range outcomes {
 		var ok bool
-		if i == first || o.Parcel != page.parcels[parcel] {
+		if i == 0 || o.Parcel != page.parcels[parcel] {
 			if parcel, ok = parcels[o.Parcel]; !ok {
 				parcel = len(page.parcels)
 				parcels[o.Parcel], page.parcels = parcel, append(page.parcels, o.Parcel)
 			}
 		}
-		if i == first || o.Yes != page.findings[found].Yes || !slices.Equal(o.No, page.findings[found].No) {
+		if i == 0 || o.Yes != page.findings[found].Yes || !slices.Equal(o.No, page.findings[found].No) {
 			finding = o.append(finding[:0])
 			if found, ok = findings[string(finding)]; !ok {
 				found = len(page.findings)
@@ -120,7 +120,7 @@ func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome, lin
 	w.Hashes(page.parcels)
 	w.U32(len(page.findings))
 	w.Raw(table)
-	w.U32(end - first)
+	w.U32(len(outcomes))
 	w.Raw(lines)
 	page.Name, page.Body, page.lines = wire.Name(p, "outcome page", w), w, w[len(w)-len(lines):]
 	return page
@@ -129,8 +129,8 @@ func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome, lin
 // ParsePage decodes a page. It keeps body.
 func ParsePage(p *policy.Policy, body []byte) (*Page, error) {
 	r := wire.NewReader(body)
-	page := &Page{Name: wire.Name(p, "outcome page", body), Body: body, parcels: r.Hashes(pageSize)}
-	page.findings = make([]Finding, r.Count(pageSize))
+	page := &Page{Name: wire.Name(p, "outcome page", body), Body: body, parcels: r.Hashes(PageSize)}
+	page.findings = make([]Finding, r.Count(PageSize))
 	for i := range page.findings {
 		f := &page.findings[i]
 		f.Yes = policy.Set(r.U64())
@@ -138,15 +138,15 @@ func ParsePage(p *policy.Policy, body []byte) (*Page, error) {
 			f.No = append(f.No, lane.Objection{Operator: r.Operator(p), Verdict: lane.ReadNo(r)})
 		}
 	}
-	page.lines = r.Raw(r.Count(pageSize) * lineSize)
-	for i := range page.len() {
+	page.lines = r.Raw(r.Count(PageSize) * lineSize)
+	for i := range page.Len() {
 		line := page.line(i)
 		if State(line[atState]) > Revoked || u16(line, atParcel) >= len(page.parcels) || u16(line, atFinding) >= len(page.findings) {
 			r.Fail("line %d is out of range", i)
 		}
 	}
 	if len(page.lines) == 0 && r.More() {
-		page.keys = r.Hashes(keysPerPage)
+		r.Hashes(keysPerPage)
 	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("outcome page: %w", err)
@@ -156,23 +156,21 @@ func ParsePage(p *policy.Policy, body []byte) (*Page, error) {
 
 func u16(line []byte, at int) int { return int(binary.BigEndian.Uint16(line[at:])) }
 
-func (g *Page) len() int          { return len(g.lines) / lineSize }
+// Len returns the number of outcomes in the page.
+func (g *Page) Len() int { return len(g.lines) / lineSize }
+
 func (g *Page) line(i int) []byte { return g.lines[i*lineSize:][:lineSize] }
 
-func (g *Page) outcome(i int) Outcome {
+// Outcome returns the page's i'th outcome.
+func (g *Page) Outcome(i int) Outcome {
 	line := g.line(i)
-	o := Outcome{
+	return Outcome{
 		ID:          request.ID(line),
 		State:       State(line[atState]),
 		FirstChance: line[atFirstChance] != 0,
 		Parcel:      g.parcels[u16(line, atParcel)],
 		Position:    u16(line, atPosition),
 		Entry:       uint64(binary.BigEndian.Uint32(line[atEntry:])),
+		Finding:     g.findings[u16(line, atFinding)],
 	}
-	if place := u16(line, atFinding); place == onDisk {
-		o.abridged = g
-	} else {
-		o.Finding = g.findings[place]
-	}
-	return o
 }

@@ -1,14 +1,14 @@
-// Package lanetest makes parcels, records and reports for tests.
+// Package lanetest makes requests and parcels for tests.
 package lanetest
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
-	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
-	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -20,37 +20,17 @@ func Request(batch uint64, serial int) *request.Request {
 	}
 }
 
-// Parcel returns the encoding of a parcel from operator 1.
-func Parcel(batch uint64, stamp int, requests ...*request.Request) []byte {
-	body, _ := lane.Pack(1, batch, time.UnixMicro(int64(stamp)), requests)
-	return body
-}
-
-// Parse decodes a parcel that is known to be well formed.
-func Parse(p *policy.Policy, body []byte) *lane.Parcel {
-	parcel, _, err := lane.ParseParcel(p, body)
-	if err != nil {
-		panic(err)
+// Parcel returns the encoding of a parcel from operator 1, and a name to store it by.
+func Parcel(batch uint64, requests ...*request.Request) (name mtc.Hash, body []byte) {
+	w := wire.Writer{1}
+	w.U64(batch)
+	w.U64(0)
+	w.U32(len(requests))
+	for _, r := range requests {
+		w.Bytes(r.Append(nil))
 	}
-	return parcel
+	return sha256.Sum256(w), w
 }
 
 // Unsigned stands in for a signer where no signature is checked.
 func Unsigned([]byte) []byte { return make([]byte, ed25519.SignatureSize) }
-
-// Record signs c as the record after parent, or as a lane's first if that is nil.
-func Record(p *policy.Policy, parent *lane.Record, c lane.Record) *lane.Record {
-	if parent != nil {
-		c.Operator, c.Batch, c.Seq, c.Parent = parent.Operator, parent.Batch, parent.Seq+1, parent.Name
-	}
-	c.Sign(p, Unsigned)
-	return &c
-}
-
-// Cut returns one report for each operator given, each with no tips.
-func Cut(batch uint64, operators ...int) (cut lane.Cut) {
-	for _, operator := range operators {
-		cut = append(cut, &lane.Report{Operator: operator, Batch: batch, Signature: Unsigned(nil)})
-	}
-	return cut
-}
