@@ -29,7 +29,7 @@ const (
 	MaxNames     = 100
 	MaxNameSize  = 253
 	MaxKeySize   = 4 << 10 // the account key, and the subject key
-	MaxSaltSize  = 64
+	MaxSaltSize  = 192 // an ACME order's has 57 bytes, and then what it replaces
 	MaxProofSize = 32 << 10
 
 	// MaxSize is the size of the largest encoded request.

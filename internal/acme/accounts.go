@@ -152,9 +152,7 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
 	}
-	out := c.showAccount(status, &a)
-	out.late = min(c.late, time.Until(c.deadline))
-	return out, a.Allows(thumbprint)
+	return c.paced(c.showAccount(status, &a)), a.Allows(thumbprint)
 }
 
 type registration struct {

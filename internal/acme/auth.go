@@ -31,7 +31,8 @@ type call struct {
 	base string
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
-	late     time.Duration // for the response of a call that starts something out of turn
+	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
+	outOfTurn bool
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET
@@ -378,11 +379,21 @@ func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 			return nil, err
 		}
 		o, err = s.Orders.Store.Order(id)
+	case err == nil && s.lacksStamp(r.Context(), o) && s.limits.seek(r) == nil:
+		if found, err := s.Orders.Seek(r.Context(), id); err == nil && found.Stamped { // Otherwise it ends with its lifetime.
+			s.limits.found(r)
+			o = found
+		}
 	}
 	if err == nil && s.isGone(r.Context(), o) {
 		return nil, order.ErrUnknown
 	}
 	return o, err
+}
+
+// lacksStamp reports whether an order may have ended by a stamp that this operator, which has not endorsed it, does not know.
+func (s *Server) lacksStamp(ctx context.Context, o *order.Order) bool {
+	return o.IsFinalized() && !o.Stamped && len(o.Unsent) == 0 && s.published() > o.Batch+1 && s.outcome(ctx, o) == outcome{}
 }
 
 // isGone reports whether an order has ended, and has no failure to show. One that was told
@@ -394,8 +405,7 @@ func (s *Server) isGone(ctx context.Context, o *order.Order) bool {
 	if o.Batch < s.Orders.OldestKept() {
 		return true
 	}
-	_, failure, _ := s.outcome(ctx, o)
-	return failure == nil
+	return s.outcome(ctx, o).failure == nil
 }
 
 // decode reads the payload, which must be a JSON object. Unknown fields are

@@ -16,47 +16,97 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// certificate serves an order's chain (section 7.4.2), in the compact form. It links
-// to the standalone form only if that can be had, since some clients fetch every link.
+// certificate serves an order's chain (section 7.4.2). That has the standalone form if its batch is instant and the
+// order is not for the compact one. `alternate` links only to what exists, since some clients fetch every such link.
 func (s *Server) certificate(c *call, o *order.Order) (response, error) {
-	issued, err := s.awaitCertificate(c, o)
+	f, err := s.awaitCertificate(c, o)
 	if err != nil {
 		return response{}, err
 	}
-	out := response{body: s.chainOf(issued.Certificate)}
-	if _, ok := s.standaloneBatch(issued); ok {
-		out.alternate = c.base + pathCertificate + o.ID.String() + pathStandalone
+	if f.standalone != nil && (f.compact == nil || f.instant && !o.Wishes().Compact) {
+		return s.showStandalone(c, o, f), nil
 	}
-	return out, nil
+	return s.showCompact(c, o, f), nil
 }
 
 // standalone serves the form that verifies with the policy alone.
 func (s *Server) standalone(c *call, o *order.Order) (response, error) {
-	issued, err := s.awaitCertificate(c, o)
-	if err != nil {
+	switch f, err := s.awaitCertificate(c, o); {
+	case err != nil:
 		return response{}, err
-	}
-	batch, ok := s.standaloneBatch(issued)
-	if !ok {
+	case f.standalone == nil:
 		return response{}, notFound("the certificate has no standalone form, or none yet")
+	default:
+		return s.showStandalone(c, o, f), nil
 	}
-	signed, err := s.Log.Window(batch)
-	if err != nil {
+}
+
+// compact serves the form that verifies with a view, or says when to come back for it.
+func (s *Server) compact(c *call, o *order.Order) (response, error) {
+	switch f, err := s.awaitCertificate(c, o); {
+	case err != nil:
 		return response{}, err
+	case f.compact == nil:
+		return response{status: http.StatusAccepted, retryAfter: s.untilTurn(s.room.turn(s.published(), o.ID))}, nil
+	default:
+		return s.showCompact(c, o, f), nil
 	}
-	der, err := s.standaloneIn(signed, issued.Certificate)
-	return response{body: s.chainOf(der), alternate: c.base + pathCertificate + o.ID.String()}, err
+}
+
+func (s *Server) showStandalone(c *call, o *order.Order, f forms) response {
+	out := response{body: s.chainOf(f.standalone), optional: c.base + pathCertificate + o.ID.String() + pathCompact}
+	if f.compact != nil {
+		out.alternate = out.optional
+	}
+	return out
+}
+
+func (s *Server) showCompact(c *call, o *order.Order, f forms) response {
+	out := response{body: s.chainOf(f.compact)}
+	if f.standalone != nil {
+		out.alternate = c.base + pathCertificate + o.ID.String() + pathStandalone
+	}
+	return out
+}
+
+// forms has at least one form of an entry's certificate.
+type forms struct {
+	standalone, compact []byte
+	instant             bool // is its batch's policy
+}
+
+func (s *Server) formsOf(issued *api.Status) (forms, error) {
+	cert, err := mtc.ParseCertificate(issued.Certificate)
+	if err != nil || len(cert.Signatures) > 0 {
+		return forms{standalone: issued.Certificate, instant: true}, err
+	}
+	f, newest := forms{compact: issued.Certificate}, s.Log.Latest()
+	i := slices.IndexFunc(issued.Entries, func(e api.Entry) bool { return e.Index == cert.Index })
+	if i < 0 || newest == nil || newest.Format == window.Format1 || issued.Entries[i].Batch < newest.Boundary {
+		return f, nil
+	}
+	var (
+		entry, in = issued.Entries[i], issued.Inclusion
+		complete  = func(signers policy.Set) bool { return (signers & entry.Validators).Len() >= s.Policy.Quorum }
+	)
+	switch f.instant = s.newest().At(entry.Batch).Instant; {
+	case complete(s.Log.WindowSigners(entry.Batch)):
+		f.standalone, err = s.standaloneIn(entry.Batch, cert, issued.Certificate)
+	case f.instant && in != nil && in.Entry.Index == cert.Index && complete(in.Slice.Signers()):
+		f.standalone, err = in.Slice.Standalone(s.newest(), cert, in.Path)
+	}
+	return f, err
 }
 
 // standaloneIn makes the standalone form with the signatures on a certificate's own window. In format 3
 // those are on the whole log, so it takes another proof.
-func (s *Server) standaloneIn(signed *window.Signed, der []byte) ([]byte, error) {
-	if signed.Format < window.Format3 {
-		return signed.Standalone(s.Policy, der)
-	}
-	cert, err := mtc.ParseCertificate(der)
+func (s *Server) standaloneIn(batch uint64, cert *mtc.Certificate, der []byte) ([]byte, error) {
+	signed, err := s.Log.Window(batch)
 	if err != nil {
 		return nil, err
+	}
+	if signed.Format < window.Format3 {
+		return signed.Standalone(s.Policy, der)
 	}
 	_, path, err := s.Log.ProveIn(cert.Index, signed.Size)
 	if err != nil {
@@ -65,40 +115,23 @@ func (s *Server) standaloneIn(signed *window.Signed, der []byte) ([]byte, error)
 	return signed.SignedSlice().Standalone(s.newest(), cert, path)
 }
 
-// standaloneBatch returns a certificate's batch, and whether five of its validators
-// have signed that batch's own window in a format with subtree signatures.
-func (s *Server) standaloneBatch(issued *api.Status) (uint64, bool) {
-	cert, err := mtc.ParseCertificate(issued.Certificate)
-	if err != nil {
-		return 0, false
-	}
-	newest := s.Log.Latest()
-	i := slices.IndexFunc(issued.Entries, func(e api.Entry) bool { return e.Index == cert.Index })
-	if i < 0 || newest == nil || newest.Format == window.Format1 || issued.Entries[i].Batch < newest.Boundary {
-		return 0, false
-	}
-	entry := issued.Entries[i]
-	return entry.Batch, (s.Log.WindowSigners(entry.Batch) & entry.Validators).Len() >= s.Policy.Quorum
-}
-
 // awaitCertificate rides out a restart of this operator, since a client that has
 // seen "valid" does not ask twice.
-func (s *Server) awaitCertificate(c *call, o *order.Order) (*api.Status, error) {
+func (s *Server) awaitCertificate(c *call, o *order.Order) (forms, error) {
 	if err := c.onlyRead(); err != nil {
-		return nil, err
+		return forms{}, err
 	}
 	if !o.IsFinalized() {
-		return nil, notFound("the order is not finalized")
+		return forms{}, notFound("the order is not finalized")
 	}
 	for {
-		issued, failure, _ := s.outcome(c.Context(), o)
-		switch {
-		case failure != nil:
-			return nil, notFound("the order has no certificate: %s", failure.Detail)
-		case issued != nil:
-			return issued, nil
+		switch known := s.outcome(c.Context(), o); {
+		case known.failure != nil:
+			return forms{}, notFound("the order has no certificate: %s", known.failure.Detail)
+		case known.issued != nil:
+			return s.formsOf(known.issued)
 		case !c.pause():
-			return nil, tryLater(time.Second, "this operator does not have the certificate yet")
+			return forms{}, tryLater(time.Second, "this operator does not have the certificate yet")
 		}
 	}
 }

@@ -8,8 +8,16 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// profile is the name of the one kind of certificate (draft-ietf-acme-profiles).
-const profile = "default"
+// The profiles (draft-ietf-acme-profiles) differ in which form of its certificate an order is for.
+const (
+	defaultProfile = "default"
+	compactProfile = "compact"
+)
+
+var profiles = map[string]string{
+	defaultProfile: "A Merkle Tree Certificate for TLS servers, in the first form that can be had: standalone within seconds, if the CA's policy allows that",
+	compactProfile: "The same certificate in its compact form, when its batch closes",
+}
 
 type directory struct {
 	NewNonce    string `json:"newNonce"`
@@ -76,7 +84,7 @@ func (s *Server) directory(r *http.Request) (response, error) {
 		RenewalInfo: base + pathRenewalInfo,
 		Meta: meta{
 			TermsOfService: s.Config.TermsOfService, Website: base + "/", CAAIdentities: identities,
-			Profiles: map[string]string{profile: "A Merkle Tree Certificate for TLS servers, issued when its batch closes"},
+			Profiles: profiles,
 		},
 	}}, s.checkPostAsGet(r)
 }

@@ -115,7 +115,6 @@ func (e *entrance) length() int {
 
 // trip goes through the two queues that every call meets: for a core, and for the orders.
 func (s *Server) trip() {
-	s.Issuer.GiveWay()
 	runtime.Gosched()
 	s.Orders.Look(func(*order.Machine) {})
 }
@@ -136,16 +135,13 @@ func (s *Server) awaitAccounts() {
 // A new account or order also waits while the peers have more questions about accounts than they
 // can take, or it would be ahead of a finalize there, and both would run out of time.
 func (s *Server) enter(c *call) error {
-	s.Issuer.GiveWay()
 	err := s.enterBy(&s.entrance, c)
-	if err != nil || c.late != 0 || !starts(c.Request) || !s.Accounts.IsBehind() && s.porch.length() == 0 {
+	if err != nil || c.outOfTurn || !starts(c.Request) || !s.Accounts.IsBehind() && s.porch.length() == 0 {
 		return err
 	}
 	came := time.Now()
 	err = s.enterBy(&s.porch, c)
-	if waited := time.Since(came); waited >= time.Second { // Its next call would only join the same queue.
-		c.late = time.Until(c.deadline)
-	}
+	c.outOfTurn = c.outOfTurn || time.Since(came) >= time.Second // Its next call would only join the same queue.
 	return err
 }
 
@@ -166,7 +162,7 @@ func (s *Server) enterBy(e *entrance, c *call) error {
 	switch turn := e.enter(ctx, source, standing, weight, serve.RoomFor(ctx) < room); {
 	case turn, standing == line.UnderWay:
 	case e.overdraw(standing):
-		c.late = time.Until(c.deadline) // The rest of its order can wait, and with no file.
+		c.outOfTurn = true
 	default:
 		return tryLater(s.pause(), "this operator is busy with orders that are under way")
 	}

@@ -16,11 +16,14 @@ import (
 // explain returns the problem of a challenge that too few operators passed. It
 // all goes in the detail, which is the one part that every client prints.
 func explain(p *policy.Policy, name string, results []order.OperatorResult) *problem {
-	var verdicts []api.Verdict
+	return explainVerdicts(p, name, verdictsOf(results, nil))
+}
+
+func verdictsOf(results []order.OperatorResult, names []string) (verdicts []api.Verdict) {
 	for _, result := range results {
-		verdicts = append(verdicts, api.NewVerdict(result.Operator, result.Verdict, nil))
+		verdicts = append(verdicts, api.NewVerdict(result.Operator, result.Verdict, names))
 	}
-	return explainVerdicts(p, name, verdicts)
+	return verdicts
 }
 
 // failureOf returns the problem of an order's name, or nil if it has not failed.
@@ -43,13 +46,13 @@ type finding struct {
 	operators policy.Set
 }
 
-// explainVerdicts says what each operator found about subject, and what that
-// suggests.
-func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *problem {
-	var (
-		findings      []finding
-		passed, heard policy.Set
-	)
+func (f finding) describe(p *policy.Policy) string {
+	seen := api.Problem{Type: f.verdict.Problem, Name: f.verdict.Name, Detail: f.verdict.Detail}
+	return fmt.Sprintf("Failed at %s: %s", nameOperators(p, f.operators), seen.Error())
+}
+
+// findingsOf groups the noes, the commonest first.
+func findingsOf(verdicts []api.Verdict) (findings []finding, passed, heard policy.Set) {
 	for _, v := range verdicts {
 		operator := v.Operator
 		if heard = heard.With(operator); v.Yes {
@@ -64,12 +67,17 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 		findings[i].operators = findings[i].operators.With(operator)
 	}
 	slices.SortStableFunc(findings, func(a, b finding) int { return b.operators.Len() - a.operators.Len() })
+	return findings, passed, heard
+}
 
+// explainVerdicts says what each operator found about subject, and what that
+// suggests.
+func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *problem {
+	findings, passed, heard := findingsOf(verdicts)
 	kind, hint := diagnose(p, findings, passed)
 	parts := []string{fmt.Sprintf("%s: %d of %d operators passed it, and %d must", subject, passed.Len(), len(p.Operators), p.Quorum)}
 	for _, f := range findings {
-		seen := api.Problem{Type: f.verdict.Problem, Name: f.verdict.Name, Detail: f.verdict.Detail}
-		parts = append(parts, fmt.Sprintf("Failed at %s: %s", nameOperators(p, f.operators), seen.Error()))
+		parts = append(parts, f.describe(p))
 	}
 	if passed != 0 {
 		parts = append(parts, "Passed at "+nameOperators(p, passed))

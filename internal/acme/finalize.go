@@ -1,7 +1,6 @@
 package acme
 
 import (
-	"context"
 	"crypto/sha256"
 	"net/http"
 	"time"
@@ -11,8 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// finalize turns a ready order into a request, and answers when that has its receipt and a quorum's
-// yeses (section 7.4), or without the receipt when the client can wait no longer.
+// finalize turns a ready order into a request, and answers when that has its certificate (section 7.4).
 // Sending the same key again is harmless.
 func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	status := s.statusBeforeOutcome(o)
@@ -23,65 +21,82 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	keyHash := sha256.Sum256(r.Key)
-	if o.IsFinalized() && o.KeyHash == keyHash && o.Receipt != nil {
-		return s.showOrder(c.Context(), c.base, o), nil
+	finalized := *o // The disk may not have that yet.
+	finalized.KeyHash = sha256.Sum256(r.Key)
+	var u *submission
+	if o.KeyHash != finalized.KeyHash || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
+		if u, err = s.pack(c, o, r); err != nil {
+			return response{}, err
+		}
 	}
-	// Without the passes, a copy of the request would lose the yes of an operator that has
-	// lost its disk. This operator then has the order from f+1 peers that have judged it.
-	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Passes) == 0 {
-		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
-	}
+	return s.awaitEntry(c, &finalized, u)
+}
+
+// pack gives the core an order's request, if its account may have that.
+func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission, error) {
 	if s.hasLeft() {
-		return response{}, errLeft()
+		return nil, errLeft()
 	}
 	leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
 	defer leave()
 	if err := s.checkMayOrder(c); err != nil {
-		return response{}, err
+		return nil, err
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
 		if err := s.payForKey(c, r.Key); err != nil {
-			return response{}, err
+			return nil, err
 		}
 		if err := s.limits.finalize(c.account.ID, o.Names); err != nil {
-			return response{}, err
+			return nil, err
 		}
 	}
-	var reserved bool
-	err = s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error {
-		err := m.Reserve(o.ID, r)
-		reserved = err == nil
-		return err
-	})
-	if !reserved {
-		return response{}, err
+	if err := s.Orders.Finalize(o.ID, r); err != nil {
+		return nil, err
 	}
-	submitted := s.submit(o, r) // also if the call has ended before the disk had the request
-	if err != nil {
-		return response{}, err
+	u := s.submit(o, r, c.account.Key)
+	if stage, news := u.progress(); stage < slicer.Sealed { // Until then the gate keeps a change of key from overtaking it.
+		c.await(news, nil)
 	}
-	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
-	defer cancel()
+	return u, nil
+}
+
+// awaitEntry holds a finalize until the order has ended, or is in the log and must wait for the close.
+// If its client can wait no longer, it is promised nothing before a quorum has said yes. u may be nil.
+func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, error) {
+	for inTime := true; ; {
+		var changed <-chan struct{}
+		stage, news := u.progress()
+		if u == nil || stage.Final() {
+			changed = s.Issuer.Changed()
+		}
+		var known outcome
+		if u == nil || stage >= slicer.Included || !inTime {
+			known = s.outcome(c.Context(), o)
+		}
+		switch {
+		case stage == slicer.Rejected && !known.acknowledged:
+			o.Refusals = u.reasons
+			return response{}, whyUnendorsed(s.newest(), o)
+		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage >= slicer.Sealed):
+			return s.showOutcome(c.base, o, known), nil
+		case !inTime && u == nil:
+			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")
+		case !inTime:
+			return response{}, tryLater(time.Second, "five operators have yet to endorse the order; repeat the call, or poll the order")
+		}
+		inTime = c.await(news, changed)
+	}
+}
+
+// await reports whether one of two channels was closed while the client could still wait.
+func (c *call) await(one, other <-chan struct{}) bool {
 	select {
-	case <-submitted:
-	case <-ctx.Done():
+	case <-one:
+	case <-other:
+	case <-time.After(time.Until(c.deadline)):
+	case <-c.Context().Done():
 	}
-	o, err = s.Orders.Store.Order(o.ID)
-	if err != nil {
-		return response{}, err
-	}
-	// An order that has ended with no receipt was promised nothing, so it is the call that fails.
-	if o.Receipt == nil {
-		if _, failure, _ := s.outcome(c.Context(), o); failure != nil {
-			return response{}, failure
-		}
-	}
-	out := s.showOrder(c.Context(), c.base, o)
-	if out.retryAfter > 0 {
-		out.retryAfter = s.untilNews(o)
-	}
-	return out, s.checkCanGoOn(o, out)
+	return c.Context().Err() == nil && time.Now().Before(c.deadline)
 }
 
 func notReady(status string) *problem {
@@ -101,7 +116,7 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 		}
 	}
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
-	proof := order.Proof{Finalize: c.signed, Passes: o.Passes.Noting(o.Replaces), KeyChanges: c.account.ChangesSince(first)}
+	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
 	r := o.Request(c.subject, proof.Marshal(s.Policy))
 	if verdict := s.Rules.Screen(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)

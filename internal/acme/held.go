@@ -17,31 +17,25 @@ type heldPoll struct {
 	order    mtc.Hash
 	news     context.Context
 	deadline time.Time
+	// optional says that it is held only while there is ample room. Polls of challenges come first.
+	optional bool
 	// look makes the answer again. If that is still to be held, it has renewed news.
 	look func() (response, error)
 }
 
-// putOff keeps a client from coming straight back, since some ignore Retry-After. A held poll
-// gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
-func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
-	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
-	hasRoom := !out.untilBatch || serve.RoomFor(r.Context()) == serve.Ample // Polls of challenges come first.
-	switch mayBeLate := s.Config.HeldPolls == 0; {                          // The setting may be all that a proxy can keep open.
-	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && hasRoom && s.hold(w, r, out.held):
-	case mayBeLate && out.late > 0:
-		if out.untilBatch { // Its Retry-After is an appointment.
-			out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
-		}
-		serve.AnswerLate(w, r, out.late, answer)
-	default:
-		answer(w)
+// paced holds the answer to a call that started something out of turn, until its deadline. The rest of its order can wait.
+func (c *call) paced(out response) response {
+	if c.outOfTurn {
+		made := out
+		out.held = &heldPoll{news: context.Background(), deadline: c.deadline, optional: true, look: func() (response, error) { return made, nil }}
 	}
+	return out
 }
 
 // hold answers a poll when there is news or at its deadline, and reports whether there
-// was room for that.
+// was room for that. That keeps a client from coming straight back, since some ignore Retry-After.
 func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
-	if !s.held.TryAcquire(1) {
+	if poll.optional && serve.RoomFor(r.Context()) < serve.Ample || !s.held.TryAcquire(1) {
 		return false
 	}
 	s.metrics.held.Inc()
@@ -97,10 +91,8 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show f
 			out.retryAfter = firstRetry
 		case left <= 0:
 			out.retryAfter = time.Second
-		case mayHold: // It is held_polls that is short.
+		default:
 			out.retryAfter = pause
-		default: // There may be no room to be late either, and Retry-After alone must then make the 30 polls last.
-			out.retryAfter, out.late = pause*2/3, min(pause, left)
 		}
 		return out, nil
 	}

@@ -33,15 +33,14 @@ type response struct {
 	up         string // the URL of the parent resource
 	next       string // the URL of the next page
 	alternate  string // the URL of another form of a certificate
+	optional   string // likewise, but that form need not exist yet
 	retryAfter time.Duration
 	// body is sent as JSON, unless it is nil or a chain.
 	body any
 	// held, if set, asks that the answer be put off if there is room.
 	held *heldPoll
-	// late is how long the answer should take to arrive, in place of being held.
-	late time.Duration
-	// untilBatch says that its client waits for a batch, and should take no file meanwhile.
-	untilBatch bool
+	// untilClose says that its client waits for a close, and should take no file meanwhile.
+	untilClose bool
 }
 
 // A chain is certificates in PEM.
@@ -73,6 +72,7 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathFinalize+"{order}", s.inOrder(s.finalize), post)
 	route(pathCertificate+"{order}", s.inOrder(s.certificate), post)
 	route(pathCertificate+"{order}"+pathStandalone, s.inOrder(s.standalone), post)
+	route(pathCertificate+"{order}"+pathCompact, s.inOrder(s.compact), post)
 
 	route(Prefix, func(*http.Request) (response, error) {
 		return response{}, notFound("there is no such resource; the directory is at %s", s.base()+PathDirectory)
@@ -103,8 +103,7 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		if err == nil && (out.held != nil || out.late > 0) {
-			s.putOff(w, r, out)
+		if err == nil && out.held != nil && s.hold(w, r, out.held) {
 			return
 		}
 		s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
@@ -174,12 +173,12 @@ func (out response) write(w http.ResponseWriter) {
 	if out.location != "" {
 		header.Set("Location", out.location)
 	}
-	for _, l := range [...][2]string{{out.up, "up"}, {out.next, "next"}, {out.alternate, "alternate"}} {
+	for _, l := range [...][2]string{{out.up, "up"}, {out.next, "next"}, {out.alternate, "alternate"}, {out.optional, "acme-optional-alternate"}} {
 		if l[0] != "" {
 			header.Add("Link", link(l[0], l[1]))
 		}
 	}
-	if out.untilBatch {
+	if out.untilClose {
 		header.Set("Connection", "close")
 	}
 	if out.retryAfter > 0 {

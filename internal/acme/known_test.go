@@ -27,18 +27,16 @@ func TestKnownBugOrderWithFivePassersHasNoSpare(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces(t *testing.T) {
+func TestAnOperatorThatMissedARequestShowsWhatItReplaces(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		w.stop(2)
 		url := w.replacing(a, theirCertificate)
 		w.start(2)
 		there := &acmeclient.Order{URL: urlAt(2, url)}
-		var failure error
 		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Replaces != theirCertificate {
-			failure = fmt.Errorf("there it replaces %q", there.Replaces)
+			w.t.Errorf("there it replaces %q", there.Replaces)
 		}
-		knownbug.Shows(w.t, failure)
 	})
 }
 

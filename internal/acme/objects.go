@@ -1,7 +1,6 @@
 package acme
 
 import (
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"strconv"
@@ -80,26 +79,11 @@ func (o *orderObject) write(t text) text {
 	if o.request != (request.ID{}) {
 		t = t.hex(`","lanternRequest":"`, o.request[:])
 	}
-	if t = t.raw(`","profile":"` + profile + `"`).problem(o.failure); o.Receipt != nil {
-		t = t.receipt(`,"lanternReceipt":`, o.Receipt)
+	profile := defaultProfile
+	if o.Wishes().Compact {
+		profile = compactProfile
 	}
-	return t.raw("}")
-}
-
-// receipt is most of an order. Its form is that of encoding/json, which would scan each hold again.
-func (t text) receipt(syntax string, r *request.HeldReceipt) text {
-	t = t.raw(syntax).number(`{"batch":`, int(r.Batch)).hex(`,"digest":"`, r.Digest[:])
-	t = t.number(`","count":`, r.Count).number(`,"index":`, r.Index).raw(`,"path":[`)
-	for i := range r.Path {
-		t = t.raw(commaBefore(i)).hex(`"`, r.Path[i][:]).raw(`"`)
-	}
-	t = t.raw(`],"holds":[`)
-	hold := make([]byte, 0, 2<<10)
-	for i := range r.Holds {
-		hold = r.Holds[i].Append(hold[:0])
-		t = text(base64.StdEncoding.AppendEncode(t.raw(commaBefore(i)).raw(`"`), hold)).raw(`"`)
-	}
-	return t.raw("]}")
+	return t.string(`","profile":`, profile).raw(`"`).problem(o.failure).raw("}")
 }
 
 func commaBefore(i int) string { return ","[:min(i, 1)] }

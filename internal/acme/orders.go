@@ -39,18 +39,18 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	names, replaces, err := s.readOrder(c)
+	names, wishes, err := s.readOrder(c)
 	if err != nil {
 		return response{}, err
 	}
-	if replaces != "" { // The store shows an order only once it is on disk.
-		leave, entered := s.gates.enter(c.Context(), c.deadline.Add(overtime), c.account.ID+replaces, alone)
+	if wishes.Replaces != "" { // The store shows an order only once it is on disk.
+		leave, entered := s.gates.enter(c.Context(), c.deadline.Add(overtime), c.account.ID+wishes.Replaces, alone)
 		defer leave()
 		if !entered {
 			return response{}, tryLater(time.Second, "another order that replaces that certificate is being made")
 		}
 	}
-	if err := s.checkReplaces(c, replaces, names); err != nil {
+	if err := s.checkReplaces(c, wishes.Replaces, names); err != nil {
 		return response{}, err
 	}
 	if err := s.admit(c); err != nil {
@@ -65,7 +65,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		scarcity int
 	)
 	rand.Read(random[:])
-	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, replaces, random), m.Scarcity() })
+	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, wishes, random), m.Scarcity() })
 	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
 		return response{}, err
 	}
@@ -77,8 +77,8 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		return nil
 	})
 	out := s.showOrder(c.Context(), c.base, o)
-	out.status, out.late = http.StatusCreated, min(c.late, time.Until(c.deadline))
-	return out, err
+	out.status = http.StatusCreated
+	return c.paced(out), err
 }
 
 // longestWait, in line, and a challenge's own time are as long as Caddy waits.
@@ -116,29 +116,29 @@ func (s *Server) admit(c *call) error {
 	}
 }
 
-func (s *Server) readOrder(c *call) (names []string, replaces string, err error) {
+func (s *Server) readOrder(c *call) (names []string, wishes order.Wishes, err error) {
 	var in struct {
 		Identifiers                            []identifier
 		NotBefore, NotAfter, Replaces, Profile string
 	}
 	switch err := c.decode(&in); {
 	case err != nil:
-		return nil, "", err
+		return nil, wishes, err
 	case len(in.Identifiers) == 0 || len(in.Identifiers) > request.MaxNames:
-		return nil, "", malformed("an order has 1 to %d identifiers", request.MaxNames)
+		return nil, wishes, malformed("an order has 1 to %d identifiers", request.MaxNames)
 	case in.NotBefore != "" || in.NotAfter != "":
-		return nil, "", malformed("leave out notBefore and notAfter: a certificate's dates are those of its batch")
-	case in.Profile != "" && in.Profile != profile:
-		return nil, "", badRequest(typeInvalidProfile, "this CA has no profile %.40q, only %q", in.Profile, profile)
+		return nil, wishes, malformed("leave out notBefore and notAfter: a certificate's dates are those of its batch")
+	case in.Profile != "" && profiles[in.Profile] == "":
+		return nil, wishes, badRequest(typeInvalidProfile, "this CA has no profile %.40q, only %q and %q", in.Profile, defaultProfile, compactProfile)
 	}
 	for _, id := range in.Identifiers {
 		if id.Type != "dns" {
-			return nil, "", badRequest(typeUnsupportedIdentifier, "this CA certifies only DNS names, not identifiers of type %.20q", id.Type)
+			return nil, wishes, badRequest(typeUnsupportedIdentifier, "this CA certifies only DNS names, not identifiers of type %.20q", id.Type)
 		}
 		names = append(names, id.Value)
 	}
 	names = order.CanonicalNames(names)
-	return names, in.Replaces, s.checkNames(names)
+	return names, order.Wishes{Compact: in.Profile == compactProfile, Replaces: in.Replaces}, s.checkNames(names)
 }
 
 // checkNames reports every name that no operator would pass (section 6.7.1).
@@ -170,10 +170,14 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 		// Some clients poll the order in place of its authorizations.
 		return s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now(), func(o *order.Order) response { return s.showOrder(c.Context(), c.base, o) })
 	}
-	return s.awaitBatch(c, o)
+	return s.awaitNews(c, o)
 }
 
 func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) response {
+	return s.showOutcome(base, o, s.outcome(ctx, o))
+}
+
+func (s *Server) showOutcome(base string, o *order.Order, known outcome) response {
 	object := &orderObject{Order: o, base: base, status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest()), replaces: s.replacedBy(o)}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.failure = failureOf(s.newest(), o, i)
@@ -188,19 +192,18 @@ func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) res
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
 		object.expires = s.Policy.Close(s.Orders.End(o.Batch))
-		switch issued, failure, err := s.outcome(ctx, o); {
-		case issued != nil:
+		switch {
+		case known.issued != nil:
 			object.status = statusValid
-		case failure != nil:
-			object.status, object.failure = statusInvalid, failure
-		case err != nil: // The outcome may be there, and no close is worth waiting for.
-			out.retryAfter, out.untilBatch = min(s.untilNews(o), lastSignatures), true
+		case known.failure != nil:
+			object.status, object.failure = statusInvalid, known.failure
+		case known.untilClose:
+			out.retryAfter, out.untilClose = s.untilTurn(s.room.turn(s.published(), o.ID)), true
 		default:
-			out.retryAfter, out.untilBatch = s.untilNews(o), true
+			out.retryAfter = pollAgain
 		}
 	}
-	// Clients take the ID for an acknowledgement, and an operator's own verdict is none.
-	if o.Receipt != nil || object.status == statusValid {
+	if o.IsFinalized() {
 		object.request = o.RequestID(s.Policy)
 	}
 	return out

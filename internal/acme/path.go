@@ -31,4 +31,5 @@ const (
 
 	// pathStandalone follows a certificate's path.
 	pathStandalone = "/standalone"
+	pathCompact    = "/compact" // likewise
 )

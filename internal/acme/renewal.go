@@ -38,8 +38,8 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // certificate's life, which for an hourly CA is from day 6 to day 8. Clients pick
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal. The window of a revoked certificate
-// is in the past, and that of one in the operators' notice is short. While a revocation
-// is on its way, the client is asked back after the close, and soon by an operator that may have missed one.
+// is in the past, and that of one in the operators' notice is short. The client
+// is asked back soon by an operator that may have missed a revocation.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	batch, index, err := s.findCertificate(r.PathValue("certificate"))
 	if err != nil {
@@ -60,9 +60,6 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	again := min(6*s.Policy.Period, 6*time.Hour)
 	if unsure != nil || s.published() < s.Policy.OpenBatch(s.Now()) || s.Issuer.Closed() != nil {
 		again = jitter(min(s.Policy.Period, time.Hour) / 4) // In an outage, all clients get this.
-	}
-	if s.Revoker.IsPending(index) {
-		again = max(0, s.Policy.Close(s.published()).Sub(s.Now())) + jitter(s.pause())
 	}
 	return response{body: info, retryAfter: again}, nil
 }
@@ -96,37 +93,29 @@ func (s *Server) checkReplaces(c *call, id string, names []string) error {
 	if keyID, _, err := parseCertificateID(id); id == "" || err == nil && !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
 		return nil
 	}
-	batch, index, err := s.findCertificate(id)
+	_, index, err := s.findCertificate(id)
 	if p, ok := errors.AsType[*problem](err); ok && p.Status < http.StatusInternalServerError {
 		return malformed(`"replaces": %v`, err)
 	} else if err != nil {
 		return err
 	}
 	// An entry that has expired, or that this operator is still copying, is taken on trust.
-	if raw, _, _, err := s.Log.Prove(batch, index); err == nil {
-		entry, err := mtc.ParseEntry(raw)
-		if err != nil || !slices.ContainsFunc(entry.Names, func(name string) bool { return slices.Contains(names, name) }) {
-			return malformed(`"replaces": that certificate has none of this order's names`)
-		}
+	if entry, err := s.Log.Entry(index); err == nil && !slices.ContainsFunc(entry.Names, func(name string) bool { return slices.Contains(names, name) }) {
+		return malformed(`"replaces": that certificate has none of this order's names`)
 	}
 	earlier, err := s.Orders.Store.Replacing(c.account.ID, id)
-	if err != nil || s.statusBeforeOutcome(earlier) == statusInvalid {
-		return nil //nolint:nilerr // there is no such order
-	}
-	if earlier.IsFinalized() {
-		if _, failure, _ := s.outcome(c.Context(), earlier); failure != nil {
-			return nil //nolint:nilerr // that order is invalid
-		}
+	if err != nil || s.statusBeforeOutcome(earlier) == statusInvalid || s.outcome(c.Context(), earlier).failure != nil {
+		return nil //nolint:nilerr // there is no such order, or it is invalid
 	}
 	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
 }
 
-// replacedBy returns what an order replaces, if anything. Other operators than its front door have that from its request.
+// replacedBy returns what an order replaces, if anything. Other operators than its front door have that from its terms.
 func (s *Server) replacedBy(o *order.Order) string {
 	if o.IsOwn() {
 		return o.Replaces
 	}
-	id := o.Passes.Note(s.Policy)
+	id := o.Wishes().Replaces
 	if _, _, err := parseCertificateID(id); err != nil {
 		return ""
 	}

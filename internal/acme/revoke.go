@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
@@ -34,12 +34,11 @@ type Revoker interface {
 	Screen(*request.Request) request.Verdict
 	Warrant(r *request.Request, index uint64) (request.ID, error)
 	ScreenKey(spki []byte) request.Verdict
-	IsPending(index uint64) bool
 	RenewEarly(index uint64) (time.Time, error)
 }
 
-// revoke turns the call into a request, and answers when that has its receipt and a quorum's
-// yeses (section 7.6). A client cannot ask later what became of it.
+// revoke turns the call into a request, and answers when a signed slice has that
+// (section 7.6). A client cannot ask later what became of it.
 func (s *Server) revoke(r *http.Request) (response, error) {
 	c, signer, err := s.bySigner(r)
 	if err != nil {
@@ -64,10 +63,8 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	}
 	for {
 		err := s.submitRevocation(c, signer, cert, keys)
-		if refusal, ok := errors.AsType[*api.Problem](err); ok && refusal.Type != api.TypeLapsed {
+		if refusal, ok := errors.AsType[*api.Problem](err); ok {
 			return response{}, notFound("%s", refusal.Detail)
-		} else if ok {
-			return response{}, tryLater(s.Policy.Period, refusal.Detail)
 		}
 		if errors.Is(err, order.ErrTooLarge) {
 			return response{}, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "%v", err)
@@ -147,12 +144,15 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
-	receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
-	if err == nil {
-		return s.awaitYeses(ctx, r.ID(s.Policy), receipts[0])
+	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
+	if rejected, ok := errors.AsType[*desk.RejectedError](err); ok {
+		return s.whyNotRevoked(rejected.Status)
 	}
-	if c.Context().Err() == nil {
-		refund() // but not to one that hangs up, whose request still goes on
+	if err != nil && ctx.Err() != nil {
+		return tryLater(s.pause(), "too few operators have said yes to the revocation so far, so it may not take effect")
+	}
+	if err != nil {
+		refund() // It has not left.
 	}
 	return err
 }
@@ -161,26 +161,15 @@ func alreadyRevoked() *problem {
 	return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
 }
 
-// awaitYeses returns nil once a revocation that has its receipt is sure to be carried out.
-func (s *Server) awaitYeses(ctx context.Context, id request.ID, receipt *request.HeldReceipt) error {
-	for pause := firstLook; pace.For(ctx, pause); pause = min(2*pause, time.Second) {
-		status, _ := s.status(ctx, id)
-		if status == nil {
-			continue
-		}
-		noes := slices.DeleteFunc(slices.Clone(status.Verdicts), func(v api.Verdict) bool { return !v.Final })
-		switch needless := slices.DeleteFunc(slices.Clone(noes), func(v api.Verdict) bool { return v.Problem != typeAlreadyRevoked }); {
-		case s.isApproved(status, receipt):
-			return nil
-		case len(needless) > s.Policy.Faults():
-			return alreadyRevoked()
-		case len(noes) > s.Policy.Faults():
-			return unauthorized("the operators refuse to revoke %s", explainVerdicts(s.newest(), "the certificate", status.Verdicts).Detail)
-		case status.State == api.Rejected:
-			return tryLater(s.Policy.Period, status.Detail)
-		}
+func (s *Server) whyNotRevoked(rejected *api.Status) *problem {
+	noes := slices.DeleteFunc(slices.Clone(rejected.Verdicts), func(v api.Verdict) bool { return v.Yes || !v.Final })
+	switch needless := slices.DeleteFunc(slices.Clone(noes), func(v api.Verdict) bool { return v.Problem != typeAlreadyRevoked }); {
+	case len(needless) > s.Policy.Faults():
+		return alreadyRevoked()
+	case len(noes) > s.Policy.Faults():
+		return unauthorized("the operators refuse to revoke %s", explainVerdicts(s.newest(), "the certificate", rejected.Verdicts).Detail)
 	}
-	return tryLater(s.pause(), "too few operators have said yes to the revocation so far, so it may not take effect")
+	return tryLater(s.pause(), rejected.Detail)
 }
 
 // showControl adds to a revocation whatever shows that the account controls its names:
@@ -191,14 +180,14 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	}
 	newest := s.ordersFor(c.account.ID, r.Names)
 	members := s.newest().At(s.published()).Members()
-	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()&s.Issuer.TakeAuthorizations()); cited != nil {
+	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()); cited != nil {
 		return order.CiteOrders(r, cited)
 	}
 	for _, o := range newest {
 		if !o.IsFinalized() || slices.ContainsFunc(r.Names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
 			continue
 		}
-		if issued, _, _ := s.outcome(c.Context(), o); issued == nil {
+		if s.outcome(c.Context(), o).issued == nil {
 			continue
 		}
 		r.Revocation.Warrant = o.RequestID(s.Policy)
@@ -213,7 +202,7 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 		return err
 	}
 	if s.authorizing(newest, r.Names, members) != nil {
-		return tryLater(s.Policy.Period, "too few operators let authorizations revoke: the others are out of touch, or have yet to upgrade")
+		return tryLater(s.pause(), "too few of the operators that passed the authorizations are up")
 	}
 	return nil
 }

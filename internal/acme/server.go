@@ -22,28 +22,30 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// An Issuer takes finalized orders, as it takes any request. Its methods are
-// those of frontdoor.Issuer.
+// An Issuer is the operator's core, with its log.
 type Issuer interface {
-	Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error)
-	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
-	// IsBacked reports whether no liar can still take back a verdict that a request needs.
-	IsBacked(request.ID) bool
+	// Issue gives the core a request until news has had a final answer. news does not block.
+	Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func())
+	// Passed adds to a request's passers.
+	Passed(request.ID, policy.Set)
+	// Logged returns what the log alone says of a request, or [api.ErrUnknown], or an *api.RetryError if it cannot tell.
+	Logged(context.Context, request.ID) (*api.Status, error)
+	// Changed is closed at the next slice or signature.
 	Changed() <-chan struct{}
-	GiveWay()
+	// Closed returns an *api.RetryError if no request could get an entry here just now.
+	Closed() error
+
+	// Submit has the operators check revocations, and returns once the log has them.
+	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
 	// Charge is that of desk.Desk.
 	Charge(ration.Claim) (refund func(), err error)
-	// Closed returns an *api.RetryError if no request could get a receipt here just now.
-	Closed() error
-	// TakeAuthorizations returns the operators that are known to let authorizations revoke.
-	// Those of earlier releases refuse.
-	TakeAuthorizations() policy.Set
 }
 
 // Rules say which names and keys are acceptable. Its methods are those of validate.Rules.
@@ -58,7 +60,7 @@ type Rules interface {
 type Log interface {
 	order.Log
 	WindowSigners(n uint64) policy.Set
-	Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proof []mtc.Hash, err error)
+	Entry(index uint64) (*mtc.Entry, error)
 	ProveIn(index, size uint64) (entry []byte, proof []mtc.Hash, err error)
 }
 
@@ -94,10 +96,11 @@ type Server struct {
 	http.Handler
 	issuers map[mtc.Draft][]byte // in PEM
 
-	nonces      *nonce.Source
-	limits      *limits
-	room        waitingRoom
-	submissions *submissions
+	nonces *nonce.Source
+	limits *limits
+	// Polls wait in the room for a close, and in the lobby for any slice or signature.
+	room, lobby waitingRoom
+	submissions submissions
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
@@ -112,24 +115,23 @@ func NewServer(o Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(), submissions: newSubmissions(),
+		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
 		issuers: issuerCertificates(o.Policy),
 		held:    semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
 	s.porch = entrance{round: porchRound, trip: s.awaitAccounts, free: 1}
-	s.Handler, o.Orders.Concluded = s.routes(), s.concluded
+	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
 	return s, nil
 }
 
 func noncePath(dir string) string { return filepath.Join(dir, "nonces") }
 
-// Run wakes held polls, and gets finalized orders their receipts, until ctx ends, which must be after the last call has been served.
+// Run gives the core the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
 	s.resumeSubmissions()
 	s.releasePolls(ctx)
-	s.submissions.stop()
 	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
 		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
 	}

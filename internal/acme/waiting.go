@@ -2,10 +2,7 @@ package acme
 
 import (
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,14 +11,13 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// All the owners of a batch wait for one moment. If they came for their
+// All the owners who wait for a close wait for one moment. If they came for their
 // certificates together, they would hold up the publication itself and every new
 // order. So a client that follows Retry-After is given an appointment, and one
 // that keeps polling is held in a waiting room that empties at a steady pace.
 
-// lastSignatures is how long after a batch's publication a signature is likely to come: from a slow
-// disk, or after a restart.
-const lastSignatures = 30 * time.Second
+// pollAgain is the Retry-After of an order whose certificate may come with any slice.
+const pollAgain = 2 * time.Second
 
 // groupSize is how many polls leave the waiting room together.
 const groupSize = 32
@@ -33,8 +29,6 @@ type waitingRoom struct {
 	// turns has the finalized orders that were seen here while batch was the next to be published.
 	batch uint64
 	turns map[mtc.Hash]int
-	// publishedAt has when each of the last few batches was first known to be published.
-	publishedAt map[uint64]time.Time
 }
 
 type group struct {
@@ -44,7 +38,7 @@ type group struct {
 	release context.CancelFunc
 }
 
-// join returns a context that ends some time after the issuer's next change.
+// join returns a context that ends when the room is next emptied.
 func (r *waitingRoom) join() context.Context {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -69,129 +63,104 @@ func (r *waitingRoom) takeAll() []*group {
 	return groups
 }
 
-// turn returns an order's place among those that wait for a batch. A finalized one is given the next
-// when it is first seen, which after a restart is at a poll. Any other may have any.
-func (r *waitingRoom) turn(batch uint64, o *order.Order) int {
+// turn returns an order's place among those that wait for a batch. It is given the next
+// when it is first seen, which after a restart is at a poll.
+func (r *waitingRoom) turn(batch uint64, id mtc.Hash) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if batch > r.batch || r.turns == nil {
 		r.batch, r.turns = batch, map[mtc.Hash]int{}
 	}
-	if !o.IsFinalized() {
-		return rand.N(1 + len(r.turns))
+	if r.turns[id] == 0 {
+		r.turns[id] = len(r.turns) + 1
 	}
-	if r.turns[o.ID] == 0 {
-		r.turns[o.ID] = len(r.turns) + 1
-	}
-	return r.turns[o.ID]
+	return r.turns[id]
 }
 
-// age returns for how long a batch has been known to be published.
-func (r *waitingRoom) age(batch uint64) time.Duration {
-	const kept = 256
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.publishedAt == nil {
-		r.publishedAt = map[uint64]time.Time{}
+// empty releases the polls, so many a second.
+func (r *waitingRoom) empty(ctx context.Context, rate int) {
+	for _, g := range r.takeAll() {
+		g.release()
+		pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(rate))
 	}
-	if _, known := r.publishedAt[batch]; !known {
-		maps.DeleteFunc(r.publishedAt, func(old uint64, _ time.Time) bool { return old+kept < batch })
-		r.publishedAt[batch] = time.Now()
-	}
-	return time.Since(r.publishedAt[batch])
 }
 
-// awaitBatch shows an order. If that still waits for its batch, the answer is to be put off.
-func (s *Server) awaitBatch(c *call, o *order.Order) (response, error) {
-	poll := &heldPoll{order: o.ID, deadline: c.deadline, news: s.room.join()} // before looking, so that no change is missed
-	out := s.showOrder(c.Context(), c.base, o)
-	if err := s.checkCanGoOn(o, out); err != nil {
-		return response{}, err
-	}
-	if out.untilBatch {
-		out.late = s.lateFor(c, o, out.retryAfter)
-	}
-	if out.late <= 0 {
-		return out, nil
-	}
-	base := c.base
-	out.held, poll.look = poll, func() (response, error) {
-		poll.news = s.room.join()
+// awaitNews shows an order. If that is processing, the answer is to be held.
+func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
+	base, poll := c.base, &heldPoll{order: o.ID, deadline: c.deadline}
+	poll.look = func() (response, error) {
 		o, err := s.Orders.Store.Order(poll.order)
 		if err != nil {
 			return response{}, err
 		}
-		out := s.showOrder(context.Background(), base, o)
-		if err := s.checkCanGoOn(o, out); err != nil {
-			return response{}, err
+		changed, next := s.Issuer.Changed(), s.published() // before looking, so that no change is missed
+		known := s.outcome(context.Background(), o)
+		out := s.showOutcome(base, o, known)
+		switch {
+		case out.retryAfter == 0:
+			return out, nil
+		case s.hasLeft(): // It may never learn how the order ends.
+			return response{}, errLeft()
+		case known.untilClose:
+			poll.news = s.room.join()
+		default:
+			poll.news = s.lobby.join()
 		}
-		if out.untilBatch { // Some clients sleep for minutes after any answer, so news of others is none.
-			out.held = poll
+		if s.published() != next || !known.untilClose && isClosed(changed) {
+			poll.news = ended()
 		}
+		out.held, poll.optional = poll, known.untilClose // Some clients sleep for minutes after any answer, so news of others is none.
 		return out, nil
 	}
-	return out, nil
+	return poll.look()
 }
 
-// longestLate is as long as an answer is made to take. Its instalments wait in the kernel's
-// memory, and each that is lost adds to it. Proxies are told to allow 150 s.
-const longestLate = 100 * time.Second
-
-// lateFor returns how long to take over telling a client that its order still waits. While no
-// news can come, that is whatever costs least with its software.
-func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.Duration {
-	var (
-		late, next = min(time.Until(c.deadline), untilNews), s.published()
-		is         = func(software string) bool { return strings.Contains(c.UserAgent(), software) }
-	)
-	switch {
-	case !o.IsFinalized(), next > o.Due+1, next > o.Due && s.room.age(o.Due) < lastSignatures:
-		// Its receipt, or a last signature, may come at any time.
-	case is("CertbotACMEClient/"), is("dehydrated/"):
-		// They poll every second or two, but wait for an answer for as long as its bytes keep coming.
-		return max(late, min(s.untilClose()+s.headStart()+s.queue(s.room.turn(next, o)), longestLate))
-	case is("xenolf-acme/") && min(s.untilClose(), s.Policy.Period/60) >= holdPoll:
-		return 0 // lego spreads 60 polls over the time that it will wait, which must outlast a period.
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
-	return late
 }
 
-// releasePolls empties the waiting room after each change, until ctx ends. It first
-// leaves the operator a moment for the last signatures and the mirrors.
+func ended() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+// releasePolls empties the lobby after each change, and the waiting room after each close, until ctx ends.
+// A close first leaves the operator a moment for the last signatures and the mirrors.
 func (s *Server) releasePolls(ctx context.Context) {
-	for changed, woken := s.Issuer.Changed(), s.published(); ; {
+	var lobby sync.WaitGroup
+	defer lobby.Wait()
+	lobby.Go(func() { s.afterChanges(ctx, func() { s.lobby.empty(ctx, s.Rate) }) })
+	woken := s.published()
+	s.afterChanges(ctx, func() {
+		if next := s.published(); next != woken && pace.For(ctx, s.headStart()) {
+			woken = next
+			s.Orders.WakePolls()
+			s.submissions.prune(s.Orders.OldestKept())
+			s.room.empty(ctx, s.Rate)
+		}
+	})
+}
+
+// afterChanges calls f, and again whenever the issuer has changed since the last call began, until ctx ends.
+func (s *Server) afterChanges(ctx context.Context, f func()) {
+	for {
+		changed := s.Issuer.Changed()
+		f()
 		select {
 		case <-changed:
 		case <-ctx.Done():
 			return
 		}
-		if next := s.published(); next > 0 {
-			s.room.age(next - 1)
-		}
-		pace.For(ctx, s.headStart())
-		changed = s.Issuer.Changed()
-		if next := s.published(); next != woken {
-			woken = next
-			s.Orders.WakePolls()
-		}
-		for _, g := range s.room.takeAll() {
-			g.release()
-			pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(s.Rate))
-		}
 	}
 }
 
 func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
-
-// untilNews returns the Retry-After of an order that is waiting. After two batches it can
-// only be waiting for a signature.
-func (s *Server) untilNews(o *order.Order) time.Duration {
-	wait := s.untilTurn(s.room.turn(s.published(), o))
-	if o.IsFinalized() && s.published() > o.Due+1 {
-		return min(wait, lastSignatures)
-	}
-	return wait
-}
 
 // untilTurn returns a Retry-After that reaches past the next publication. Some
 // clients poll only once after a long sleep, so it errs on the late side: for an

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -195,8 +196,13 @@ func (a *Accounts) Refusal(r *request.Request) request.Verdict {
 	if !a.trusted.Load() {
 		return request.Verdict{}
 	}
-	_, verdict, _ := a.lookUp(r.Account, false)
-	return verdict
+	return a.Fact(r).Verdict
+}
+
+// Fact returns the [verdict.Facts.Account] of a native request.
+func (a *Accounts) Fact(r *request.Request) verdict.Fact {
+	_, v, err := a.lookUp(r.Account)
+	return verdict.Fact{Known: err == nil, Verdict: v}
 }
 
 // warm brings a key's record into the cache, for a caller that is about to read it under a lock.
@@ -206,8 +212,7 @@ func (a *Accounts) warm(thumbprint string) {
 	}
 }
 
-// lookUp lets a former key pass if a yes that it had is only being renewed.
-func (a *Accounts) lookUp(key []byte, renews bool) (id string, _ request.Verdict, _ error) {
+func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return "", request.Verdict{}, nil //nolint:nilerr // the validator refuses such a key
@@ -216,25 +221,25 @@ func (a *Accounts) lookUp(key []byte, renews bool) (id string, _ request.Verdict
 	if err != nil {
 		return "", request.Verdict{}, err
 	}
-	if err := owner.Allows(thumbprint); err != nil && (!renews || owner.Closed) {
+	if err := owner.Allows(thumbprint); err != nil {
 		return "", request.Refusal(request.Unauthorized, 0, err.Error()), nil
 	}
 	return owner.ID, request.Verdict{}, nil
 }
 
 // guard has the validator check a native request, and looks at its account both before
-// and, since that may be an hour later, just before a yes.
+// and, since that may be minutes later, just before a yes.
 func (a *Accounts) guard(job validate.Job) {
-	key, renews, done := job.Request.Account, job.CAAOnly, job.Done
+	key, done := job.Request.Account, job.Done
 	job.Done = func(verdict request.Verdict) {
 		if verdict.Yes() {
-			a.posted.add(func() { a.ifAllowed(key, renews, done, func(string) { done(verdict) }) })
+			a.posted.add(func() { a.ifAllowed(key, done, func(string) { done(verdict) }) })
 		} else {
 			done(verdict)
 		}
 	}
 	a.posted.add(func() {
-		a.ifAllowed(key, renews, done, func(id string) {
+		a.ifAllowed(key, done, func(id string) {
 			job.Account = id
 			a.Validator.Submit(job)
 		})
@@ -242,12 +247,12 @@ func (a *Accounts) guard(job validate.Job) {
 }
 
 // ifAllowed calls one of two functions, now or once the account is known.
-func (a *Accounts) ifAllowed(key []byte, renews bool, refuse func(request.Verdict), proceed func(id string)) {
-	switch id, verdict, err := a.lookUp(key, renews); {
+func (a *Accounts) ifAllowed(key []byte, refuse func(request.Verdict), proceed func(id string)) {
+	switch id, verdict, err := a.lookUp(key); {
 	case err != nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.later = append(a.later, func() { a.ifAllowed(key, renews, refuse, proceed) })
+		a.later = append(a.later, func() { a.ifAllowed(key, refuse, proceed) })
 		a.poke()
 	case verdict.Yes():
 		proceed(id)

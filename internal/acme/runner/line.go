@@ -14,7 +14,7 @@ import (
 // because its client went away, takes another at the next call. No turn comes without room, however
 // long the wait: it would take the time of those that have had theirs.
 
-// clientGone outlasts the longest pause between two polls, which is a late answer and lego's 60 s.
+// clientGone outlasts the longest pause between two polls, which is a held one and lego's 60 s.
 const clientGone = 90 * time.Second
 
 type place struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -28,10 +28,12 @@ type Orders struct {
 	loop
 	// Store is for reading.
 	Store *orderstore.Store
-	// Concluded hears of each decision on a challenge. It must be set before Run.
+	// Concluded hears of each decision on a challenge, and Passed of each [order.Passing]. They must be set before Run.
 	Concluded func(order.Conclusion)
+	Passed    func(request.ID, policy.Set)
 
 	accounts   *Accounts
+	stopped    chan struct{}
 	posted     queue
 	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
@@ -46,7 +48,7 @@ type Orders struct {
 	machine *order.Machine
 	began   time.Time
 	stored  *promise // of the next step
-	jobs    map[request.ID][]validate.Job
+	durable *promise // likewise, but it outwaits a failing disk
 	seeks   map[mtc.Hash]*promise
 	places  map[mtc.Hash]*place
 	unsent  []*order.Order // as of the start
@@ -68,7 +70,8 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
 			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Upgraded: o.Upgraded, Busy: o.Line.Busy,
 		}),
-		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
+		durable: newPromise(), stopped: make(chan struct{}), Passed: func(request.ID, policy.Set) {},
+		seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},
 	}
 	s.posted.drained, s.clients.enter = s.flush, s.enter
@@ -106,6 +109,17 @@ func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
 	}
 	store.SetAside = setAside
 	return store, unfinalized, nil
+}
+
+// undoHalfADowngrade puts the orders back if an earlier release's `lantern downgrade` ended between its two renames.
+func undoHalfADowngrade(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(path+".replaced", path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // with calls f with the machine to itself, for a client, and asks for a step.
@@ -155,9 +169,16 @@ func (s *Orders) flush() {
 }
 
 // Do calls f with the machine, and returns once what it did to an order is on disk.
-func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) error) (err error) {
+func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) error) error {
+	stored, err := s.change(id, f)
+	if err != nil {
+		return err
+	}
+	return stored.wait(ctx)
+}
+
+func (s *Orders) change(id mtc.Hash, f func(*order.Machine) error) (stored *promise, err error) {
 	s.Store.Warm(id)
-	var stored *promise
 	s.with(func(m *order.Machine) {
 		if s.failing.Load() {
 			err = ErrFailing
@@ -165,13 +186,10 @@ func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) err
 			stored, err = s.stored, f(m)
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return stored.wait(ctx)
+	return stored, err
 }
 
-// TakeUnsent returns, once, the orders whose requests the last run left without a receipt.
+// TakeUnsent returns, once, the orders whose requests the last run left in the core.
 func (s *Orders) TakeUnsent() (orders []*order.Order) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -179,9 +197,15 @@ func (s *Orders) TakeUnsent() (orders []*order.Order) {
 	return orders
 }
 
-// PlanAudit is [order.Machine.PlanAudit]. It waits for no disk.
-func (s *Orders) PlanAudit(o *order.Order, id request.ID) {
-	s.with(func(m *order.Machine) { m.PlanAudit(o, id) })
+// Settle is [order.Machine.Settle]. It never blocks.
+func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
+	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
+}
+
+// Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.
+func (s *Orders) Finalize(id mtc.Hash, r *request.Request) error {
+	_, err := s.change(id, func(m *order.Machine) error { return m.Finalize(id, r) })
+	return err
 }
 
 // Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
@@ -280,42 +304,28 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	})
 }
 
-func (s *Orders) judge(job validate.Job) {
-	s.posted.add(func() {
-		c := order.NewCase(s.Policy, job.Request)
-		c.Renews, c.FirstChance = job.CAAOnly, job.Batch
-		s.accounts.warm(c.Thumbprint)
-		s.gather(c.Order, func(m *order.Machine) {
-			s.jobs[job.ID] = append(s.jobs[job.ID], job)
-			m.Judge(c)
-		})
-	})
-}
-
 func (s *Orders) run(ctx context.Context) {
-	var audits sync.WaitGroup
+	var weighing sync.WaitGroup
 	s.repeat(ctx, func() (int, time.Duration) {
 		ready := s.step(ctx)
-		if len(ready.Audits) > 0 {
-			audits.Go(func() { s.audit(ctx, ready.Audits) })
-		}
 		for _, sought := range ready.Sought {
 			if len(sought.Claims) > 0 {
-				audits.Go(func() { s.weighClaims(ctx, sought) })
+				weighing.Go(func() { s.weighClaims(ctx, sought) })
 			}
 		}
 		s.prune()
 		return len(ready.Orders), ready.Wait
 	})
-	audits.Wait()
+	close(s.stopped)
+	weighing.Wait()
 	s.Store.Close()
 }
 
 func (s *Orders) step(ctx context.Context) order.Ready {
 	s.mu.Lock()
 	s.machine.Tick(s.Now(), time.Since(s.began))
-	ready, stored := s.machine.Ready(), s.stored
-	s.stored = newPromise()
+	ready, stored, durable := s.machine.Ready(), s.stored, s.durable
+	s.stored, s.durable = newPromise(), newPromise()
 	s.mu.Unlock()
 	if err := errors.Join(ready.Err, s.Store.Damage()); err != nil {
 		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", err) })
@@ -344,8 +354,10 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		s.Concluded(conclusion)
 	}
 	stored.settle(nil)
-	for i, job := range s.settle(&ready) {
-		s.vouch(job, ready.Verdicts[i])
+	durable.settle(nil)
+	s.endWaits(&ready)
+	for _, p := range ready.Passed {
+		s.Passed(p.Request, p.Passers)
 	}
 	for _, check := range ready.Checks {
 		s.check(check)
@@ -353,8 +365,8 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 	return ready
 }
 
-// settle ends the waits that a Ready ends, and returns the job of each of its verdicts.
-func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
+// endWaits ends those that a Ready does.
+func (s *Orders) endWaits(ready *order.Ready) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range ready.Orders {
@@ -365,14 +377,6 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 			s.endSeek(sought.Order, sought.Err)
 		}
 	}
-	for _, verdict := range ready.Verdicts {
-		waiting := s.jobs[verdict.Request]
-		jobs, s.jobs[verdict.Request] = append(jobs, waiting[0]), waiting[1:]
-		if len(waiting) == 1 {
-			delete(s.jobs, verdict.Request)
-		}
-	}
-	return jobs
 }
 
 // check tries a challenge. If CAA forbids, it looks at the response all the same: see [order.WithControl].
@@ -397,45 +401,6 @@ func (s *Orders) check(c order.Check) {
 		s.posted.add(func() { s.Validator.SubmitChallenge(look) }) // The validator holds a lock here.
 	}
 	s.Validator.SubmitChallenge(challenge)
-}
-
-// vouch passes a yes through the validator, which applies its own rules and keeps the evidence.
-func (s *Orders) vouch(job validate.Job, v order.Verdict) {
-	job.Account = v.Account
-	switch {
-	case !v.Yes():
-		job.Done(v.Verdict)
-	case job.CAAOnly:
-		s.Validator.RecheckCAA(job, v.Order, v.Methods)
-	default:
-		s.Validator.Vouch(job, v.Order, v.Checked)
-	}
-}
-
-func (s *Orders) audit(ctx context.Context, audits []order.Audit) {
-	ids := make([]request.ID, len(audits))
-	for i, a := range audits {
-		ids[i] = a.Request
-	}
-	statuses, _ := s.Status(ctx, ids...) // one that cannot be had shows nothing
-	s.ahead(func(m *order.Machine) {
-		for i, status := range statuses {
-			if status == nil || status.State == api.Included {
-				m.Audited(audits[i], audits[i].Passed)
-			} else {
-				m.Audited(audits[i], yeses(status.Verdicts))
-			}
-		}
-	})
-}
-
-func yeses(verdicts []api.Verdict) (operators policy.Set) {
-	for _, v := range verdicts {
-		if v.Yes {
-			operators = operators.With(v.Operator)
-		}
-	}
-	return operators
 }
 
 // prune clears the orders that are past use.

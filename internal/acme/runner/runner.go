@@ -37,7 +37,6 @@ type Validator interface {
 	Submit(validate.Job)
 	SubmitChallenge(validate.Challenge)
 	Vouch(job validate.Job, order mtc.Hash, checked int64)
-	RecheckCAA(job validate.Job, order mtc.Hash, methods []request.Method)
 	Timeout() time.Duration
 }
 
@@ -59,10 +58,10 @@ type Options struct {
 	Validator Validator
 	Log       order.Log
 	Line      line.Orders
-	// Upgraded is that of [order.Config]. It must not block.
-	Upgraded func() policy.Set
-	// Status is that of frontdoor.Issuer.
-	Status func(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	// Doubted is that of slicer.Summary. It must not block.
+	Doubted func() policy.Set
+	// Logged returns what the log has of a request.
+	Logged func(context.Context, request.ID) (*api.Status, error)
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
 	Send   func(to int, packet []byte)
 	Now    func() time.Time
@@ -73,6 +72,7 @@ type Options struct {
 type Runner struct {
 	Accounts *Accounts
 	Orders   *Orders
+	Desk     *Desk
 	inboxes  [policy.MaxOperator + 1]inbox
 }
 
@@ -87,7 +87,7 @@ func Open(o Options) (*Runner, error) {
 }
 
 func newRunner(accounts *Accounts, orders *Orders) *Runner {
-	r := &Runner{Accounts: accounts, Orders: orders}
+	r := &Runner{Accounts: accounts, Orders: orders, Desk: &Desk{orders: orders}}
 	for i := range r.inboxes {
 		r.inboxes[i].room = semaphore.NewWeighted(inboxBytes)
 	}
@@ -106,17 +106,9 @@ func (r *Runner) Run(ctx context.Context) error {
 // Damage names a file that was found damaged, until the operator has recovered.
 func (r *Runner) Damage() error { return errors.Join(r.Accounts.damaged(), r.Orders.Store.Damage()) }
 
-// Submit gives this operator's verdict on a request whose proof has been verified.
-// An ACME order had its challenges tried before it was finalized, and the validator
-// checks any other request now. No yes leaves for a key that may no longer act for its
-// account. The node's loop calls it, so it waits for no lock of a machine and no disk.
-func (r *Runner) Submit(job validate.Job) {
-	if job.Request.Method == request.ACME {
-		r.Orders.judge(job)
-	} else {
-		r.Accounts.guard(job)
-	}
-}
+// Submit has the validator check a native request whose proof has been verified. No yes leaves
+// for a key that may no longer act for its account. It waits for no lock of a machine and no disk.
+func (r *Runner) Submit(job validate.Job) { r.Accounts.guard(job) }
 
 // The first byte of a packet says which machine its messages are for.
 const (

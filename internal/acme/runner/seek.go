@@ -46,17 +46,13 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 
 // weighClaims ends a search with the claim whose request is in the log, if there is one.
 func (s *Orders) weighClaims(ctx context.Context, sought order.Sought) {
-	var ids []request.ID
 	for _, claim := range sought.Claims {
-		ids = append(ids, request.NewID(s.Policy, claim.Terms.Batch, claim.Order, claim.KeyHash))
-	}
-	statuses, errs := s.Status(ctx, ids...)
-	for i, status := range statuses {
-		if status != nil && status.State == api.Included {
-			sought.Err = s.Do(ctx, sought.Order, func(m *order.Machine) error { return m.Adopt(sought.Claims[i]) })
+		status, err := s.Logged(ctx, request.NewID(s.Policy, claim.Terms.Batch, claim.Order, claim.KeyHash))
+		if status != nil && status.State != api.Rejected {
+			sought.Err = s.Do(ctx, sought.Order, func(m *order.Machine) error { return m.Adopt(claim) })
 			break
 		}
-		if status == nil && errors.As(errs[i], new(*api.RetryError)) {
+		if errors.As(err, new(*api.RetryError)) {
 			sought.Err = order.ErrUnsure
 		}
 	}

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"container/list"
 	"io"
 	"net"
@@ -44,8 +43,6 @@ type conn struct {
 	outer   Room    // what another listener has, if that has passed the call on
 	courier Courier // if such a call came in one piece
 	kept    int64   // see Keep; only the handler's goroutine uses it
-
-	diverted atomic.Pointer[bytes.Buffer] // takes what is written, if it is set
 
 	inCall      atomic.Bool
 	owesBody    atomic.Bool  // its call's body has not been read to the end
@@ -120,9 +117,6 @@ func (c *conn) payOrClose(cost int64) bool {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	if to := c.diverted.Load(); to != nil {
-		return to.Write(b)
-	}
 	if !c.hasDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(TransferTimeout)) // the write reports a closed connection
 	}

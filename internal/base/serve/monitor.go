@@ -113,11 +113,3 @@ func (m *Monitor) watch(listener string, b *budget) {
 	counter("evicted", "Idle or slow connections that were closed to make room.", &b.evicted)
 	counter("refused", "Connections and calls that found no room.", &b.refused)
 }
-
-// watchLate adds the metric of a listener's late answers.
-func (m *Monitor) watchLate(listener string, late *budget) {
-	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lantern_listener_late_answers", Help: "Answers that the kernel is delivering slowly, with no file open.",
-		ConstLabels: prometheus.Labels{"listener": listener},
-	}, func() float64 { return float64(late.connections()) })
-}

@@ -158,13 +158,11 @@ func (p *parked) watch(client net.Conn, keep bool) {
 	}
 }
 
-// serving is what a parked call or a late answer needs of the server that took it.
+// serving is what a parked call needs of the server that took it.
 type serving struct {
-	ctx   context.Context // ends when parked calls must be answered
-	guard func(http.Handler) http.Handler
-	// These are nil in a Relay.
-	late     *lateBudget
-	returned *returned
+	ctx      context.Context // ends when parked calls must be answered
+	guard    func(http.Handler) http.Handler
+	returned *returned // nil in a Relay
 }
 
 // rest lowers c's cost to that of a call with no goroutine, which keeps some bytes.
@@ -183,8 +181,6 @@ type Answer struct {
 	header       http.Header
 	status       int
 	bytes.Buffer // the body
-	// Delay is for the listener that has the client: see [AnswerLate].
-	Delay time.Duration
 }
 
 // Header implements http.ResponseWriter.

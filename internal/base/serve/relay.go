@@ -18,7 +18,7 @@ const (
 )
 
 // A Relay is the budget for the calls that another process's listener passes on. Their
-// handlers use [Charge], [MayHold], [Park] and [AnswerLate] as ever. It is safe for concurrent use.
+// handlers use [Charge], [MayHold] and [Park] as ever. It is safe for concurrent use.
 type Relay struct {
 	budget *budget
 	guard  func(http.Handler) http.Handler
@@ -134,7 +134,7 @@ func (l Letter) Serve(h http.Handler, req *http.Request, w *Answer) (parked bool
 		w.header = make(http.Header, 8)
 	}
 	w.Reset()
-	w.status, w.Delay = 0, 0
+	w.status = 0
 	defer func() {
 		if parked = l.conn.away.Load(); recover() != nil { // the guard has reported it
 			l.conn.deliver(nil)

@@ -6,7 +6,7 @@
 // connections, so that no crowd of idle or slow ones can shut out a prompt one.
 // Only a share of the connections that post may stay open between calls, and those are safe.
 // If it is the listener that is slow, new clients wait in the kernel's queue.
-// Handlers set no deadlines, and need only call [Charge], and [MayHold], [Park] or [AnswerLate].
+// Handlers set no deadlines, and need only call [Charge], and [MayHold] or [Park].
 package serve
 
 import (
@@ -70,7 +70,6 @@ type Listener struct {
 	net.Listener
 	server Server
 	budget *budget
-	late   *lateBudget
 }
 
 // Listen binds the server's address.
@@ -86,9 +85,7 @@ func (s Server) Listen() (*Listener, error) {
 		return nil, err
 	}
 	s.Monitor.watch(s.Name, b)
-	late := newLateBudget(s.Memory, maxOrphans())
-	s.Monitor.watchLate(s.Name, late.budget)
-	return &Listener{ln, s, b, late}, nil
+	return &Listener{ln, s, b}, nil
 }
 
 // Run listens, and then serves.
@@ -109,7 +106,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	if s.Relays {
 		parking = calls
 	}
-	parent := &serving{parking, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late, newReturned(l)}
+	parent := &serving{parking, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, newReturned(l)}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, s.Monitor.doubts(s.Name), metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },
@@ -209,7 +206,7 @@ const (
 	Full  Room = iota // none
 	Tight             // those for which [MayHold] is asked
 	Fair              // also those that [Park] takes
-	Ample             // also polls that lose little if they are answered late instead
+	Ample             // also polls that lose little if they are answered at once instead
 )
 
 // RoomFor returns the room that there is for a call, given its context.

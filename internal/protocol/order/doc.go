@@ -5,7 +5,7 @@
 // Every operator plays two parts. As a front door it makes orders for its
 // clients, asks all operators to try each challenge, and decides when to say
 // "valid". Nobody trusts it. As a checker it tries challenges itself, and later
-// judges the finalized order from its own results alone.
+// endorses the finalized order from its own results alone.
 //
 // Three links tie a certificate to its owner, and each checker tests all of them:
 //

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -19,17 +19,17 @@ import (
 var (
 	ErrNotReady = errors.New("the order is not ready")
 	ErrOtherKey = errors.New("the order is finalized with another key")
-	// ErrPassersLeft spares the owner a receipt that could only end in a rejection.
+	// ErrPassersLeft spares the owner a wait that could only end in a rejection.
 	ErrPassersLeft = fmt.Errorf("%w: too few of the operators that passed it are still members; make a new order", ErrNotReady)
 )
 
 // Draft returns a new order that is not yet placed.
-func (m *Machine) Draft(owner *account.Account, names []string, replaces string, random Random) *Order {
+func (m *Machine) Draft(owner *account.Account, names []string, wishes Wishes, random Random) *Order {
 	terms := Terms{Account: owner.Key, Names: names}
-	terms.Batch, terms.Salt = m.newSalt(random)
+	terms.Batch, terms.Salt = m.newSalt(random, wishes)
 	return &Order{
 		ID: terms.Hash(m.Policy), Terms: terms, Results: make([]Result, len(names)),
-		Owner: owner.ID, Replaces: replaces, Authzs: make([]Authz, len(names)),
+		Owner: owner.ID, Replaces: wishes.Replaces, Authzs: make([]Authz, len(names)),
 	}
 }
 
@@ -84,7 +84,7 @@ func (m *Machine) untried(o *Order) iter.Seq[int] {
 	}
 }
 
-// Deactivate gives an authorization up, and so its order, unless that is reserved.
+// Deactivate gives an authorization up, and so its order, unless that is finalized.
 func (m *Machine) Deactivate(id AuthzID) error {
 	o, err := m.ownOrder(id.Order)
 	if err != nil {
@@ -96,55 +96,48 @@ func (m *Machine) Deactivate(id AuthzID) error {
 	return nil
 }
 
-// Reserve lets a ready order be submitted with one subject key, as often as need be, and with no
-// other. The order is processing from here on, and keeps its newest request until that is done with.
-func (m *Machine) Reserve(id mtc.Hash, r *request.Request) error {
+// Finalize lets a ready order be packed with one subject key, and with no other. The order is
+// processing from here on, and keeps its newest request until [Machine.Settle].
+func (m *Machine) Finalize(id mtc.Hash, r *request.Request) error {
 	keyHash := mtc.Hash(sha256.Sum256(r.Key))
 	o, err := m.order(id)
 	switch {
 	case err != nil:
 		return err
-	case o.IsFinalized():
-		if err := m.finalize(o, keyHash, o.Due); err != nil {
-			return err
-		}
-	case !o.IsReady() && len(o.Unsent) == 0, o.Abandoned != "":
+	case o.Abandoned != "":
+		return ErrNotReady
+	case o.IsFinalized(): // perhaps on the peers' word, which makes no witness
+	case o.Reserved != mtc.Hash{} && o.Reserved != keyHash:
+		return ErrOtherKey
+	case !o.IsReady() && len(o.Unsent) == 0:
 		return ErrNotReady
 	case m.countedOn(o).Len() < m.Policy.Quorum:
 		return ErrPassersLeft
-	case o.Reserved == mtc.Hash{}:
+	default:
 		m.edit(o).Reserved = keyHash
-	case o.Reserved != keyHash:
-		return ErrOtherKey
 	}
-	if o.IsOwn() && o.Receipt == nil {
-		m.edit(o).Unsent = r.Append(nil)
-	}
-	return nil
-}
-
-// Withdraw makes an order invalid for good. The log must have ruled its request out: that may
-// have left, whatever this operator remembers.
-func (m *Machine) Withdraw(id mtc.Hash, reason string) error {
-	o, err := m.order(id)
-	if err == nil {
-		o = m.edit(o)
-		o.Unsent, o.Abandoned = nil, reason
-	}
-	return err
-}
-
-// Acknowledge ends the sending of a request, which no batch before due has settled. Its receipt
-// is nil if the log has its outcome, and that is all there is to show.
-func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request.HeldReceipt) error {
-	o, err := m.order(id)
-	if err == nil {
-		err = m.finalize(o, keyHash, due)
-	}
-	if err != nil {
+	if err := m.finalize(o, keyHash); err != nil {
 		return err
 	}
-	o = m.edit(o)
-	o.Receipt, o.Unsent, o.Due = cmp.Or(receipt, o.Receipt), nil, min(o.Due, due)
+	m.edit(o).Unsent = r.Append(nil)
 	return nil
+}
+
+// Settle takes the core's last word on an order's request, with the noes if it got no entry.
+func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
+	if o, err := m.order(id); err == nil {
+		if o = m.edit(o); len(o.Refusals) == 0 {
+			o.Refusals = refusals
+		}
+		o.Unsent = nil
+	}
+}
+
+// Passers returns the operators whose yes to an order this front door can expect.
+func (m *Machine) Passers(id mtc.Hash) policy.Set {
+	o, err := m.order(id)
+	if err != nil {
+		return m.serving
+	}
+	return m.countedOn(o)
 }

@@ -17,8 +17,6 @@ const (
 	askAfter = 2 * time.Second
 	// maxAskGap is the longest between two questions.
 	maxAskGap = 8 * time.Second
-	// leastShare is what a late operator has for any name before the last call, so that one which is only busy stays a spare.
-	leastShare = 10 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
 )
@@ -30,9 +28,15 @@ type Conclusion struct {
 	Source string
 }
 
+// A Passing says who has passed an order whose request is under way.
+type Passing struct {
+	Request request.ID
+	Passers policy.Set
+}
+
 // door is the state of a front door's inquiries.
 type door struct {
-	// An inquiry that is concluded stays until it has shown who was late, and who missed its deadline.
+	// An inquiry that is concluded stays for the answers of those that are late.
 	inquiries []*inquiry
 	open      int // those that are not concluded
 	byOrder   map[mtc.Hash]*siblings
@@ -49,7 +53,9 @@ type door struct {
 type siblings struct {
 	byName []*inquiry
 	kept   int // of those
-	open   int // that are not concluded. The rest is set while there are any.
+	// missedBefore are those that missed a valid name whose inquiry is not kept.
+	missedBefore policy.Set
+	open         int // that are not concluded. The rest is set while there are any.
 
 	order  *Order // as it was when the last of them began
 	source string
@@ -80,19 +86,20 @@ type inquiry struct {
 
 	began, nextAsk time.Duration
 	passedHere     time.Duration // when, if it has
-	// lastCall is when the order is about to expire, and cannot wait for a late operator.
-	lastCall time.Duration
+	wait           Wait
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
 	overdue           time.Duration
 	concluded, scored bool
+	// missed are those that had no result when the name became valid, and have none yet.
+	missed policy.Set
 }
 
 func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	d := &m.door
 	s := d.byOrder[o.ID]
 	if s == nil {
-		s = &siblings{byName: make([]*inquiry, len(o.Names))}
+		s = &siblings{byName: make([]*inquiry, len(o.Names)), missedBefore: o.Missed}
 		d.byOrder[o.ID] = s
 	}
 	if s.open == 0 {
@@ -102,7 +109,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	in := &inquiry{
 		id: AuthzID{o.ID, name}, method: o.Authzs[name].Method, siblings: s, passes: make(Passes, passesSize(m.Policy)),
-		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
+		began: m.now,
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
 	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
@@ -200,13 +207,33 @@ func (m *Machine) hear(from int, a Answer) {
 		}
 	}
 	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
-		in.overdue = m.now + max(grace, m.now-in.began)
+		in.overdue = m.now + max(lateBy, m.now-in.began)
 		if !m.hasLagged(in) {
 			m.door.promptAt = max(m.door.promptAt, in.began)
 		}
 	}
 	if !in.concluded {
 		m.concludeIfEnough(in)
+	} else if a.Verdict.Yes() && in.missed.Has(from) {
+		m.addPasser(in, from, a.Pass)
+	}
+}
+
+// addPasser takes a pass that has come after its name became valid. An operator that has so
+// made up all that it missed can take the place of one that dies or withholds.
+func (m *Machine) addPasser(in *inquiry, operator int, pass Pass) {
+	o, err := m.ownOrder(in.id.Order)
+	if err != nil {
+		return
+	}
+	o, one := m.edit(o), policy.Set(0).With(operator)
+	o.Passes, in.missed = slices.Clone(o.Passes).add(m.Policy, operator, pass), in.missed&^one
+	if in.missedBefore.Has(operator) || slices.ContainsFunc(in.byName, func(in *inquiry) bool { return in != nil && in.missed.Has(operator) }) {
+		return
+	}
+	o.Missed &^= one
+	if in.lost = m.lostTo(o); len(o.Unsent) > 0 {
+		m.out.Passed = append(m.out.Passed, Passing{o.RequestID(m.Policy), m.countedOn(o)})
 	}
 }
 
@@ -233,6 +260,7 @@ func (m *Machine) reviewInquiries() {
 		}
 		over := m.learnFrom(in) && in.concluded
 		if over {
+			in.missedBefore |= in.missed
 			if in.byName[in.id.Name], in.kept = nil, in.kept-1; in.kept == 0 {
 				delete(m.door.byOrder, in.id.Order)
 			}
@@ -242,55 +270,32 @@ func (m *Machine) reviewInquiries() {
 	m.out.Lag, m.door.lag = lag-m.door.lag, lag
 }
 
-// concludeIfEnough decides a challenge, unless more answers are worth waiting for.
-//
-// A quorum of passes is not enough: two of them may be lies, and once the client
-// hears "valid" it takes its response down, so an honest operator that is still
-// looking would never see it. The door waits for those that [Machine.awaited] names,
-// up to the challenge's deadline. If even then too few have an opinion, that is an
+// concludeIfEnough decides a challenge, unless more answers are worth waiting for: see [Wait]. They
+// have until the challenge's deadline. If even then too few have an opinion, that is an
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
 	if m.followUnlessSettling(in); in.concluded { // by this operator's own answer
 		return
 	}
-	waited, patience := m.now-in.began, m.patience()
+	waited, patience, quorum := m.now-in.began, m.patience(), m.Policy.Quorum
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
-	// In a handover, those who stay give an order both its chances. Those who leave give it one.
-	if missing := in.failed | m.pace.gone | m.pace.lagging; waited >= patience || (in.passed&counted|counted&^missing).Len() < m.Policy.Quorum {
+	// In a handover, those who stay can endorse an order in both its batches. Those who leave can in one.
+	if waited >= patience || (in.passed&counted|counted&^(in.failed|m.pace.silent)).Len() < quorum {
 		counted = m.serving &^ in.lost
 	}
-	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
-	if m.pace.silent != 0 && m.now >= in.lastChance() { // With all up, the late ones may only be busy.
-		awaited &^= m.pace.late
-	}
-	if m.awaitsControl(in) {
-		awaited = m.unanswered(in)
-	}
-	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
+	var (
+		tally  = Tally{Passed: in.passed & counted, Awaited: counted & m.unanswered(in) &^ m.pace.silent, Doubted: m.pace.doubted | m.pace.silent}
+		passes = in.wait.Enough(quorum, tally, m.now)
+		// The owner is told what each prompt operator saw.
+		fails  = (counted&^in.failed).Len() < quorum && tally.Awaited&^m.pace.late == 0 && !m.awaitsControl(in)
+		enough = passes || fails || waited >= patience && m.decided(in, counted)
+	)
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
 	}
 }
 
-// lastChance is lastCall, unless the client takes its names one by one. Each then has only its share of
-// the time, since an order that must do without a late operator in the end gains nothing by waiting first.
-// Nor may it take what the names to come will need, if they are as slow as this one.
-func (in *inquiry) lastChance() time.Duration {
-	unstarted := 0
-	if in.open == 1 {
-		for i := range in.order.Authzs {
-			if in.order.Authzs[i].State == Pending {
-				unstarted++
-			}
-		}
-	}
-	share := (in.lastCall - in.began) / time.Duration(1+unstarted)
-	needed := time.Duration(unstarted) * max(in.overdue-in.began, 0)
-	return max(min(in.began+max(share, leastShare), in.lastCall-needed), in.overdue)
-}
-
-// countedOn returns the operators that have passed every valid name of an order, and
-// would be in force for its first chance.
+// countedOn returns the operators that have passed every valid name of an order, and could endorse it now.
 func (m *Machine) countedOn(o *Order) policy.Set { return m.serving &^ m.lostTo(o) }
 
 // lostTo returns the operators that have not passed some valid name of an order. Once a name
@@ -328,10 +333,11 @@ func (m *Machine) conclude(in *inquiry) {
 	o = m.edit(o)
 	outcome := Authz{State: Valid, Method: in.method, At: m.clock.Unix(), Results: slices.Clone(in.noes)}
 	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
-		o.Missed |= in.passed & m.lateTo(o)
+		in.missedBefore |= m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)
 		o.Failed |= in.blaming()
-		o.Missed |= m.members &^ (in.passed | in.blaming())
+		in.missed = m.members &^ (in.passed | in.blaming())
+		o.Missed |= in.missed | in.missedBefore
 	} else {
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o, m.lostTo(o))
 	}

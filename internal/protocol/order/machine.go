@@ -29,7 +29,6 @@ type Storage interface {
 type Log interface {
 	Latest() *window.Signed
 	Window(n uint64) (*window.Signed, error)
-	Signers(batch uint64) policy.Set
 }
 
 // NextBatch returns the number of the first batch that is not published.
@@ -63,10 +62,10 @@ type Config struct {
 	Log     Log
 	// Accounts must return errors until it has recovered.
 	Accounts account.Keeper
-	// Up returns the operators that the node has heard from lately.
+	// Up returns the operators that the core has heard from lately.
 	Up func() policy.Set
-	// Upgraded returns the peers that read brief asks. Those of the second release do not.
-	Upgraded func() policy.Set
+	// Doubted is that of a [Tally].
+	Doubted func() policy.Set
 	// Busy reports whether the operators have lately had more to check than they could.
 	Busy func() bool
 }
@@ -79,14 +78,12 @@ type Ready struct {
 	Send []Addressed
 	// Checks are challenges to try. The result of each goes to [Machine.Checked].
 	Checks []Check
-	// Verdicts answer calls of [Machine.Judge].
-	Verdicts []Verdict
 	// Concluded are the challenges on which this front door has just decided.
 	Concluded []Conclusion
 	// Sought answer calls of [Machine.Seek].
 	Sought []Sought
-	// Audits ask who has given a verdict. Each answer goes to [Machine.Audited].
-	Audits []Audit
+	// Passed has news of operators that passed an order after it was finalized.
+	Passed []Passing
 	// Lag is for [line.Orders.Lag].
 	Lag int
 
@@ -109,7 +106,7 @@ type Machine struct {
 	now      time.Duration // does neither
 	reviewed time.Duration
 	// members are the operators in force, and lasting those of them that are so in the next batch
-	// too. serving is either: those who would judge a request that is made now, at its first chance.
+	// too. serving is either: those who would endorse a request that is made now.
 	members, lasting, serving policy.Set
 
 	anchors [8]anchor // by n, modulo the length; they save reading a window for each order
@@ -132,7 +129,7 @@ func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}},
-		checker: checker{trials: map[mtc.Hash]*trial{}, recalls: map[mtc.Hash][]recall{}, hearings: map[mtc.Hash][]*hearing{}},
+		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
 	m.followPolicy()
 	return m
@@ -154,8 +151,6 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 // order for one that goes on waiting.
 func (m *Machine) review() {
 	m.reviewed = m.now
-	m.reviewChecker()
-	m.reviewRecalls()
 	m.reviewHearings()
 	m.reviewPace()
 	m.reviewInquiries()
@@ -184,29 +179,22 @@ func (m *Machine) Receive(from int, message Message) {
 	case Ask:
 		m.consider(from, message)
 	case Answer:
-		if !message.Tried && message.Pass != (Pass{}) {
-			m.endRecall(from, message.Authz.Order, message.Pass)
-		} else if !m.hearMark(from, message) {
-			m.hear(from, message)
-		}
-	case Ping:
-		if m.mayAsk(from) && m.Up().Has(m.Self) { // With its node down, it can give no verdict.
-			m.send(from, Pong{})
-		}
+		m.hear(from, message)
+	case Mark:
+		m.send(from, Marked(message))
+	case Marked:
+		m.hearMark(from, message)
 	case Seek:
 		if m.mayAsk(from) {
 			m.answerSeek(from, message.Order)
 		}
-	case Witness:
-		m.hearWitness(from, message)
 	case Found:
-		m.hearOut(from, message.Order)
+		m.hearWitness(from, message)
 		m.weigh(from, message)
-		m.endRecall(from, message.Order, Pass{})
 	}
 }
 
-// mostQuestions bounds a peer's pings and seeks for each Ready, since an answer can be far larger.
+// mostQuestions bounds a peer's seeks for each Ready, since an answer can be far larger.
 const mostQuestions = 256
 
 func (m *Machine) mayAsk(from int) bool {
@@ -223,12 +211,17 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.checker.recalls)+len(m.checker.hearings)+len(m.seeks) > 0 {
+	if len(m.door.inquiries)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
-	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks), Verdicts: roomFor(out.Verdicts)}
+	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks)}
 	m.writing, m.changed = m.changed, make(map[mtc.Hash]revision, len(m.changed))
 	return out
+}
+
+// IsStored reports whether the last Ready but one, or an earlier one, had the newest version of an order.
+func (m *Machine) IsStored(id mtc.Hash) bool {
+	return m.changed[id].Order == nil && m.writing[id].Order == nil
 }
 
 // roomFor returns an empty list that will rarely have to grow, if the load stays as it is.

@@ -50,37 +50,36 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// A Ping asks for a [Pong], which shows a front door that a checker is there just now.
-// Only earlier releases send one.
-type Ping struct{}
+// A Mark asks for a [Marked] with its number, behind the answers that its receiver has sent so far.
+type Mark struct{ Number uint64 }
 
-// A Pong answers a [Ping].
-type Pong struct{}
+// Marked answers a [Mark].
+type Marked Mark
 
 // A Seek asks whether an order was finalized.
 type Seek struct{ Order mtc.Hash }
 
 // Found answers a Seek. If the peer knows of no such thing, all but Order is zero.
 type Found struct {
-	Order   mtc.Hash
-	Terms   Terms
-	KeyHash mtc.Hash
-}
-
-// A Witness says that its sender saw an order finalized by a key that then acted for the account.
-// It travels as an [Answer] about a name that no order has, which earlier releases pass over.
-type Witness struct {
 	Order mtc.Hash
-	Key   [passSize]byte // the start of the subject key's hash
+	Terms Terms
+	Binding
+	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
+	Witnessed bool
 }
 
-const witnessName = 255
+// A Binding is what an [Order] has of these names.
+type Binding struct {
+	KeyHash mtc.Hash
+	Stamp   uint64
+	Stamped bool
+}
 
 const (
 	kindAsk = 1 + iota
 	kindAnswer
-	kindPing
-	kindPong
+	kindMark
+	kindMarked
 	kindSeek
 	kindFound
 	kindBriefAsk
@@ -107,12 +106,15 @@ func (a Answer) Write(w *wire.Writer) {
 	w.Raw(a.Pass[:])
 }
 
-func (w Witness) Write(to *wire.Writer) {
-	Answer{Authz: AuthzID{w.Order, witnessName}, Pass: w.Key}.Write(to)
+func (m Mark) Write(w *wire.Writer) {
+	w.U8(kindMark)
+	w.U64(m.Number)
 }
 
-func (Ping) Write(w *wire.Writer) { w.U8(kindPing) }
-func (Pong) Write(w *wire.Writer) { w.U8(kindPong) }
+func (m Marked) Write(w *wire.Writer) {
+	w.U8(kindMarked)
+	w.U64(m.Number)
+}
 
 func (s Seek) Write(w *wire.Writer) {
 	w.U8(kindSeek)
@@ -124,6 +126,9 @@ func (f Found) Write(w *wire.Writer) {
 	w.Hash(f.Order)
 	f.Terms.write(w)
 	w.Hash(f.KeyHash)
+	w.U64(f.Stamp)
+	w.Bool(f.Stamped)
+	w.Bool(f.Witnessed)
 }
 
 // Parse decodes messages that were written one after another.
@@ -156,18 +161,16 @@ func readMessage(r *wire.Reader) Message {
 		return a
 	case kindAnswer:
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
-		if copy(a.Pass[:], r.Raw(passSize)); a.Authz.Name == witnessName && !a.Tried && a.Verdict.Yes() {
-			return Witness{a.Authz.Order, a.Pass}
-		}
+		copy(a.Pass[:], r.Raw(passSize))
 		return a
-	case kindPing:
-		return Ping{}
-	case kindPong:
-		return Pong{}
+	case kindMark:
+		return Mark{r.U64()}
+	case kindMarked:
+		return Marked{r.U64()}
 	case kindSeek:
 		return Seek{r.Hash()}
 	case kindFound:
-		return Found{r.Hash(), readTerms(r), r.Hash()}
+		return Found{r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil

@@ -67,8 +67,10 @@ type Order struct {
 	// KeyHash is the SHA-256 of the subject key, and zero until the order is
 	// finalized. The operator says yes to no other.
 	KeyHash mtc.Hash
-	// Due is the first batch that may settle the request that it then became.
-	Due uint64
+	// Stamp is the batch in which its front door first packed it, if Stamped says that this operator
+	// knows. The order gets no entry after the next batch, and the operator says yes to no other stamp.
+	Stamp   uint64
+	Stamped bool
 
 	// The rest is empty except at the order's front door.
 
@@ -76,7 +78,7 @@ type Order struct {
 	Replaces string // the certificate that the client says it is renewing
 	Authzs   []Authz
 	// Passes has what the operators gave for the Authzs that are valid. Other operators
-	// keep those of the request that they judged.
+	// keep those of the request that they were shown.
 	Passes Passes
 	// Failed and Missed are the operators that failed one of those, and that had no
 	// result for one. The front door counts on neither.
@@ -84,11 +86,12 @@ type Order struct {
 	// Reserved is the hash of the first subject key that the client sent. It is on
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
-	Receipt  *request.HeldReceipt
-	// Unsent is the request, from finalize until it has its receipt and its yeses, or an outcome.
+	// Unsent is the request, from finalize until the core has its last word on it.
 	Unsent []byte
-	// Abandoned says why an order that was processing has no certificate. Any operator may
-	// have it. Earlier releases also stored it for an entry that lacked a signature.
+	// Refusals has each operator's last no to a request that got no entry.
+	Refusals []OperatorResult
+	// Abandoned says why an order that was processing has no certificate. Only earlier releases
+	// stored it, and at any operator.
 	Abandoned string
 }
 
@@ -105,6 +108,12 @@ func (o *Order) IsFinalized() bool { return o.KeyHash != mtc.Hash{} }
 // RequestID returns the ID of the request that a finalized order became.
 func (o *Order) RequestID(p *policy.Policy) request.ID {
 	return request.NewID(p, o.Batch, o.ID, o.KeyHash)
+}
+
+// IsOver reports whether every batch that could give a finalized order an entry is published.
+// next is the first batch that is not.
+func (o *Order) IsOver(p *policy.Policy, next uint64) bool {
+	return o.Stamped && (next > o.Stamp+1 || o.Expired(p, o.Stamp)) || next >= o.Batch+p.At(o.Batch).Lifetime
 }
 
 // Has reports whether an authorization is in the given state.

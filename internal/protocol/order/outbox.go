@@ -1,18 +1,15 @@
 package order
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // An operator answers an Ask only when it has tried the challenge, so silence may mean a slow site, a
-// lost message, or an answer that this front door has yet to read. A mark tells them apart. It is a
-// brief Ask about an order that cannot exist, which is answered at once, behind all earlier answers.
+// lost message, or an answer that this front door has yet to read. A [Mark] tells them apart.
+// It is answered at once, behind all earlier answers.
 //
 // A question is repeated only once a mark that left after it fell due is back, and only so many
 // may be ahead of the last mark that is. A door that is behind with its reading so asks less.
@@ -45,25 +42,16 @@ func (b *outbox) isFull() bool {
 	return b.marked.asks+b.fresh.asks >= maxUnreadAsks || b.marked.bytes+b.fresh.bytes >= maxUnreadBytes
 }
 
-func (b *outbox) mark() (id mtc.Hash) {
-	binary.BigEndian.PutUint64(id[len(id)-8:], b.marks)
-	return id
-}
-
-// takesMarks returns the peers that can be sent one. The second release cannot read it, and is asked by the clock.
-func (m *Machine) takesMarks() policy.Set { return m.Upgraded() &^ policy.Set(0).With(m.Self) }
-
 // question asks those of some operators that have not answered, now or when they have room.
 func (m *Machine) question(in *inquiry, whom policy.Set) {
-	marked := m.takesMarks()
 	for operator := range (whom & m.unanswered(in) &^ in.held).All() {
 		switch b := &m.door.outboxes[operator]; {
-		case !marked.Has(operator):
-			m.sendAsk(in, operator, operator == m.Self)
+		case operator == m.Self:
+			m.sendAsk(in, operator)
 		case b.isFull() || len(b.held) > 0:
 			b.held, in.held = append(b.held, in), in.held.With(operator)
 		default:
-			b.fresh.add(m.sendAsk(in, operator, true))
+			b.fresh.add(m.sendAsk(in, operator))
 		}
 	}
 }
@@ -71,13 +59,13 @@ func (m *Machine) question(in *inquiry, whom policy.Set) {
 func (s *stretch) add(bytes int) { s.asks, s.bytes = s.asks+1, s.bytes+bytes }
 
 // sendAsk returns about how many bytes it has sent. An operator gets the order's terms with only one of
-// its names, unless it cannot tell without them, or reads no brief asks.
-func (m *Machine) sendAsk(in *inquiry, operator int, readsBrief bool) (bytes int) {
+// its names, unless it cannot tell without them.
+func (m *Machine) sendAsk(in *inquiry, operator int) (bytes int) {
 	if !in.told.Has(operator) {
 		in.inFull, in.told = in.inFull.With(operator), in.told.With(operator)
 	}
 	ask := Ask{Order: in.id.Order, Name: in.id.Name, Method: in.method}
-	if !readsBrief || in.inFull.Has(operator) {
+	if in.inFull.Has(operator) {
 		if in.concluded { // Its own answer may have ended it.
 			return 0
 		}
@@ -89,19 +77,19 @@ func (m *Machine) sendAsk(in *inquiry, operator int, readsBrief bool) (bytes int
 
 // repeat is question for operators that have been asked before.
 func (m *Machine) repeat(in *inquiry, whom policy.Set) {
-	marked := m.takesMarks()
-	for operator := range (whom & marked & m.unanswered(in) &^ (in.held | in.due)).All() {
+	self := policy.Set(0).With(m.Self)
+	for operator := range (whom &^ self & m.unanswered(in) &^ (in.held | in.due)).All() {
 		b := &m.door.outboxes[operator]
 		b.fresh.due, in.due = append(b.fresh.due, in), in.due.With(operator)
 	}
-	m.question(in, whom&^marked)
+	m.question(in, whom&self)
 }
 
-// hearMark reports whether an answer is to the mark that is awaited.
-func (m *Machine) hearMark(from int, a Answer) bool {
+// hearMark repeats the questions that waited for a mark.
+func (m *Machine) hearMark(from int, mark Marked) {
 	b := &m.door.outboxes[from]
-	if !b.awaited || a.Authz.Order != b.mark() {
-		return false
+	if !b.awaited || mark.Number != b.marks {
+		return
 	}
 	due := b.marked.due
 	b.marked, b.awaited = stretch{}, false
@@ -110,29 +98,27 @@ func (m *Machine) hearMark(from int, a Answer) bool {
 			m.question(in, policy.Set(0).With(from))
 		}
 	}
-	return true
 }
 
 // sendHeld uses the room that there is, and sends the marks that would make more.
 func (m *Machine) sendHeld() {
-	marked := m.takesMarks()
 	for peer := range m.members.All() {
 		b := &m.door.outboxes[peer]
-		for len(b.held) > 0 && (!b.isFull() || !marked.Has(peer)) {
+		for len(b.held) > 0 && !b.isFull() {
 			in := b.held[0]
 			b.held[0], b.held = nil, b.held[1:]
 			if in.held &^= policy.Set(0).With(peer); !in.concluded && m.unanswered(in).Has(peer) {
-				b.fresh.add(m.sendAsk(in, peer, marked.Has(peer)))
+				b.fresh.add(m.sendAsk(in, peer))
 			}
 		}
 		needed := len(b.held)+len(b.marked.due)+len(b.fresh.due) > 0 || b.fresh.asks >= maxUnreadAsks/8 || b.fresh.bytes >= maxUnreadBytes/8
-		if !needed || !marked.Has(peer) || b.awaited && m.now-b.markedAt < markAgain {
+		if !needed || b.awaited && m.now-b.markedAt < markAgain {
 			continue
 		}
 		if b.markedAt = m.now; !b.awaited {
 			b.marked, b.fresh, b.marks, b.awaited = b.fresh, stretch{}, b.marks+1, true
 		}
-		m.send(peer, Ask{Order: b.mark(), Method: request.HTTP01})
+		m.send(peer, Mark{b.marks})
 	}
 }
 

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/subtle"
 	"slices"
@@ -13,8 +12,8 @@ import (
 // A Pass is an operator's note to itself that it saw a challenge pass: a MAC,
 // under a key that no other operator has and that outlives its disk.
 //
-// A checker gives its pass to the front door, which puts it in the request. So a
-// receipt covers the passes too, and an operator that has lost its disk since the
+// A checker gives its pass to the front door, which puts it in the request. So an
+// operator that has lost its disk since the
 // challenge can still say yes, on nobody's word but its own. It could not check
 // again, since the client has taken its response down.
 //
@@ -81,29 +80,6 @@ func (s Passes) add(p *policy.Policy, operator int, pass Pass) Passes {
 		return s
 	}
 	return append(append(s, byte(operator)), pass[:]...)
-}
-
-// Noting returns the passes with a text for every operator that judges the request. It goes as passes
-// of operator 0, which does not exist: earlier releases keep those, and would refuse any new field.
-func (s Passes) Noting(text string) Passes {
-	s = slices.Clip(s)
-	for part := range slices.Chunk([]byte(text), passSize) {
-		var padded [namedPassSize]byte
-		copy(padded[1:], part)
-		s = append(s, padded[:]...)
-	}
-	return s
-}
-
-// Note returns what [Passes.Noting] was given. Nobody has signed it.
-func (s Passes) Note(p *policy.Policy) string {
-	var text []byte
-	for named := range slices.Chunk(s.named(p), namedPassSize) {
-		if named[0] == 0 {
-			text = append(text, named[1:]...)
-		}
-	}
-	return string(bytes.TrimRight(text, "\x00"))
 }
 
 // with returns the passes of more names, and changes neither argument.

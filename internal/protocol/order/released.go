@@ -1,8 +1,6 @@
 package order
 
 import (
-	"encoding/json"
-
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -24,10 +22,8 @@ func (o *Order) readReleased(r *wire.Reader, release int) {
 		o.Authzs[i].Problem = r.Bytes()
 	}
 	o.Passes, o.Failed, o.Missed = r.Bytes(), policy.Set(r.U64()), policy.Set(r.U64())
-	o.Replaces, o.KeyHash, o.Due = string(r.Bytes()), r.Hash(), r.U64()
-	if receipt := r.Bytes(); len(receipt) > 0 && json.Unmarshal(receipt, &o.Receipt) != nil {
-		r.Fail("its receipt does not parse")
-	}
+	o.Replaces, o.KeyHash = string(r.Bytes()), r.Hash()
+	_, _ = r.U64(), r.Bytes() // the batch that it waited for, and its receipt
 	if release == 1 {
 		if o.IsOwn() {
 			o.Owner, _ = request.Thumbprint(o.Account) // the key has signed for the order

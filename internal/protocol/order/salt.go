@@ -10,13 +10,15 @@ import (
 
 // An order's salt is
 //
-//	n(8) hash(32) random(16) door(1)
+//	n(8) hash(32) random(16) door(1) compact(1) replaces
 //
 // where hash is that of window n-1, or zero if n is, and the order's batch
 // is at most n+1. Nobody knows a window's hash before it is decided, so the
 // order is no older than that window. A batch number alone would let a front
 // door have an owner answer and sign an order that is dated years ahead, and
 // use it when the domain has been sold.
+//
+// The last two are the [Wishes], which every operator that has the terms so knows. Earlier releases left them out.
 //
 // Only the front door that the salt names may ask for the order's challenges.
 // Each has one try, and any other operator could spend it before the response is
@@ -41,7 +43,7 @@ type anchor struct {
 // newSalt returns the batch and the salt of a new order. Neither depends on this
 // operator's clock. The salt names the window before the newest, which every
 // working operator has by now.
-func (m *Machine) newSalt(random Random) (batch uint64, salt wire.Writer) {
+func (m *Machine) newSalt(random Random, wishes Wishes) (batch uint64, salt wire.Writer) {
 	var at anchor
 	if newest := m.Log.Latest(); newest != nil {
 		at, batch = anchor{newest.Number, newest.Previous}, newest.Number+1
@@ -50,16 +52,37 @@ func (m *Machine) newSalt(random Random) (batch uint64, salt wire.Writer) {
 	salt.Hash(at.hash)
 	salt.Raw(random[:])
 	salt.U8(m.Self)
+	salt.Bool(wishes.Compact)
+	salt.Raw([]byte(wishes.Replaces))
 	return batch, salt
 }
 
+// doorAt is where a salt has the front door.
+const doorAt = 8 + len(mtc.Hash{}) + len(Random{})
+
+// Wishes are what a client says of a new order, beside its names.
+type Wishes struct {
+	Compact  bool   // it waits for the close, to have that form
+	Replaces string // the certificate that it is renewing
+}
+
+// Wishes returns those that the salt has. Any front door may have written anything there.
+func (t *Terms) Wishes() Wishes {
+	if len(t.Salt) <= doorAt+1 {
+		return Wishes{}
+	}
+	return Wishes{t.Salt[doorAt+1] != 0, string(t.Salt[doorAt+2:])}
+}
+
+// MayPack reports whether the other operators take the order from that one.
+func (t *Terms) MayPack(operator int) bool { return t.door() == 0 || t.door() == operator }
+
 // door returns the front door that the salt names, or zero.
 func (t *Terms) door() int {
-	const at = 8 + len(mtc.Hash{}) + len(Random{})
-	if len(t.Salt) != at+1 || t.Salt[at] > policy.MaxOperator {
+	if len(t.Salt) <= doorAt || t.Salt[doorAt] > policy.MaxOperator {
 		return 0
 	}
-	return int(t.Salt[at])
+	return int(t.Salt[doorAt])
 }
 
 // checkSalt reports whether an order is door's, and can have been made no earlier than it says.
@@ -70,7 +93,7 @@ func (m *Machine) checkSalt(door int, t *Terms) error {
 	if r.More() && r.U8() != door {
 		return errOtherDoor
 	}
-	if r.Done() != nil || t.Batch > claimed.n+1 {
+	if r.Raw(r.Len()); r.Done() != nil || t.Batch > claimed.n+1 {
 		return errStaleAnchor
 	}
 	hash, ok := m.hashBefore(claimed.n)

@@ -2,6 +2,7 @@ package order
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,17 +10,17 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// An operator learns of a finalized order when it is asked for its verdict.
+// An operator learns of a finalized order when it is asked to endorse it.
 // One that was away then, or is back from an old or empty disk, asks its peers
 // when the owner turns up.
 //
-// A quorum holds an acknowledged order, so f+1 honest operators have judged it and
-// know its key. That many peers must agree before the key is believed, and 2f must
+// A quorum has endorsed an order that is sealed, so f+1 honest operators know its key
+// and its stamp. That many peers must agree before either is believed, and 2f must
 // deny it before the order is called not finalized. Disks that are lost in turn can leave
 // fewer that know. One is then enough, if the log has an entry for what it says.
 
 const (
-	// seekSettles is how long a denial may be due to a verdict that is on its way.
+	// seekSettles is how long a denial may be due to a parcel that is on its way.
 	seekSettles = time.Second
 	// SeekWithin outlasts a recovery, and not the patience of a client.
 	SeekWithin = 10 * time.Second
@@ -41,15 +42,13 @@ type seek struct {
 	order  mtc.Hash
 	began  time.Duration
 	denied policy.Set
-	claims map[mtc.Hash]policy.Set // by the key's hash
-	heard  policy.Set              // those in claims
-	found  []Found                 // one for each key in claims
+	claims map[int]Found // by peer
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] follows.
 func (m *Machine) Seek(id mtc.Hash) {
 	if m.seekOf(id) < 0 {
-		s := &seek{order: id, began: m.now, claims: map[mtc.Hash]policy.Set{}}
+		s := &seek{order: id, began: m.now, claims: map[int]Found{}}
 		m.seeks = append(m.seeks, s)
 		m.askPeers(s)
 	}
@@ -59,22 +58,25 @@ func (m *Machine) seekOf(id mtc.Hash) int {
 	return slices.IndexFunc(m.seeks, func(s *seek) bool { return s.order == id })
 }
 
+// saying returns the peers whose claims pass a test.
+func (s *seek) saying(test func(Binding) bool) (peers policy.Set) {
+	for peer, f := range s.claims {
+		if test(f.Binding) {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// askPeers asks those that may have more to say.
 func (m *Machine) askPeers(s *seek) {
-	m.sendAll(m.members&^s.heard.With(m.Self), Seek{s.order})
+	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{s.order})
 }
 
 func (m *Machine) answerSeek(from int, id mtc.Hash) {
-	o, err := m.order(id)
-	if err == nil {
-		m.returnPass(from, o)
-		if w, ok := witnessOf(o); ok {
-			m.send(from, w)
-		}
-	}
-	switch {
+	switch o, err := m.order(id); {
 	case err == nil && o.IsFinalized():
-		m.send(from, Found{id, o.Terms, o.KeyHash})
-	case len(m.checker.putOff) > 0: // it may be among those
+		m.send(from, Found{id, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, o.witnessed() == o.KeyHash})
 	case err == nil || errors.Is(err, ErrUnknown):
 		m.send(from, Found{Order: id})
 	}
@@ -82,44 +84,55 @@ func (m *Machine) answerSeek(from int, id mtc.Hash) {
 
 func (m *Machine) weigh(from int, f Found) {
 	i := m.seekOf(f.Order)
-	if i < 0 || m.seeks[i].heard.Has(from) {
+	if i < 0 {
 		return
 	}
 	s := m.seeks[i]
-	if f.KeyHash == (mtc.Hash{}) || f.Terms.Hash(m.Policy) != f.Order {
-		s.denied = s.denied.With(from)
-		if m.members&^s.denied.With(m.Self) == 0 {
-			m.endSeek(i, ErrUnknown)
+	if f.KeyHash != (mtc.Hash{}) && f.Terms.Hash(m.Policy) == f.Order {
+		s.claims[from] = f
+	}
+	claiming := s.saying(func(Binding) bool { return true })
+	s.denied = s.denied.With(from) &^ claiming
+	switch claim := s.claims[from]; {
+	case claim.Stamped && s.saying(func(b Binding) bool { return b == claim.Binding }).Len() > m.Policy.Faults():
+		m.endSeek(i, Sought{Err: m.adopt(claim)})
+	case m.members&^(s.denied|claiming).With(m.Self) == 0:
+		m.endSeek(i, m.settleFor(s, ErrUnknown))
+	}
+}
+
+// settleFor ends a search that has found no stamp: with a key if enough peers agree on one, or else with an error.
+func (m *Machine) settleFor(s *seek, otherwise error) Sought {
+	sought := Sought{Err: otherwise}
+	for _, peer := range slices.Sorted(maps.Keys(s.claims)) {
+		f := s.claims[peer]
+		if s.saying(func(b Binding) bool { return b.KeyHash == f.KeyHash }).Len() > m.Policy.Faults() {
+			return Sought{Err: m.Adopt(f)}
 		}
-		return
+		sought.Claims = append(sought.Claims, f)
 	}
-	if s.claims[f.KeyHash] == 0 {
-		s.found = append(s.found, f)
-	}
-	s.heard, s.claims[f.KeyHash] = s.heard.With(from), s.claims[f.KeyHash].With(from)
-	s.denied &^= s.heard
-	if s.claims[f.KeyHash].Len() <= m.Policy.Faults() {
-		return
-	}
-	if m.Adopt(f) == nil {
-		m.endSeek(i, nil)
-	}
+	return sought
 }
 
-// Adopt stores an order as finalized, on better evidence than one peer's word.
+// Adopt stores an order as finalized with a key, on better evidence than one peer's word. It leaves the stamp out.
 func (m *Machine) Adopt(f Found) error {
-	o, err := m.orderOrNew(f.Order, f.Terms)
-	if err == nil {
-		_ = m.finalize(o, f.KeyHash, o.Batch) // if it has just got another key here, that stands
-	}
-	return err
+	f.Stamped = false
+	return m.adopt(f)
 }
 
-func (m *Machine) endSeek(i int, err error) {
-	sought := Sought{Order: m.seeks[i].order, Err: err}
+func (m *Machine) adopt(f Found) error {
+	o, err := m.orderOrNew(f.Order, f.Terms)
 	if err != nil {
-		sought.Claims = m.seeks[i].found
+		return ErrUnsure
 	}
+	if m.finalize(o, f.KeyHash) == nil && f.Stamped {
+		_ = m.stamp(o, f.Stamp) // If it has another key or stamp here, that stands.
+	}
+	return nil
+}
+
+func (m *Machine) endSeek(i int, sought Sought) {
+	sought.Order = m.seeks[i].order
 	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }
@@ -128,11 +141,16 @@ func (m *Machine) reviewSeeks() {
 	for i := len(m.seeks) - 1; i >= 0; i-- {
 		switch s := m.seeks[i]; {
 		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
-			m.endSeek(i, ErrUnknown)
-		case m.now-s.began >= SeekWithin:
-			m.endSeek(i, ErrUnsure)
+			m.endSeek(i, m.settleFor(s, ErrUnknown))
+		case m.now-s.began >= SeekWithin, m.now-s.began >= seekSettles && s.lacksOnlyAStamp(m.Policy):
+			m.endSeek(i, m.settleFor(s, ErrUnsure))
 		default:
 			m.askPeers(s)
 		}
 	}
+}
+
+// lacksOnlyAStamp reports whether f+1 peers have the order as finalized, and 2f have no stamp for it.
+func (s *seek) lacksOnlyAStamp(p *policy.Policy) bool {
+	return len(s.claims) > p.Faults() && (s.denied|s.saying(func(b Binding) bool { return !b.Stamped })).Len() >= p.Quorum-1
 }

@@ -24,13 +24,14 @@ const (
 	partLost
 	partReserved
 	partKey
-	partReceipt
+	partReceipt // of earlier releases, and passed over
 	partUnsent
 	partAbandoned
+	partStamp
+	partRefusals
 )
 
-// Append appends what makes the order of an earlier version, or all of it if that is nil. It leaves out
-// the holds of its receipt.
+// Append appends what makes the order of an earlier version, or all of it if that is nil.
 func (o *Order) Append(to []byte, old *Order) []byte {
 	w := wire.Writer(to)
 	w.U8(version)
@@ -73,16 +74,15 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 	if part(partReserved, o.Reserved != old.Reserved) {
 		w.Hash(o.Reserved)
 	}
-	if part(partKey, o.KeyHash != old.KeyHash || o.Due != old.Due) {
+	if part(partKey, o.KeyHash != old.KeyHash) {
 		w.Hash(o.KeyHash)
-		w.U64(o.Due)
+		w.U64(0) // a batch, in earlier releases
 	}
-	if r := o.Receipt; part(partReceipt, r != nil && r != old.Receipt) {
-		w.U64(r.Batch)
-		w.Hash(r.Digest)
-		w.U32(r.Count)
-		w.U32(r.Index)
-		w.Hashes(r.Path)
+	if part(partStamp, o.Stamped != old.Stamped) {
+		w.U64(o.Stamp)
+	}
+	if part(partRefusals, len(o.Refusals) != len(old.Refusals)) {
+		writeResults(&w, o.Refusals)
 	}
 	if part(partUnsent, !bytes.Equal(o.Unsent, old.Unsent)) {
 		w.Bytes(o.Unsent)
@@ -109,8 +109,12 @@ func (a *Authz) write(w *wire.Writer) {
 	w.U8(int(a.Method))
 	w.Time(a.At)
 	w.Bytes(a.Problem)
-	w.U8(len(a.Results))
-	for _, result := range a.Results {
+	writeResults(w, a.Results)
+}
+
+func writeResults(w *wire.Writer, results []OperatorResult) {
+	w.U8(len(results))
+	for _, result := range results {
 		w.U8(result.Operator)
 		writeVerdict(w, result.Verdict)
 	}
@@ -160,10 +164,15 @@ func (o *Order) readPart(r *wire.Reader) {
 	case partReserved:
 		o.Reserved = r.Hash()
 	case partKey:
-		o.KeyHash, o.Due = r.Hash(), r.U64()
+		o.KeyHash, _ = r.Hash(), r.U64()
+	case partStamp:
+		o.Stamp, o.Stamped = r.U64(), true
+	case partRefusals:
+		o.Refusals = readResults(r)
 	case partReceipt:
-		const longestPath = 32
-		o.Receipt = &request.HeldReceipt{Batch: r.U64(), Digest: r.Hash(), Count: r.U32(), Index: r.U32(), Path: r.Hashes(longestPath)}
+		const place, longestPath = 8 + len(mtc.Hash{}) + 4 + 4, 32
+		r.Raw(place)
+		r.Hashes(longestPath)
 	case partUnsent:
 		o.Unsent = r.Bytes()
 	case partAbandoned:

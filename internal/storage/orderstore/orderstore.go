@@ -1,5 +1,5 @@
 // Package orderstore keeps one operator's ACME orders in a write-ahead log. A commit writes
-// only what has changed, and an order that waits for its batch costs only its place in the log's index.
+// only what has changed, and an order that is done with costs only its place in the log's index.
 package orderstore
 
 import (
@@ -16,7 +16,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // An order leaves the cache once it has not changed for a generation. That lasts for some
@@ -39,10 +38,10 @@ const (
 
 func tagOf(o *order.Order) uint8 {
 	switch {
+	case len(o.Unsent) > 0: // perhaps at a front door that has the order back from its peers
+		return underWay
 	case !o.IsOwn():
 		return foreign
-	case len(o.Unsent) > 0:
-		return underWay
 	case o.IsFinalized():
 		return finalized
 	case slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State != order.Pending }):
@@ -62,7 +61,6 @@ type Store struct {
 	log    atomic.Pointer[wal.Log]
 	failed bool // the log must be opened again before the next write
 	draft  draft
-	holds  recentHolds
 
 	mu            sync.RWMutex
 	recent, older map[mtc.Hash]stored
@@ -117,7 +115,7 @@ type replacement struct{ owner, certificate string }
 // finalized or are unsent, in order of ID.
 func Open(fs wal.FS) (*Store, []*order.Order, error) {
 	s := &Store{
-		fs: fs, draft: draft{holds: map[*request.Hold]mtc.Hash{}}, recent: map[mtc.Hash]stored{},
+		fs: fs, recent: map[mtc.Hash]stored{},
 		byOwner: map[string][]listed{}, byReplaced: map[replacement]listed{},
 	}
 	open := map[mtc.Hash]bool{}
@@ -148,7 +146,9 @@ func Open(fs wal.FS) (*Store, []*order.Order, error) {
 			s.Close()
 			return nil, nil, err
 		}
-		unfinalized = append(unfinalized, o)
+		if !o.IsFinalized() || len(o.Unsent) > 0 {
+			unfinalized = append(unfinalized, o)
+		}
 	}
 	return s, unfinalized, nil
 }

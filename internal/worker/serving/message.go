@@ -92,8 +92,6 @@ type answer struct {
 	Status int      `cbor:"1,keyasint,omitempty"`
 	Header []string `cbor:"2,keyasint,omitempty"` // names and values in turn
 	Body   []byte   `cbor:"3,keyasint,omitempty"`
-	// Delay asks that it reach the client late.
-	Delay time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 func (a *answer) size() int {

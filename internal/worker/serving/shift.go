@@ -189,7 +189,7 @@ func (v *visit) Answer(a *serve.Answer) {
 	defer answers.Put(out)
 	*out = answer{Header: out.Header[:0]}
 	if a != nil && a.Len() < link.MaxItem/2 {
-		out.Status, out.Body, out.Delay = a.Status(), a.Bytes(), a.Delay
+		out.Status, out.Body = a.Status(), a.Bytes()
 		for name, values := range a.Header() {
 			for _, value := range values {
 				out.Header = append(out.Header, name, value)

@@ -18,9 +18,7 @@ func Describe(p *policy.Policy, message order.Message) string {
 		return fmt.Sprintf("try %v for %s, of order %.6v", m.Method, m.Terms.Names[m.Name], m.Terms.Hash(p))
 	case order.Answer:
 		found := "passed, and here is my pass"
-		if !m.Tried && m.Pass != (order.Pass{}) {
-			return fmt.Sprintf("here is your pass for order %.6v", m.Authz.Order)
-		} else if !m.Tried {
+		if !m.Tried {
 			found = "I cannot tell"
 		} else if !m.Verdict.Yes() {
 			found = "failed: " + m.Verdict.Detail
@@ -32,11 +30,18 @@ func Describe(p *policy.Policy, message order.Message) string {
 		if m.KeyHash == (mtc.Hash{}) {
 			return fmt.Sprintf("order %.6v is not finalized here", m.Order)
 		}
-		return fmt.Sprintf("order %.6v has key %.6v", m.Order, m.KeyHash)
-	case order.Witness:
-		return fmt.Sprintf("I saw order %.6v finalized by its account", m.Order)
-	case order.Ping:
-		return "ping"
+		text := fmt.Sprintf("order %.6v has key %.6v", m.Order, m.KeyHash)
+		if m.Stamped {
+			text += fmt.Sprintf(" and stamp %d", m.Stamp)
+		}
+		if m.Witnessed {
+			text += ", as I saw myself"
+		}
+		return text
+	case order.Mark:
+		return fmt.Sprintf("mark %d", m.Number)
+	case order.Marked:
+		return fmt.Sprintf("that is all up to mark %d", m.Number)
 	}
-	return "pong"
+	return fmt.Sprintf("%T", message)
 }

@@ -1,0 +1,104 @@
+package runner
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var errStopped = errors.New("the ACME orders are closed")
+
+// A Desk is the slicedriver.Desk for ACME orders. It is safe for concurrent use.
+type Desk struct {
+	orders *Orders
+
+	mu   sync.Mutex
+	owed []*promise // the writes that a stamp or a yes rests on, which end only once they have succeeded
+}
+
+// Stamp returns an order's stamp, which is the given batch if it had none.
+func (d *Desk) Stamp(r *request.Request, batch uint64) (stamp uint64) {
+	c := d.caseOf(r)
+	d.change(c, func(m *order.Machine) {
+		stamp, _ = m.Stamp(c, batch) // A door that cannot read its stamp is as one that has lost it: the endorsers have theirs.
+	})
+	return stamp
+}
+
+// Facts returns the Account, Pass and Order of an item whose proof holds.
+func (d *Desk) Facts(_ *policy.Policy, it seal.Item) (f verdict.Facts) {
+	if d.orders.DiskFails() {
+		return verdict.Facts{Account: verdict.Of(notYet(ErrFailing))}
+	}
+	c := d.caseOf(it.Request)
+	d.orders.accounts.warm(c.Thumbprint)
+	d.orders.ahead(func(m *order.Machine) { f = m.Facts(c, it.Stamp) })
+	return f
+}
+
+// Grant binds the order to the item's key and stamp, and keeps the evidence that ties the request to its challenges.
+func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Verdict {
+	var (
+		c   = d.caseOf(it.Request)
+		job = validate.Job{ID: it.ID, Request: it.Request, Batch: parcel.Batch, Need: func() validate.Need { return validate.Needed }}
+		err error
+	)
+	d.change(c, func(m *order.Machine) { job.Account, err = m.AccountID(c), m.Bind(c, it.Stamp) })
+	if err != nil {
+		return request.Refusal(request.Unauthorized, 0, err.Error())
+	}
+	kept := newPromise()
+	job.Done = func(request.Verdict) { kept.settle(nil) }
+	d.owe(kept)
+	return request.Verdict{}
+}
+
+// Sync returns once all that Stamp and Grant have done is on disk. It outwaits a failing
+// disk, so that the operator goes on signing, and fails only when the runner has stopped.
+func (d *Desk) Sync() error {
+	d.mu.Lock()
+	d.owed = slices.DeleteFunc(d.owed, (*promise).isSettled)
+	owed := slices.Clone(d.owed)
+	d.mu.Unlock()
+	for _, write := range owed {
+		select {
+		case <-write.done:
+		case <-d.orders.stopped:
+			return errStopped
+		}
+	}
+	return nil
+}
+
+// caseOf also reads the order, so that the machine need not while it is taken.
+func (d *Desk) caseOf(r *request.Request) *order.Case {
+	c := order.NewCase(d.orders.Policy, r)
+	d.orders.Store.Warm(c.Order)
+	return c
+}
+
+// change calls f with the machine, and has Sync wait for the order as it then is.
+func (d *Desk) change(c *order.Case, f func(*order.Machine)) {
+	d.orders.ahead(func(m *order.Machine) {
+		if f(m); !m.IsStored(c.Order) {
+			d.owe(d.orders.durable)
+		}
+	})
+}
+
+func (d *Desk) owe(write *promise) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.owed = append(d.owed, write)
+}
+
+func notYet(err error) request.Verdict {
+	return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
+}

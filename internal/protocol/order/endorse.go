@@ -1,0 +1,147 @@
+package order
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// The methods in this file serve the core, when it packs or endorses an order. Nothing
+// that rests on them may leave before the next Ready is on disk.
+
+// Stamp returns the stamp of an order that this operator packs, which is the given batch if it had none.
+func (m *Machine) Stamp(c *Case, batch uint64) (uint64, error) {
+	o, err := m.orderOrNew(c.Order, c.terms)
+	switch {
+	case err != nil:
+		return batch, err
+	case o.Stamped:
+		return o.Stamp, nil
+	}
+	return batch, m.Bind(c, batch)
+}
+
+// Facts returns the Account, Pass and Order of a request that came with a stamp.
+// It waits for nothing. What is not known yet may be when the front door packs the order again.
+func (m *Machine) Facts(c *Case, stamp uint64) (f verdict.Facts) {
+	o, err := m.order(c.Order)
+	known := err == nil
+	if errors.Is(err, ErrUnknown) {
+		o = newOrder(c.Order, c.terms)
+	} else if !known {
+		return f
+	}
+	if f.Order.Door = o.door(); o.IsFinalized() {
+		f.Order.Bound, f.Order.Key, f.Order.Stamp = true, o.KeyHash, stamp
+	}
+	if o.Stamped {
+		f.Order.Stamp = o.Stamp
+	}
+	f.Account, f.Pass = m.accountFact(o, c), m.passFact(o, c.passes)
+	// From now on it is a witness, and can answer the order's polls. A door can make up any number of unknown orders.
+	if f.Account.Holds() && (known || f.Pass.Holds()) && m.finalize(o, c.keyHash) == nil && len(o.Passes) == 0 {
+		m.edit(o).Passes = slices.Clone(c.passes)
+	}
+	return f
+}
+
+// accountFact says whether the request's signer acts for the account now, or is known to have when it finalized.
+func (m *Machine) accountFact(o *Order, c *Case) verdict.Fact {
+	owner, err := m.accountOf(o.Account, c.Thumbprint, c.Signer)
+	if err = cmp.Or(err, c.untraced); err == nil {
+		err = owner.Allows(c.Signer)
+	}
+	if errors.Is(err, account.ErrReplaced) && !owner.Closed {
+		switch early, known := m.cameFirst(o, c); {
+		case early:
+			err = nil
+		case !known:
+			err = errBehind
+		}
+	}
+	switch {
+	case err == nil:
+		return verdict.Of(request.Verdict{})
+	case errors.Is(err, errBehind):
+		return verdict.Fact{}
+	}
+	return verdict.Of(request.Refusal(request.Unauthorized, 0, err.Error()))
+}
+
+// passFact is a yes as old as its oldest check. If only this operator's pass is left of one, it dates from the
+// opening of the order's batch. A failure is final, since the client has taken its responses down by now.
+func (m *Machine) passFact(o *Order, passes Passes) verdict.Fact {
+	// The pass beats a failure, which can only be a second try after a lost disk.
+	lacking := slices.IndexFunc(o.Results, func(r Result) bool { return !r.Passed() })
+	if lacking >= 0 && !m.gave(passes.of(m.Policy, m.Self), o.ID, len(o.Names)) {
+		switch name := slices.IndexFunc(o.Results, Result.Failed); {
+		case name >= 0:
+			no := o.Results[name].Verdict
+			no.Final, no.Name = true, uint8(name)
+			return verdict.Of(no)
+		case m.checker.trials[o.ID] != nil: // as at an operator that the front door did not wait for
+			return verdict.Fact{}
+		}
+		return verdict.Of(request.Verdict{
+			Problem: request.ServerInternal, Name: uint8(lacking), Detail: "this operator has no result for the challenge: it was down or was not asked",
+		})
+	}
+	yes := request.Verdict{Checked: o.Results[0].Verdict.Checked}
+	for _, result := range o.Results {
+		yes.Checked = min(yes.Checked, result.Verdict.Checked)
+	}
+	if yes.Checked == 0 {
+		yes.Checked = m.Policy.Close(o.Batch).Add(-m.Policy.Period - clockSlack).Unix()
+	}
+	return verdict.Of(yes)
+}
+
+var errOtherStamp = errors.New("the order was finalized in another batch")
+
+// Bind gives an order its one key and its one stamp. Two quorums share an honest operator,
+// so at most one key gets a certificate, and none does after the order has ended.
+func (m *Machine) Bind(c *Case, stamp uint64) error {
+	o, err := m.orderOrNew(c.Order, c.terms)
+	if err == nil {
+		err = m.finalize(o, c.keyHash)
+	}
+	if err != nil {
+		return err
+	}
+	return m.stamp(o, stamp)
+}
+
+// AccountID returns the ID of the account that finalized an order, or "" if that is not known.
+func (m *Machine) AccountID(c *Case) string {
+	owner, _ := m.accountOf(c.terms.Account, c.Thumbprint, c.Signer)
+	return owner.ID
+}
+
+// finalize gives an order its key, unless it has one.
+func (m *Machine) finalize(o *Order, keyHash mtc.Hash) error {
+	if !o.IsFinalized() {
+		o = m.edit(o)
+		o.KeyHash = keyHash
+	}
+	if o.KeyHash != keyHash {
+		return ErrOtherKey
+	}
+	return nil
+}
+
+// stamp gives an order its stamp, unless it has one.
+func (m *Machine) stamp(o *Order, stamp uint64) error {
+	if !o.Stamped {
+		o = m.edit(o)
+		o.Stamp, o.Stamped = stamp, true
+	}
+	if o.Stamp != stamp {
+		return errOtherStamp
+	}
+	return nil
+}
