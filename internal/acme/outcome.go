@@ -39,7 +39,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 	}
 	p, next := s.newest(), s.published() // first, so that the log's silence covers those batches
 	switch status, err := s.Issuer.Logged(ctx, o.RequestID(s.Policy)); {
-	case errors.Is(err, api.ErrExpired), errors.Is(err, api.ErrUnknown) && o.IsOver(p, next):
+	case errors.Is(err, api.ErrUnknown) && o.IsOver(p, next):
 		return outcome{failure: whyUnendorsed(p, o)}
 	case status == nil:
 		return outcome{}

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -45,19 +46,41 @@ func (d *Desk) Facts(_ *policy.Policy, it seal.Item) (f verdict.Facts) {
 
 // Grant binds the order to the item's key and stamp, and keeps the evidence that ties the request to its challenges.
 func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Verdict {
-	var (
-		c   = d.caseOf(it.Request)
-		job = validate.Job{ID: it.ID, Request: it.Request, Batch: parcel.Batch, Need: func() validate.Need { return validate.Needed }}
-		err error
-	)
-	d.change(c, func(m *order.Machine) { job.Account, err = m.AccountID(c), m.Bind(c, it.Stamp) })
-	if err != nil {
-		return request.Refusal(request.Unauthorized, 0, err.Error())
+	if err := d.testKeys(it.Request); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
-	kept := newPromise()
-	job.Done = func(request.Verdict) { kept.settle(nil) }
+	var (
+		c       = d.caseOf(it.Request)
+		grounds order.Grounds
+		err     error
+	)
+	d.change(c, func(m *order.Machine) { grounds, err = m.Grant(c, it.Stamp) })
+	if err != nil {
+		return notYet(err) // Facts will say why, if it is for good.
+	}
+	kept, said := newPromise(), request.Verdict{}
+	d.orders.Validator.Vouch(validate.Job{
+		ID: it.ID, Request: it.Request, Door: parcel.Door, Account: grounds.Account, Need: func() validate.Need { return validate.Urgent },
+		Done: func(v request.Verdict) {
+			said = v
+			kept.settle(nil)
+		},
+	}, c.Order, grounds.Checked)
+	if kept.isSettled() && !said.Yes() { // With its keys tested, a no comes at once.
+		return said
+	}
 	d.owe(kept)
 	return request.Verdict{}
+}
+
+// testKeys has the slow test that the rules leave out.
+func (d *Desk) testKeys(r *request.Request) (err error) {
+	for _, key := range [][]byte{r.Key, r.Account} {
+		if err == nil && rules.IsRSA(key) {
+			err = d.orders.Validator.CheckKey(key)
+		}
+	}
+	return err
 }
 
 // Sync returns once all that Stamp and Grant have done is on disk. It outwaits a failing

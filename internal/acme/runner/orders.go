@@ -68,7 +68,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
 		machine: order.New(order.Config{
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Upgraded: o.Upgraded, Busy: o.Line.Busy,
+			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
 		}),
 		durable: newPromise(), stopped: make(chan struct{}), Passed: func(request.ID, policy.Set) {},
 		seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},

@@ -37,6 +37,7 @@ type Validator interface {
 	Submit(validate.Job)
 	SubmitChallenge(validate.Challenge)
 	Vouch(job validate.Job, order mtc.Hash, checked int64)
+	CheckKey(spki []byte) error
 	Timeout() time.Duration
 }
 

@@ -50,6 +50,6 @@ func (a *Authz) isForbidden() bool {
 
 // awaitsControl reports whether more answers could make a quorum that has seen a forbidden name's response.
 func (m *Machine) awaitsControl(in *inquiry) bool {
-	seen := in.passed | in.forbidden
+	seen := in.Passed | in.forbidden
 	return in.forbidden != 0 && seen.Len() < m.Policy.Quorum && (seen|m.unanswered(in)&^m.pace.silent).Len() >= m.Policy.Quorum
 }

@@ -23,7 +23,7 @@ func (m *Machine) Stamp(c *Case, batch uint64) (uint64, error) {
 	case o.Stamped:
 		return o.Stamp, nil
 	}
-	return batch, m.Bind(c, batch)
+	return batch, m.bind(o, c.keyHash, batch)
 }
 
 // Facts returns the Account, Pass and Order of a request that came with a stamp.
@@ -103,23 +103,24 @@ func (m *Machine) passFact(o *Order, passes Passes) verdict.Fact {
 
 var errOtherStamp = errors.New("the order was finalized in another batch")
 
-// Bind gives an order its one key and its one stamp. Two quorums share an honest operator,
-// so at most one key gets a certificate, and none does after the order has ended.
-func (m *Machine) Bind(c *Case, stamp uint64) error {
-	o, err := m.orderOrNew(c.Order, c.terms)
-	if err == nil {
-		err = m.finalize(o, c.keyHash)
-	}
-	if err != nil {
-		return err
-	}
-	return m.stamp(o, stamp)
+// Grounds are what the evidence of a yes needs.
+type Grounds struct {
+	Account string // its ID
+	Checked int64  // as in the pass
 }
 
-// AccountID returns the ID of the account that finalized an order, or "" if that is not known.
-func (m *Machine) AccountID(c *Case) string {
-	owner, _ := m.accountOf(c.terms.Account, c.Thumbprint, c.Signer)
-	return owner.ID
+// Grant gives an order its one key and its one stamp, before a yes. Two quorums share an honest
+// operator, so at most one key gets a certificate, and none does after the order has ended.
+func (m *Machine) Grant(c *Case, stamp uint64) (Grounds, error) {
+	o, err := m.orderOrNew(c.Order, c.terms)
+	if err != nil {
+		return Grounds{}, err
+	}
+	owner, err := m.accountOf(o.Account, c.Thumbprint, c.Signer)
+	if err != nil {
+		return Grounds{}, err
+	}
+	return Grounds{owner.ID, m.passFact(o, c.passes).Verdict.Checked}, m.bind(o, c.keyHash, stamp)
 }
 
 // finalize gives an order its key, unless it has one.
@@ -134,8 +135,11 @@ func (m *Machine) finalize(o *Order, keyHash mtc.Hash) error {
 	return nil
 }
 
-// stamp gives an order its stamp, unless it has one.
-func (m *Machine) stamp(o *Order, stamp uint64) error {
+// bind gives an order its key and its stamp, unless it has others.
+func (m *Machine) bind(o *Order, keyHash mtc.Hash, stamp uint64) error {
+	if err := m.finalize(o, keyHash); err != nil {
+		return err
+	}
 	if !o.Stamped {
 		o = m.edit(o)
 		o.Stamp, o.Stamped = stamp, true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -75,10 +76,10 @@ type inquiry struct {
 	// held and due are those whose outboxes have it in the lists of these names.
 	held, due policy.Set
 
-	passed, failed policy.Set
-	forbidden      policy.Set // those of failed that saw the right response
-	noes           []OperatorResult
-	passes         Passes
+	passes.Count
+	forbidden policy.Set // those of failed that saw the right response
+	noes      []OperatorResult
+	passes    Passes
 
 	// spared are not asked until followAt, or until the scouts show that it is needed.
 	spared   policy.Set
@@ -86,7 +87,6 @@ type inquiry struct {
 
 	began, nextAsk time.Duration
 	passedHere     time.Duration // when, if it has
-	wait           Wait
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
 	overdue           time.Duration
@@ -124,7 +124,7 @@ func (d *door) find(id AuthzID) *inquiry {
 	return nil
 }
 
-func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
+func (in *inquiry) heard() policy.Set { return in.Passed | in.Failed }
 
 // blaming returns the operators whose no is about the site or its owner.
 func (in *inquiry) blaming() (operators policy.Set) {
@@ -139,7 +139,7 @@ func (in *inquiry) blaming() (operators policy.Set) {
 // decided reports whether no further answer can change the outcome, if only the
 // passes of some operators count.
 func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
-	return (in.passed&counted).Len() >= m.Policy.Quorum || (counted&^in.failed).Len() < m.Policy.Quorum
+	return (in.Passed&counted).Len() >= m.Policy.Quorum || (counted&^in.Failed).Len() < m.Policy.Quorum
 }
 
 // unanswered returns the operators that have been asked, and have given no result.
@@ -195,18 +195,18 @@ func (m *Machine) hear(from int, a Answer) {
 		return
 	}
 	if a.Verdict.Yes() {
-		in.passed = in.passed.With(from)
+		in.Passed = in.Passed.With(from)
 		in.passes = in.passes.add(m.Policy, from, a.Pass)
 		if from == m.Self {
 			in.passedHere = m.now
 		}
 	} else {
-		in.failed, in.noes = in.failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
+		in.Failed, in.noes = in.Failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
 		if forbidsOnly(a.Verdict) {
 			in.forbidden = in.forbidden.With(from)
 		}
 	}
-	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
+	if in.overdue == 0 && in.Passed.Len() >= m.Policy.Quorum {
 		in.overdue = m.now + max(lateBy, m.now-in.began)
 		if !m.hasLagged(in) {
 			m.door.promptAt = max(m.door.promptAt, in.began)
@@ -242,7 +242,7 @@ func (m *Machine) patience() time.Duration { return ChallengeTime(m.Timeout) + a
 
 // hasLagged reports whether this operator passed a challenge so long ago that a quorum should have.
 func (m *Machine) hasLagged(in *inquiry) bool {
-	return in.passed.Has(m.Self) && m.now-in.passedHere >= max(line.ChallengeSpan(m.Policy.Period), answerGrace)
+	return in.Passed.Has(m.Self) && m.now-in.passedHere >= max(line.Span, answerGrace)
 }
 
 func (m *Machine) reviewInquiries() {
@@ -270,7 +270,7 @@ func (m *Machine) reviewInquiries() {
 	m.out.Lag, m.door.lag = lag-m.door.lag, lag
 }
 
-// concludeIfEnough decides a challenge, unless more answers are worth waiting for: see [Wait]. They
+// concludeIfEnough decides a challenge, unless more answers are worth waiting for: see [passes.Count]. They
 // have until the challenge's deadline. If even then too few have an opinion, that is an
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
@@ -280,15 +280,16 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	waited, patience, quorum := m.now-in.began, m.patience(), m.Policy.Quorum
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
 	// In a handover, those who stay can endorse an order in both its batches. Those who leave can in one.
-	if waited >= patience || (in.passed&counted|counted&^(in.failed|m.pace.silent)).Len() < quorum {
+	if waited >= patience || (in.Passed&counted|counted&^(in.Failed|m.pace.silent)).Len() < quorum {
 		counted = m.serving &^ in.lost
 	}
 	var (
-		tally  = Tally{Passed: in.passed & counted, Awaited: counted & m.unanswered(in) &^ m.pace.silent, Doubted: m.pace.doubted | m.pace.silent}
-		passes = in.wait.Enough(quorum, tally, m.now)
+		awaited = counted & m.unanswered(in) &^ m.pace.silent
+		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for.
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited) == passes.Valid || awaited == 0 && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
-		fails  = (counted&^in.failed).Len() < quorum && tally.Awaited&^m.pace.late == 0 && !m.awaitsControl(in)
-		enough = passes || fails || waited >= patience && m.decided(in, counted)
+		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
+		enough = valid || fails || waited >= patience && m.decided(in, counted)
 	)
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
@@ -332,11 +333,11 @@ func (m *Machine) conclude(in *inquiry) {
 	}
 	o = m.edit(o)
 	outcome := Authz{State: Valid, Method: in.method, At: m.clock.Unix(), Results: slices.Clone(in.noes)}
-	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
+	if (in.Passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
 		in.missedBefore |= m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)
 		o.Failed |= in.blaming()
-		in.missed = m.members &^ (in.passed | in.blaming())
+		in.missed = m.members &^ (in.Passed | in.blaming())
 		o.Missed |= in.missed | in.missedBefore
 	} else {
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o, m.lostTo(o))
@@ -350,7 +351,7 @@ func (m *Machine) conclude(in *inquiry) {
 // the order has what it found at the other name.
 func (in *inquiry) resultsFor(o *Order, lost policy.Set) []OperatorResult {
 	results := slices.Clone(in.noes)
-	for operator := range ((in.passed | lost) &^ in.failed).All() {
+	for operator := range ((in.Passed | lost) &^ in.Failed).All() {
 		var verdict request.Verdict
 		if lost.Has(operator) {
 			verdict = o.whyLost(operator)

@@ -64,7 +64,7 @@ type Config struct {
 	Accounts account.Keeper
 	// Up returns the operators that the core has heard from lately.
 	Up func() policy.Set
-	// Doubted is that of a [Tally].
+	// Doubted returns those that are not signing, or have lately passed a request and then withheld their yes.
 	Doubted func() policy.Set
 	// Busy reports whether the operators have lately had more to check than they could.
 	Busy func() bool

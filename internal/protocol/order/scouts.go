@@ -37,7 +37,7 @@ func (m *Machine) followUnlessSettling(in *inquiry) {
 	differs := func(no OperatorResult) bool {
 		return no.Verdict.Problem == request.ServerInternal || no.Verdict.Problem != in.noes[0].Verdict.Problem
 	}
-	if in.passed != 0 || in.forbidden != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
+	if in.Passed != 0 || in.forbidden != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
 		others := in.spared
 		in.spared, in.began = 0, m.now // Their time starts now.
 		m.ask(in, others)

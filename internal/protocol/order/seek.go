@@ -126,7 +126,7 @@ func (m *Machine) adopt(f Found) error {
 		return ErrUnsure
 	}
 	if m.finalize(o, f.KeyHash) == nil && f.Stamped {
-		_ = m.stamp(o, f.Stamp) // If it has another key or stamp here, that stands.
+		_ = m.bind(o, f.KeyHash, f.Stamp) // If it has another key or stamp here, that stands.
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	}
 	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
-		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"), Agent: r.UserAgent(),
+		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 	}}
 	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
@@ -81,11 +81,6 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 			e.finish()
 		case <-e.done.Done():
 		}
-	}
-	if a := e.answer.Load(); a != nil && a.Delay > 0 {
-		serve.AnswerLate(w, r, a.Delay, a.write)
-		d.forget(e)
-		return
 	}
 	d.conclude(w, e)
 }

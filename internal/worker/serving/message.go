@@ -63,13 +63,12 @@ type call struct {
 	Origin      string     `cbor:"5,keyasint,omitempty"`
 	Body        []byte     `cbor:"6,keyasint,omitempty"`
 	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
-	Agent       string     `cbor:"8,keyasint,omitempty"`
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
 }
 
 func (c *call) size() int {
-	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Agent) + len(c.Body)
+	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Body)
 }
 
 // A task goes from the core to the worker. One field is set, beside the call's ID.
@@ -82,8 +81,7 @@ type task struct {
 	// Park says that the answer will be long in coming.
 	Park   bool    `cbor:"4,keyasint,omitempty"`
 	Answer *answer `cbor:"5,keyasint,omitempty"`
-	// NoRoom says that the call was not looked at, and may be offered again. It goes with an empty
-	// Answer, for workers of earlier releases.
+	// NoRoom says that the call was not looked at, and may be offered again.
 	NoRoom bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -114,7 +114,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
-		s.link.Send(&task{ID: id, Answer: new(answer), NoRoom: true})
+		s.link.Send(&task{ID: id, NoRoom: true})
 		return nil
 	}
 	if v.digest = digestOf(c); acme.ActsOnce(target.Path) {
