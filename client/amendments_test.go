@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"crypto"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
@@ -31,7 +31,7 @@ type amendedWorld struct {
 
 func newAmendedWorld(t *testing.T) *amendedWorld {
 	w := &amendedWorld{answers: map[int]http.HandlerFunc{}, urls: map[int]string{}}
-	w.Log = logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-9 * time.Hour / 2).Truncate(time.Second)})
+	w.Log = logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-9 * time.Hour / 2).Truncate(time.Second), Instant: true})
 	w.founding = w.Policy()
 	for _, first := range []int{1, 3} {
 		w.Amend(policytest.Evict(first), policytest.Evict(first+1), policytest.Admit(first+7), policytest.Admit(first+8))
@@ -64,21 +64,19 @@ func (w *amendedWorld) submit(t *testing.T, first int) client.Ack {
 
 // acknowledge answers with a receipt that none of operators 1 to 4 has a part in.
 func (w *amendedWorld) acknowledge(rw http.ResponseWriter, _ *http.Request) {
-	p, id := w.Policy(), w.request.ID(w.founding)
-	root := mtc.LeafHash(id[:])
-	receipt := &request.HeldReceipt{Batch: w.request.Batch, Digest: root, Count: 1}
-	for _, number := range []int{5, 8, 9, 10, 11} {
-		hold := request.Hold{Operator: number, Batch: receipt.Batch, Parcels: []mtc.Hash{request.ParcelName(p, 1, root, root)}}
-		hold.Signature, _ = policytest.Keys(number, 0).Peer.Sign(nil, hold.Message(p), crypto.Hash(0))
-		receipt.Holds = append(receipt.Holds, hold)
+	by := issuertest.Set(5, 8, 9, 10, 11)
+	w.Author.Sites = func(uint64, int) (history.Site, bool) {
+		return history.Site{Key: w.request.Key, Names: w.request.Names, Validators: by}, true
 	}
-	response := api.SubmitResponse{Results: []api.SubmitResult{{ID: id}}}
-	response.SetReceipt(0, receipt)
+	signed := w.Grow(1, by)
+	cert, _ := mtc.ParseCertificate(w.Instant(0))
+	in := &api.Inclusion{Entry: api.Entry{Batch: signed.Batch, Index: cert.Index, Validators: by}, Path: cert.Proof, Slice: signed}
+	response := api.StatusResponse{Results: []api.StatusResult{{Status: &api.Status{State: api.Included, Inclusion: in}}}}
 	_ = json.NewEncoder(rw).Encode(response)
 }
 
 func refuse(rw http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(rw).Encode(api.SubmitResponse{Results: []api.SubmitResult{{Problem: &api.Problem{Type: "rejectedIdentifier"}}}})
+	_ = json.NewEncoder(rw).Encode(api.StatusResponse{Results: []api.StatusResult{{Problem: &api.Problem{Type: "rejectedIdentifier"}}}})
 }
 
 func TestAReceiptFromNewcomersCounts(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -73,7 +74,7 @@ func (c *Client) hearEnough(ctx context.Context, headStart time.Duration) {
 	doors, answers := c.doors(), 0
 	rand.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
 	for _, err := range pace.Hedge(ctx, doors, headStart, c.updateView) {
-		if err == nil {
+		if err == nil || errors.Is(err, logclient.ErrMissing) && c.openBatch() == 0 {
 			if answers++; answers > c.policy.Faults() {
 				return
 			}

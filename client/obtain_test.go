@@ -54,9 +54,9 @@ type gate struct {
 	refuse func(*request.Request) error
 }
 
-func (g gate) Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
+func (g gate) Submit(ctx context.Context, reqs []*request.Request) error {
 	if err := g.refuse(reqs[0]); err != nil {
-		return nil, err
+		return err
 	}
 	return g.Issuer.Submit(ctx, reqs)
 }
@@ -96,7 +96,7 @@ func TestObtainCarriesOn(t *testing.T) {
 		go w.runBatches(t, 9)
 		want(t, w, 4)
 	})
-	simulate(t, "lapsed, and two liars refuse it for good", func(t *testing.T, w *world) {
+	simulate(t, "too old, and two liars refuse it for good", func(t *testing.T, w *world) {
 		w.gate(func(r *request.Request) error {
 			switch {
 			case r.Batch > 0:
@@ -104,7 +104,7 @@ func TestObtainCarriesOn(t *testing.T) {
 			case w.sinceClose(0) < 0:
 				return &api.RetryError{After: time.Minute}
 			}
-			return &api.Problem{Type: api.TypeLapsed}
+			return &api.Problem{Type: api.TypeExpired}
 		}, all[2:]...)
 		w.set(refusing("rejectedIdentifier"), 1, 2)
 		go w.runBatches(t, 2)
@@ -131,7 +131,7 @@ func TestObtainGivesUp(t *testing.T) {
 	})
 	simulate(t, "let down again and again", func(t *testing.T, w *world) {
 		var replaced int
-		w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.HeldReceipt) {}, status: func(s *api.Status) error {
+		w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
 			if s.State == api.Rejected {
 				s.Verdicts = s.Verdicts[:2]
 			}
@@ -202,7 +202,7 @@ func TestLiarsCannotMakeLateIntoNever(t *testing.T) {
 
 // withholding takes a request, and never gives its receipt.
 func withholding(door http.Handler) http.HandlerFunc {
-	checking := answering(http.StatusOK, `{"results":[{"problem":{"type":"tryLater","retry_after":300,"in_line":true,"checking":true}}]}`)
+	checking := puttingOff(true)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.PathRequests {
 			defer checking(w, r)

@@ -65,7 +65,8 @@ func FuzzAnswer(f *testing.F) {
 	issuer := issuertest.New(f, policy.Policy{})
 	r := issuer.Requests("a.test")[0]
 	id := r.ID(issuer.Policy)
-	f.Add(true, `{"results":[{"place":{"parcel":0,"index":-1}}],"parcels":[{"count":1,"holds":["AQ=="]}]}`)
+	f.Add(true, `{"results":[{"status":{"inclusion":{"entry":{"index":1},"slice":"AQ=="}}}]}`)
+	f.Add(true, `{"results":[{"status":{"inclusion":{"same_as":-1,"complete":true}}}]}`)
 	f.Add(true, `{"results":[{"status":{"state":"\u001b","verdicts":[{"detail":"\u009b"}],"missing_signers":[1]}}]}`)
 	f.Add(false, `{"type":"tryLater","detail":"\r","retry_after":1e300}`)
 	f.Fuzz(func(t *testing.T, ok bool, body string) {
@@ -74,8 +75,8 @@ func FuzzAnswer(f *testing.F) {
 			code = http.StatusOK
 		}
 		o, _ := canned(code, nil, text(body))
-		receipts, submitErrs, submitErr := o.Submit(t.Context(), r)
-		if submitErr == nil && receipts[0] != nil && receipts[0].Verify(issuer.Policy, id) == nil {
+		answers, submitErrs, submitErr := o.Submit(t.Context(), r)
+		if submitErr == nil && answers[0] != nil && answers[0].Inclusion != nil && answers[0].Inclusion.Verify(issuer.Policy, r) == nil {
 			t.Error("a made-up receipt verifies")
 		}
 		statuses, statusErrs, statusErr := o.Statuses(t.Context(), []request.ID{id}, 0)

@@ -10,13 +10,15 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // lined holds each call for as long as it asks, and gives receipts from some time on.
 func lined(honest http.Handler, until time.Time) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
-		if time.Sleep(min(wait, time.Until(until))); time.Now().Before(until) {
+		if pace.For(r.Context(), min(wait, time.Until(until))); time.Now().Before(until) {
 			answering(200, `{"results":[{"problem":{"type":"tryLater","in_line":true,"retry_after":3e7}}]}`)(w, r)
 		} else {
 			honest.ServeHTTP(w, r)
@@ -28,25 +30,36 @@ func TestSubmitWaitsInLine(t *testing.T) {
 	all := func(w *world, after time.Duration) {
 		w.set(lined(w.net.Handlers[1], time.Now().Add(after)), 1, 2, 3, 4, 5, 6, 7)
 	}
-	simulate(t, "it stays at one door", func(t *testing.T, w *world) {
-		all(w, 80*time.Second)
+	instantly(t, "it stays at one door for ten seconds", func(t *testing.T, w *world) {
+		all(w, 9*time.Second)
 		reqs, start := w.Requests("a.test"), time.Now()
 		w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 3, reqs...))
 		for _, x := range w.exchanges {
-			if x.Operator != 3 || len(w.exchanges) != 3 || time.Since(start) != 80*time.Second {
+			if x.Operator != 3 || len(w.exchanges) != 2 || time.Since(start) != 9*time.Second {
 				t.Fatalf("%d calls took %v, and one went to operator %d", len(w.exchanges), time.Since(start), x.Operator)
 			}
 		}
 	})
-	simulate(t, "two that never give a turn are passed", func(t *testing.T, w *world) {
+	instantly(t, "and at three for ever", func(t *testing.T, w *world) {
+		all(w, 10*time.Minute)
+		reqs, doors := w.Requests("a.test"), policy.Set(0)
+		w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 3, reqs...))
+		for _, x := range w.exchanges {
+			doors = doors.With(x.Operator)
+		}
+		if doors.Len() != 3 || len(w.exchanges) > 20 {
+			t.Errorf("%d calls to operators %v", len(w.exchanges), doors)
+		}
+	})
+	instantly(t, "two that never give a turn are passed", func(t *testing.T, w *world) {
 		w.set(nil, 4, 5, 6, 7)
 		w.set(lined(nil, time.Now().Add(w.Policy.Period)), 1, 2)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 		defer cancel()
 		reqs := w.Requests("a.test")
 		w.wantReceipts(t, reqs, w.client.Submit(ctx, 1, reqs...))
 	})
-	simulate(t, "one that falls silent is left", func(t *testing.T, w *world) {
+	instantly(t, "one that falls silent is left", func(t *testing.T, w *world) {
 		first := lined(nil, time.Now().Add(time.Hour))
 		start := time.Now()
 		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
@@ -57,13 +70,13 @@ func TestSubmitWaitsInLine(t *testing.T) {
 			}
 		}), 1)
 		reqs := w.Requests("a.test")
-		if w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...)); time.Since(start) > 25*time.Second {
+		if w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...)); time.Since(start) > 10*time.Second {
 			t.Errorf("it took %v", time.Since(start))
 		}
 	})
-	simulate(t, "no call is held past the deadline", func(t *testing.T, w *world) {
+	instantly(t, "no call is held past the deadline", func(t *testing.T, w *world) {
 		all(w, time.Hour)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 		defer cancel()
 		if w.client.Submit(ctx, 1, w.Requests("a.test")...); len(w.exchanges) != 2 {
 			t.Errorf("%d calls were answered", len(w.exchanges))
@@ -72,21 +85,22 @@ func TestSubmitWaitsInLine(t *testing.T) {
 }
 
 func TestSubmitLeavesALineThatDrips(t *testing.T) {
-	simulate(t, "one receipt in each call", func(t *testing.T, w *world) {
+	instantly(t, "one receipt in each call", func(t *testing.T, w *world) {
 		honest := w.net.Handlers[1]
 		w.set(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			recorded := httptest.NewRecorder()
 			honest.ServeHTTP(recorded, in)
-			var response api.SubmitResponse
+			var response api.StatusResponse
 			if err := json.Unmarshal(recorded.Body.Bytes(), &response); err != nil {
 				t.Error(err)
 			}
+			pace.For(in.Context(), time.Second)
 			for i := 1; i < len(response.Results); i++ {
-				response.Results[i] = api.SubmitResult{Problem: &api.Problem{Type: api.TypeTryLater, InLine: true, RetryAfter: 300}}
+				response.Results[i] = api.StatusResult{Problem: &api.Problem{Type: api.TypeTryLater, InLine: true, RetryAfter: 1}}
 			}
 			_ = json.NewEncoder(out).Encode(response)
 		}), 1)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		reqs := w.Requests(names(100)...)
 		w.wantReceipts(t, reqs, w.client.Submit(ctx, 1, reqs...))
@@ -94,7 +108,7 @@ func TestSubmitLeavesALineThatDrips(t *testing.T) {
 }
 
 func TestOneSlowSiteDelaysNoOtherFailOver(t *testing.T) {
-	simulate(t, "the door hangs", func(t *testing.T, w *world) {
+	instantly(t, "the door hangs", func(t *testing.T, w *world) {
 		w.set(withholding(w.Serve(w.Issuer)), 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
@@ -108,7 +122,7 @@ func TestOneSlowSiteDelaysNoOtherFailOver(t *testing.T) {
 }
 
 func TestADoorThatHangsAfterCheckingIsSoonLeft(t *testing.T) {
-	simulate(t, "at the second call", func(t *testing.T, w *world) {
+	instantly(t, "at the second call", func(t *testing.T, w *world) {
 		first, began := withholding(w.Serve(w.Issuer)), time.Now()
 		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			if time.Since(began) == 0 {
@@ -123,37 +137,45 @@ func TestADoorThatHangsAfterCheckingIsSoonLeft(t *testing.T) {
 	})
 }
 
-func TestASlowSiteIsAwaitedAtOneDoor(t *testing.T) {
-	simulate(t, "for half a minute", func(t *testing.T, w *world) {
-		checking := withholding(w.Serve(w.Issuer))
-		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-			wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
-			time.Sleep(wait)
-			checking(rw, r)
-		}), 1)
-		ctx, cancel := context.WithTimeout(t.Context(), 35*time.Second)
-		defer cancel()
-		if ack := w.client.Submit(ctx, 1, w.Requests("a.test")...)[0]; ack.Receipt != nil || len(w.exchanges) > 6 {
-			t.Errorf("%d calls, and a receipt from operator %d", len(w.exchanges), ack.Operator)
-		}
-	})
+func TestASlowSiteIsAwaitedAtFewDoors(t *testing.T) {
+	for slow, want := range map[time.Duration]int{4 * time.Second: 1, 35 * time.Second: 3} {
+		instantly(t, slow.String(), func(t *testing.T, w *world) {
+			w.AtOnce = nil
+			reqs, start, doors := w.Requests("a.test"), time.Now(), policy.Set(0)
+			time.AfterFunc(slow, func() { w.Judge(everyone, "", reqs...) })
+			w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...))
+			for _, x := range w.exchanges {
+				doors = doors.With(x.Operator)
+			}
+			if doors.Len() != want || len(w.exchanges) > 6*want || time.Since(start) != slow {
+				t.Errorf("%d calls to operators %v took %v", len(w.exchanges), doors, time.Since(start))
+			}
+		})
+	}
+}
+
+func puttingOff(checking bool) http.HandlerFunc {
+	if checking {
+		return answering(200, `{"results":[{"status":{"state":"pending","retry_after":3e7}}]}`)
+	}
+	return answering(200, `{"results":[{"problem":{"type":"tryLater","in_line":true,"retry_after":3e7}}]}`)
 }
 
 // It answers its second call early, so that the last short call comes as late as it can.
 func TestADoorThatTimesItsAnswersHoldsNoLongerThanALine(t *testing.T) {
 	for early := time.Duration(0); early < 10*time.Second; early += 1500 * time.Millisecond {
 		for checks := range 8 { // a bit for each of the first calls
-			simulate(t, fmt.Sprint(early, checks), func(t *testing.T, w *world) {
+			instantly(t, fmt.Sprint(early, checks), func(t *testing.T, w *world) {
 				calls, began := 0, time.Now()
 				w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 					wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
 					if calls++; calls == 2 {
 						wait = min(wait, early)
 					}
-					time.Sleep(wait)
-					answering(200, fmt.Sprintf(`{"results":[{"problem":{"type":"tryLater","in_line":true,"checking":%t,"retry_after":3e7}}]}`, checks>>(calls-1)&1 == 1))(rw, r)
+					pace.For(r.Context(), wait)
+					puttingOff(checks>>(calls-1)&1 == 1)(rw, r)
 				}), 1)
-				if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 85*time.Second {
+				if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 10*time.Second {
 					t.Errorf("got %v after %v", ack.Err, time.Since(began))
 				}
 			})
@@ -163,15 +185,15 @@ func TestADoorThatTimesItsAnswersHoldsNoLongerThanALine(t *testing.T) {
 
 func TestADoorThatSaysCheckingHoldsNoLongerThanALine(t *testing.T) {
 	for checks := range 5 { // It says so in its first calls, and then speaks of a line.
-		simulate(t, fmt.Sprint(checks, " times"), func(t *testing.T, w *world) {
+		instantly(t, fmt.Sprint(checks, " times"), func(t *testing.T, w *world) {
 			calls, began := 0, time.Now()
 			w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 				wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
-				time.Sleep(wait)
+				pace.For(r.Context(), wait)
 				calls++
-				answering(200, fmt.Sprintf(`{"results":[{"problem":{"type":"tryLater","in_line":true,"checking":%t,"retry_after":3e7}}]}`, calls <= checks))(rw, r)
+				puttingOff(calls <= checks)(rw, r)
 			}), 1)
-			if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 85*time.Second {
+			if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 10*time.Second {
 				t.Errorf("got %v after %v", ack.Err, time.Since(began))
 			}
 		})

@@ -57,7 +57,7 @@ func TestARevocationTakesNoOperatorsWord(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := w.Submit(t.Context(), []*request.Request{r}); err != nil {
+		if err := w.Submit(t.Context(), []*request.Request{r}); err != nil {
 			t.Fatal(err)
 		}
 		var batch uint64
@@ -101,9 +101,9 @@ func TestACertificateIsNoProofOfARevocation(t *testing.T) {
 		}
 		renewal := w.Requests("a.test")[0]
 		renewal.Key = r.Key
-		_, refused := w.Submit(t.Context(), []*request.Request{renewal})
+		refused := w.Submit(t.Context(), []*request.Request{renewal})
 		w.RunBatch(t.Context(), everyone)
-		if _, err := w.Submit(t.Context(), []*request.Request{r}); err != nil || refused != nil {
+		if err := w.Submit(t.Context(), []*request.Request{r}); err != nil || refused != nil {
 			t.Fatal(err, refused)
 		}
 		renewed := w.certificateOf(t, renewal)
@@ -126,7 +126,7 @@ func TestARejectionIsNoProofOfAnEarlierRevocation(t *testing.T) {
 		simulate(t, fmt.Sprint("listed=", listed), func(t *testing.T, w *world) {
 			cert, wish := w.issued(t)
 			for operator := 1; operator <= 7; operator++ {
-				w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.HeldReceipt) {}, status: func(s *api.Status) error {
+				w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
 					*s = api.Status{ID: s.ID, State: api.Rejected, Detail: fmt.Sprint(operator % 6)}
 					for number := 1; number <= 7; number++ {
 						s.Verdicts = append(s.Verdicts, api.NewVerdict(number, request.Refusal(request.AlreadyRevoked, 0, ""), nil))
@@ -232,16 +232,54 @@ func TestALiarCannotKeepAnOwnerWaitingForAList(t *testing.T) {
 func TestARevocationOutlastsAnOutage(t *testing.T) {
 	simulate(t, "of ten periods", func(t *testing.T, w *world) {
 		_, wish := w.issued(t)
-		w.gate(func(*request.Request) error {
+		w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
 			if w.sinceClose(10) < 0 {
 				return &api.RetryError{After: 10 * time.Minute}
 			}
+			s.State, s.Batch = api.Revoked, new(uint64(11))
 			return nil
-		}, 1, 2, 3, 4, 5, 6, 7)
+		}}), 1, 2, 3, 4, 5, 6, 7)
 		ctx, cancel := context.WithCancel(t.Context())
 		wish.Acknowledged = func(client.Ack) { cancel() }
 		if _, err := w.client.Revoke(ctx, wish); ctx.Err() == nil {
 			t.Errorf("it gave up: %v", err)
+		}
+	})
+}
+
+func TestARevocationIsAcknowledgedByThree(t *testing.T) {
+	granting := func(w *world, batch uint64) http.Handler {
+		return w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+			s.State, s.Batch = api.Revoked, &batch
+			return nil
+		}})
+	}
+	simulate(t, "at once, and ends at the close", func(t *testing.T, w *world) {
+		cert, wish := w.issued(t)
+		w.set(granting(w, 1), 1, 2, 3, 4, 5)
+		w.set(http.HandlerFunc(silence), 6, 7)
+		b, start, acknowledged := new(board), time.Now(), time.Time{}
+		wish.Solver, wish.Operator, wish.Acknowledged = b, 1, func(client.Ack) { acknowledged = time.Now() }
+		time.AfterFunc(time.Minute, func() {
+			if b.up.Load() != 0 {
+				t.Error("the responses are still up")
+			}
+			w.TakeBack(revocation.New([]revocation.Range{revocation.One(cert.Index)}, nil))
+			w.RunBatch(t.Context(), 0)
+		})
+		if batch, err := w.client.Revoke(t.Context(), wish); batch != 1 || err != nil || !acknowledged.Equal(start) || w.sinceClose(1) > time.Minute || len(w.exchanges) > 80 {
+			t.Errorf("batch %d, %v; acknowledged after %v, and done %v after the close, in %d calls", batch, err, acknowledged.Sub(start), w.sinceClose(1), len(w.exchanges))
+		}
+	})
+	simulate(t, "that name one batch", func(t *testing.T, w *world) {
+		_, wish := w.issued(t)
+		w.set(granting(w, 1), 1, 2)
+		w.set(granting(w, 2), 3)
+		wish.Operator, wish.Acknowledged = 1, func(client.Ack) { t.Error("two operators have acknowledged it") }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := w.client.Revoke(ctx, wish); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

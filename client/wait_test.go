@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -171,8 +172,8 @@ func TestWait(t *testing.T) {
 	})
 	simulate(t, "never submitted", func(t *testing.T, w *world) {
 		err := w.client.Wait(t.Context(), w.Requests("a.test")...)[0].Err
-		if !errors.Is(err, api.ErrUnknown) || len(w.exchanges) != 5 {
-			t.Errorf("got %v after %d calls, want unknown from a quorum", err, len(w.exchanges))
+		if !errors.Is(err, api.ErrUnknown) || len(w.exchanges) != 7 {
+			t.Errorf("got %v after %d calls, want unknown once all have been asked", err, len(w.exchanges))
 		}
 	})
 }
@@ -197,4 +198,45 @@ func TestWaitForMissingSigner(t *testing.T) {
 			t.Errorf("got %v after %v", err, w.sinceClose(0))
 		}
 	})
+}
+
+func TestAShortEntryIsSentAgain(t *testing.T) {
+	instantly(t, "since its door may have forgotten it", func(t *testing.T, w *world) {
+		r, start := w.acknowledged(t), time.Now()
+		var resent atomic.Bool
+		short := w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+			if !resent.Load() {
+				s.Certificate, s.MissingSigners = nil, issuertest.Set(1, 2, 3)
+			}
+			return nil
+		}})
+		w.set(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			resent.CompareAndSwap(false, in.URL.Path == api.PathRequests)
+			short.ServeHTTP(out, in)
+		}), 1, 2, 3, 4, 5, 6, 7)
+		ctx, cancel := context.WithDeadline(t.Context(), start.Add(10*time.Second))
+		defer cancel()
+		if outcome := w.client.Wait(ctx, r)[0]; outcome.Certificate == nil {
+			t.Error(outcome.Err)
+		}
+	})
+}
+
+func TestWaitFindsTheOneDoorThatIsChecking(t *testing.T) {
+	for range 10 {
+		instantly(t, "though a quorum knows nothing", func(t *testing.T, w *world) {
+			w.AtOnce = nil
+			r := w.acknowledged(t)
+			w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+				if s.State == api.Pending {
+					return api.ErrUnknown
+				}
+				return nil
+			}}), 1, 2, 3, 4, 5, 6)
+			time.AfterFunc(time.Minute, func() { w.Judge(everyone, "", r) })
+			if outcome := w.client.Wait(t.Context(), r)[0]; outcome.Certificate == nil {
+				t.Error(outcome.Err)
+			}
+		})
+	}
 }

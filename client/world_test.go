@@ -27,10 +27,27 @@ type world struct {
 	exchanges []client.Exchange
 }
 
+// simulate runs a test in which requests are pending until it judges them, and certificates wait for the close.
 func simulate(t *testing.T, name string, test func(*testing.T, *world)) {
+	simulateWith(t, name, policy.Policy{}, test)
+}
+
+// instantly runs a test in which every request gets its certificate at once.
+func instantly(t *testing.T, name string, test func(*testing.T, *world)) {
+	simulateWith(t, name, policy.Policy{Instant: true}, func(t *testing.T, w *world) {
+		w.AtOnce = passedBy(everyone)
+		test(t, w)
+	})
+}
+
+func passedBy(yes policy.Set) func(*request.Request) policy.Set {
+	return func(*request.Request) policy.Set { return yes }
+}
+
+func simulateWith(t *testing.T, name string, template policy.Policy, test func(*testing.T, *world)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			w := &world{Issuer: issuertest.New(t, policy.Policy{})}
+			w := &world{Issuer: issuertest.NewSliced(t, template)}
 			w.net = w.Network()
 			w.client = client.New(w.Policy, client.Options{
 				HTTP: &http.Client{Transport: w.net},
@@ -45,10 +62,10 @@ func simulate(t *testing.T, name string, test func(*testing.T, *world)) {
 	})
 }
 
-// acknowledged returns a request that the consortium holds.
+// acknowledged returns a request that every door has.
 func (w *world) acknowledged(t *testing.T) *request.Request {
 	reqs := w.Requests("a.test")
-	if _, err := w.Submit(t.Context(), reqs); err != nil {
+	if err := w.Submit(t.Context(), reqs); err != nil {
 		t.Fatal(err)
 	}
 	return reqs[0]
@@ -75,16 +92,7 @@ func answering(code int, body string) http.HandlerFunc {
 // A liar changes the honest answers.
 type liar struct {
 	*issuertest.Issuer
-	receipt func(*request.HeldReceipt)
-	status  func(*api.Status) error
-}
-
-func (l liar) Submit(ctx context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
-	receipts, err := l.Issuer.Submit(ctx, reqs)
-	for _, r := range receipts {
-		l.receipt(r)
-	}
-	return receipts, err
+	status func(*api.Status) error
 }
 
 func (l liar) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {

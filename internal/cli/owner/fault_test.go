@@ -37,7 +37,7 @@ func TestAFileThatCannotBeWrittenStopsNoRenewal(t *testing.T) {
 					if renewed.Index == last.Index || bytes.Equal(renewed.PublicKey, last.PublicKey) == newKey {
 						w.Fatal("it has no new certificate, or one for the wrong key")
 					}
-					time.Sleep(day + day/10)
+					time.Sleep(day + day/8)
 					w.wantState(w.timer(), Failed, file)
 					if last = w.newestKept(); last.Index != renewed.Index {
 						w.Error("it was renewed when it was not due")

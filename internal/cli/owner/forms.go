@@ -43,7 +43,7 @@ func (s *site) addCompact(ctx context.Context, all []*kept) error {
 		if k.compact != nil || !s.isLive(k) {
 			continue
 		}
-		if _, _, closed := s.newestWindow(ctx).SubtreeOf(k.Index); !closed {
+		if s.fresh.is(k) || k.Index >= s.newestWindow(ctx).Size {
 			s.once("Note: browsers need a certificate's compact form. lantern renew adds it once batch %d has closed, at %s.",
 				s.batchOf(k), s.Policy.Close(s.batchOf(k)).Local().Format("15:04:05 MST"))
 			continue

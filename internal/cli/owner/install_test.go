@@ -49,7 +49,7 @@ func TestInstalledSite(t *testing.T) {
 		if c.serves(Renewed, "") != first {
 			w.Error("the new certificate is served at once")
 		}
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		if c.serves(NotDue, "") != second || must(os.Stat(filepath.Join(c.ours, serverFile))).Mode() != 0o640 {
 			w.Error("server.pem has not moved on, or has lost its permissions")
 		}
@@ -72,7 +72,7 @@ func TestInstalledSite(t *testing.T) {
 		first, old := c.serves(NotDue, ""), snapshot(c.theirs)
 		refuses := func(why string) {
 			w.Helper()
-			time.Sleep(day + day/10)
+			time.Sleep(day + day/8)
 			if c.serves(Failed, why) != first {
 				w.Errorf("served, although it %s", why)
 			}
@@ -90,7 +90,7 @@ func TestInstalledSite(t *testing.T) {
 
 		put(good[certificateFile], c.theirs, certificateFile)
 		c.serves(Renewed, "")
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		first = c.serves(NotDue, "")
 		put(old[keyFile], c.theirs, keyFile)
 		put(old[certificateFile], c.theirs, certificateFile)

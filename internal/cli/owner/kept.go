@@ -158,7 +158,10 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 			k.standalone = nil
 		}
 	}
-	s.markEarly(ctx, all)
+	if len(all) > 0 && all[0].issuedUnder(s.Policy) {
+		s.newest.batch, s.newest.index = s.batchOf(all[0]), all[0].Index
+	}
+	s.markEarly(ctx, slices.DeleteFunc(slices.Clone(all), s.fresh.is))
 	return all, errors.Join(errs...)
 }
 

@@ -23,7 +23,7 @@ func TestKnownBugAReloadRunsTwiceInOneRun(t *testing.T) {
 			w.renew(timer, top)
 			return len(must(os.ReadFile(log)))
 		}
-		w.renew(timer, top)
+		w.renew(Renewal{Force: true, Reload: timer.Reload}, top)
 		time.Sleep(2 * day)
 		if got := reloads(); got != 1 {
 			w.Fatalf("with no order to wait for, it ran %d times", got)

@@ -28,6 +28,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A world is an owner with a web root, and a consortium on a simulated clock.
@@ -46,9 +47,13 @@ func simulate(t *testing.T, name string, test func(*world)) {
 }
 
 func simulateUnder(t *testing.T, name string, template policy.Policy, test func(*world)) {
+	simulateBy(t, name, issuertest.NewSliced, template, test)
+}
+
+func simulateBy(t *testing.T, name string, newIssuer func(testing.TB, policy.Policy) *issuertest.Issuer, template policy.Policy, test func(*world)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := &world{T: t, issuer: issuertest.New(t, template), root: t.TempDir()}
+			s := &world{T: t, issuer: newIssuer(t, template), root: t.TempDir()}
 			s.net = s.issuer.Network()
 			s.Job = Job{
 				Options:   Options{Policy: s.issuer.Policy, Progress: &s.said, Client: client.Options{HTTP: &http.Client{Transport: s.net}}},
@@ -65,6 +70,8 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func passAll(*request.Request) policy.Set { return issuertest.Everyone }
 
 // issue runs the job through a close.
 func (s *world) issue() *mtc.Certificate {
@@ -119,7 +126,7 @@ func csr(template x509.CertificateRequest) []byte {
 
 func TestRun(t *testing.T) {
 	simulate(t, "first run and renewal", func(s *world) {
-		s.Operator, s.net.Handlers[1] = 1, nil
+		s.Operator, s.net.Handlers[1], s.issuer.AtOnce = 1, nil, passAll
 		first := s.issue()
 		s.wantSaid("Operator 1: ", "Receipt verified", "Waiting: batch 0 closes", "Issued and verified")
 		path := filepath.Join(s.Dir, keyFile)
@@ -180,6 +187,7 @@ func TestRun(t *testing.T) {
 
 func TestResume(t *testing.T) {
 	simulate(t, "with a receipt", func(s *world) {
+		s.issuer.AtOnce = passAll
 		s.interrupt()
 		s.issue()
 		s.wantSaid("Resuming")
@@ -190,7 +198,7 @@ func TestResume(t *testing.T) {
 	simulate(t, "after a publication", func(s *world) {
 		s.interrupt()
 		s.issuer.RunBatch(s.Context(), issuertest.Everyone)
-		if cert := s.issue(); !cert.NotBefore.Equal(s.Policy.Close(0)) {
+		if cert := s.issue(); !cert.NotAfter.Equal(s.Policy.NotAfter(0)) {
 			s.Errorf("got a certificate of %v", cert.NotBefore)
 		}
 	})
@@ -206,12 +214,11 @@ func TestResume(t *testing.T) {
 		s.issue()
 		s.wantSaid("Sending a new one")
 	})
-	simulate(t, "not, if it is doomed", func(s *world) {
-		time.AfterFunc(time.Second, func() { s.issuer.Judge(0, "", s.issuer.Pending()...) })
+	simulate(t, "not with --new", func(s *world) {
 		s.interrupt()
-		s.wantSaid("add --new")
 		s.New = true
 		s.issue()
+		s.wantSaid("Dropping the unfinished request")
 	})
 	simulate(t, "with other names", func(s *world) {
 		s.interrupt()
@@ -257,7 +264,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 
 func TestProgressSaysEachThingOnce(t *testing.T) {
 	simulate(t, "verdicts", func(s *world) {
-		p := newProgress(s.Policy, newPrinter(&s.said), time.Now)
+		p := must(newSession(s.Context(), s.Options)).newProgress(false)
 		status := &api.Status{Verdicts: []api.Verdict{{Operator: 1, Yes: true}, {Operator: 99, Yes: true}, {Operator: 2, Problem: "dns", Detail: "SERVFAIL"}}}
 		for range 2 {
 			p.observe(client.Exchange{Statuses: []*api.Status{status}, Errs: []error{nil}})
@@ -272,7 +279,7 @@ func FuzzParsePending(f *testing.F) {
 	issuer := issuertest.New(f, policy.Policy{})
 	reqs := issuer.Requests("a.test")
 	seed := newPending(issuer.Policy, reqs[0])
-	seed.Receipt = must(issuer.Submit(f.Context(), reqs))[0]
+	seed.Receipt = &request.Receipt{Index: 256}
 	f.Add(must(json.Marshal(seed)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parsePending(data); err == nil && !bytes.Equal(p.request.Append(nil), p.Request) {

@@ -19,6 +19,8 @@ type pending struct {
 	ID      request.ID       `json:"id"`
 	Request []byte           `json:"request"`
 	Receipt *request.Receipt `json:"receipt,omitempty"`
+	// After is the index of a certificate that the site had already, and that would pass for the answer.
+	After uint64 `json:"after,omitempty"`
 	// Settings, if set, replace the site's once they have brought a certificate, so that a
 	// mistake in a later command cannot stop its renewals.
 	Settings string `json:"settings,omitempty"`
@@ -28,6 +30,15 @@ type pending struct {
 
 func newPending(p *policy.Policy, r *request.Request) *pending {
 	return &pending{Version: pendingVersion, ID: r.ID(p), Request: r.Append(nil), request: r}
+}
+
+// newPending returns a request that none of the site's certificates answers, though one may be of its batch.
+func (s *site) newPending(r *request.Request) *pending {
+	p := newPending(s.Policy, r)
+	if s.newest.batch >= r.Batch {
+		p.After = s.newest.index
+	}
+	return p
 }
 
 func parsePending(data []byte) (p *pending, err error) {
@@ -57,7 +68,7 @@ func (p *pending) timely(policy *policy.Policy, open uint64) bool {
 
 // answeredBy reports whether k is the certificate that the request asked for.
 func (p *pending) answeredBy(policy *policy.Policy, k *kept) bool {
-	return p.request.ID(policy) == p.ID && !k.NotAfter.Before(policy.NotAfter(p.request.Batch)) &&
+	return p.request.ID(policy) == p.ID && (p.After == 0 || k.Index > p.After) && !k.NotAfter.Before(policy.NotAfter(p.request.Batch)) &&
 		slices.Equal(k.Names, p.request.Names) && bytes.Equal(k.PublicKey, p.request.Key)
 }
 

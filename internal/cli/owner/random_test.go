@@ -81,7 +81,7 @@ func (l *life) befall() string {
 		list := revocation.New([]revocation.Range{revocation.One(cert.Index)}, []mtc.Hash{cert.KeyHash}[:l.IntN(2)])
 		l.issuer.TakeBack(list)
 		l.listed = revocation.Merge(l.listed, list)
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		return fmt.Sprint("entry ", cert.Index, " is revoked")
 	case 2:
 		l.bad.Store("a.test", true)

@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -33,7 +34,17 @@ const day = time.Hour
 // simulateDays is simulate with batches that close by themselves. They reject
 // the names in w.bad.
 func simulateDays(t *testing.T, name string, test func(*world)) {
-	simulateUnder(t, name, policy.Policy{WindowLength: 14}, func(w *world) {
+	simulateDaysBy(t, name, issuertest.NewSliced, test)
+}
+
+func simulateDaysBy(t *testing.T, name string, newIssuer func(testing.TB, policy.Policy) *issuertest.Issuer, test func(*world)) {
+	simulateBy(t, name, newIssuer, policy.Policy{WindowLength: 14}, func(w *world) {
+		w.issuer.AtOnce = func(r *request.Request) policy.Set {
+			if _, bad := w.bad.Load(r.Names[0]); bad {
+				return 0
+			}
+			return issuertest.Everyone
+		}
 		ctx, stop := context.WithCancel(w.Context())
 		var closing sync.WaitGroup
 		closing.Go(func() {
@@ -42,13 +53,6 @@ func simulateDays(t *testing.T, name string, test func(*world)) {
 				case <-ctx.Done():
 					return
 				case <-time.After(time.Until(w.Policy.Close(batch))):
-				}
-				for _, r := range w.issuer.Pending() {
-					yes := issuertest.Everyone
-					if _, bad := w.bad.Load(r.Names[0]); bad {
-						yes = 0
-					}
-					w.issuer.Judge(yes, "not there", r)
 				}
 				w.issuer.Publish(issuertest.Everyone)
 			}
@@ -154,7 +158,7 @@ func TestRenewsWhatIsDue(t *testing.T) {
 		before, dues := snapshot(top), make(map[time.Time]bool)
 		for _, result := range w.renew(Renewal{}, top, filepath.Join(top, "shop")) {
 			w.wantState(result, NotDue, "")
-			if left := result.NotAfter.Sub(result.Due); left < 6*day-time.Second || left > 8*day+time.Second {
+			if left := result.NotAfter.Sub(result.Due); left < 15*day*3/7-time.Second || left > 15*day*4/7+time.Second {
 				w.Errorf("%s is due with %v left", result.Dir, left)
 			}
 			dues[result.Due] = true
@@ -166,7 +170,7 @@ func TestRenewsWhatIsDue(t *testing.T) {
 		w.bad.Store("bad.test", true)
 		time.Sleep(8 * day)
 		results := w.renew(Renewal{}, top)
-		if w.wantState(results["bad.test"], Failed, "not there"); results["bad.test"].Urgent || len(results) != len(names) {
+		if w.wantState(results["bad.test"], Failed, "saw another value"); results["bad.test"].Urgent || len(results) != len(names) {
 			w.Errorf("got %+v", results)
 		}
 		delete(results, "bad.test")
@@ -175,7 +179,7 @@ func TestRenewsWhatIsDue(t *testing.T) {
 				w.Errorf("%s came in another batch", result.Dir)
 			}
 		}
-		w.wantSaid("Renewing 12 of 12 sites: 12 acknowledged, 0 done. Waiting: batch 9 closes")
+		w.wantSaid("Renewing 12 of 12 sites: 11 acknowledged, 1 done. Waiting: batch 9 closes")
 
 		time.Sleep(4*day + day/2)
 		if result := w.renew(Renewal{}, top)["bad.test"]; !result.Urgent {
@@ -192,7 +196,7 @@ func TestRenewsWhatIsDue(t *testing.T) {
 		if w.renew(Renewal{}, dir); len(certificateIn(dir, certificateFile).Names) != 2 || len(w.served(dir).Names) != 1 {
 			w.Error("it was not renewed, or the name that works has a certificate that no browser knows")
 		}
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		w.renew(Renewal{}, dir)
 		if names := w.served(dir).Names; len(names) != 2 || snapshot(dir)[settingsFile] != edited {
 			w.Errorf("server.pem has %v, or the settings were written again", names)
@@ -230,7 +234,7 @@ func TestKeepsWhatClientsNeed(t *testing.T) {
 			w.Errorf("%d keys in 40 days", len(keys))
 		}
 	})
-	simulateDays(t, "the standalone form, for the first day", func(w *world) {
+	simulateDaysBy(t, "in format 2 the standalone form, for the first day", issuertest.New, func(w *world) {
 		honest := maps.Clone(w.net.Handlers)
 		var down atomic.Bool
 		for operator, handler := range honest {
@@ -254,7 +258,7 @@ func TestKeepsWhatClientsNeed(t *testing.T) {
 				w.Error(err)
 			}
 		}
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		if w.renew(Renewal{}, dir); len(w.served(dir).Signatures) > 0 {
 			w.Error("the standalone form is served after a day")
 		}

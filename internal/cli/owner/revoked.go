@@ -32,7 +32,11 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !s.now().Before(r.until) {
-		err := r.updater.Refresh(ctx)
+		refresh := r.updater.Refresh
+		if s.Policy.OpenBatch(s.now()) == 0 { // There is no window, unless our clock is slow.
+			refresh = s.catchUp
+		}
+		err := refresh(ctx)
 		if view := r.updater.Verifier().View(); len(view) > 0 {
 			err = errors.Join(err, s.client.Learn(view))
 			if err == nil {
@@ -60,7 +64,8 @@ func (s *session) catchUp(ctx context.Context) error {
 		return nil
 	}
 	r.caughtUp = true
-	if err := r.updater.Verifier().Update(s.client.CatchUp(ctx)); !errors.Is(err, verify.ErrRollback) {
+	view := s.client.CatchUp(ctx)
+	if err := r.updater.Verifier().Update(view); len(view) > 0 && !errors.Is(err, verify.ErrRollback) {
 		return err
 	}
 	return nil
@@ -73,7 +78,7 @@ func (s *session) blind() bool { return len(s.revocations.updater.Verifier().Vie
 // the run's window show.
 func (s *site) judge(ctx context.Context, k *kept) {
 	k.revoked = s.has(k.file(revokedSuffix))
-	if k.revoked || s.Policy == nil || !k.issuedUnder(s.Policy) {
+	if k.revoked || s.Policy == nil || !k.issuedUnder(s.Policy) || s.fresh.is(k) {
 		return
 	}
 	k.revoked = s.newestWindow(ctx).Revoked().HasIndex(k.Index) || s.compromised(k.PublicKey)

@@ -66,7 +66,7 @@ func TestARequestResumesAfterItsKeyWasListed(t *testing.T) {
 	interrupt := func(w *world) []byte {
 		listed := certificateIn(w.site(), certificateFile)
 		w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{listed.KeyHash}))
-		time.Sleep(day + day/10)
+		time.Sleep(day + day/8)
 		w.cutShort(w.Job)
 		return must(parsePending([]byte(snapshot(w.Dir)[pendingFile]))).request.Key
 	}

@@ -127,7 +127,7 @@ func TestWhatIsResumed(t *testing.T) {
 	}
 	collects := func(w *world) {
 		time.Sleep(4 * day)
-		if cert := certificateIn(must(Run(w.Context(), w.Job))); !cert.NotBefore.Equal(w.Policy.Close(0)) {
+		if cert := certificateIn(must(Run(w.Context(), w.Job))); !cert.NotAfter.Equal(w.Policy.NotAfter(0)) {
 			w.Error("the certificate that was issued is dropped")
 		}
 	}
@@ -148,12 +148,9 @@ func TestWhatIsResumed(t *testing.T) {
 		time.Sleep(16 * day)
 		w.wantState(w.renew(Renewal{}, w.Dir)["out"], Renewed, "")
 	})
-	simulateDays(t, "a receipt that the policy file cannot check", func(w *world) {
+	simulateDays(t, "a receipt of an earlier release", func(w *world) {
 		w.cutShort(w.Job)
-		edit(w, func(p *pending) *pending {
-			p.Receipt.Holds[4].Operator = 8
-			return p
-		})
+		w.saveOldReceipt()
 		collects(w)
 	})
 	simulateDays(t, "a request whose responses cannot be put up again", func(w *world) {
@@ -161,6 +158,7 @@ func TestWhatIsResumed(t *testing.T) {
 		must(0, os.WriteFile(hook, []byte("#!/bin/sh\n[ $1 = cleanup ] || mkdir $0.$3\n"), 0o755))
 		w.Challenge = Challenge{DNSHook: hook}
 		w.cutShort(w.Job)
+		w.saveOldReceipt()
 		collects(w)
 	})
 }
@@ -176,4 +174,12 @@ func TestRevokeDropsNoCertificate(t *testing.T) {
 			w.Errorf("got %v", err)
 		}
 	})
+}
+
+// saveOldReceipt gives the unfinished request a receipt of five holds.
+func (w *world) saveOldReceipt() {
+	var fields map[string]json.RawMessage
+	must(0, json.Unmarshal([]byte(snapshot(w.Dir)[pendingFile]), &fields))
+	fields["receipt"] = fmt.Appendf(nil, `{"batch": 0, "digest": "%064x", "count": 3, "index": 2, "path": null, "holds": ["AQE=", "AQI=", "AQM=", "AQQ=", "AQU="]}`, 1)
+	put(string(must(json.Marshal(fields))), w.Dir, pendingFile)
 }

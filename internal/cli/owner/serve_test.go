@@ -42,7 +42,7 @@ func (w *world) twoCertificates() (older, newer *mtc.Certificate) {
 // revoke returns once a batch has listed the certificate.
 func (w *world) revoke(cert *mtc.Certificate) {
 	w.issuer.TakeBack(revocation.New([]revocation.Range{revocation.One(cert.Index)}, nil))
-	time.Sleep(day + day/10)
+	time.Sleep(day + day/8)
 }
 
 // offline runs f with no operator in reach.
@@ -207,7 +207,7 @@ func TestALooseCertificateIsChecked(t *testing.T) {
 		bad := forged(must(Run(w.Context(), job)))
 		put(bad, w.Dir, certificateFile)
 		for range 2 {
-			time.Sleep(day + day/10)
+			time.Sleep(day + day/8)
 			w.wantState(w.timer(), Failed, "does not verify")
 		}
 		if w.wantServed(first); snapshot(w.Dir)[certificateFile] != bad {

@@ -21,6 +21,8 @@ type site struct {
 	recorded   *settings // those of settingsFile, if it can be read
 	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
 	pending    *pending
+	newest     struct{ batch, index uint64 }    // of the certificates that were last read
+	fresh      *kept                            // has just been issued, so no window or notice has news of it
 	sent       bool                             // the operators may have the pending request
 	answered   bool                             // the pending request has its certificate, and not all that follows could be written
 	noted      []byte                           // what this run has put in cleanupFile
@@ -73,7 +75,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 				return o, err
 			}
 		}
-		p = newPending(s.Policy, o.Request)
+		p = s.newPending(o.Request)
 		s.say("The request's ID is %v.", p.ID)
 	}
 	o.Request, o.Receipt = p.request, p.Receipt
@@ -94,7 +96,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 			return err
 		}
 		s.sent = false
-		return s.savePending(newPending(s.Policy, next))
+		return s.savePending(s.newPending(next))
 	}
 	return o, s.savePending(p)
 }
@@ -135,8 +137,13 @@ func (s *site) endCleanup(ctx context.Context, err error) {
 
 // accept takes the certificate that the site's order has brought, and returns its newest.
 func (s *site) accept(ctx context.Context, der []byte) (*kept, error) {
-	if _, err := s.keep(der, s.now()); err != nil {
+	k, err := s.keep(der, s.now())
+	if err != nil {
 		return nil, err
+	}
+	if k.compact == nil && s.now().Before(s.Policy.Close(s.batchOf(k))) {
+		s.fresh = k
+		defer func() { s.fresh = nil }()
 	}
 	all, err := s.certificates(ctx)
 	if len(all) == 0 {

@@ -130,6 +130,34 @@ func TestASlicesCertificate(t *testing.T) {
 		w.wantForm(previousFile, first, false)
 		w.wantForm(certificateFile, second, false)
 	})
+	simulateSlices(t, "does not answer a later request of its batch", func(w *world) {
+		request(w)
+		before := snapshot(w.Dir)[settingsFile]
+		w.root = w.TempDir()
+		w.WebRoot = w.root
+		w.interrupt()
+		w.issuer.Judge(0, "", w.issuer.Pending()...)
+		if renew(w, Failed); snapshot(w.Dir)[settingsFile] != before {
+			w.Error("a web root that has brought no certificate is recorded")
+		}
+	})
+	simulateSlices(t, "takes three seconds with two operators silent", func(w *world) {
+		silent := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		w.net.Handlers[1], w.net.Handlers[2], w.Operator, w.issuer.AtOnce = silent, silent, 1, passAll
+		for i := range 20 {
+			if i == 10 {
+				w.closeAfter(1)
+			}
+			start := time.Now()
+			w.Dir = w.TempDir()
+			if must(Run(w.Context(), w.Job)); time.Since(start) > 4*time.Second {
+				w.Errorf("request %d took %v", i, time.Since(start))
+			}
+		}
+		if strings.Contains(w.said.String(), "Warning") {
+			w.Error(&w.said)
+		}
+	})
 	simulateSlices(t, "is revoked in its batch", func(w *world) {
 		first := request(w)
 		w.issuer.TakeBack(revocation.New([]revocation.Range{revocation.One(first.Index)}, nil))

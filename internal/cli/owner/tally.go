@@ -17,7 +17,7 @@ const tallyGap = 2 * time.Second
 // A tally shows a renewal's progress as counts, however many sites it has.
 type tally struct {
 	*session
-	visited, ordered, acknowledged, ended atomic.Int64
+	visited, ordered, acknowledged, issued, ended atomic.Int64
 }
 
 // follow counts an order, and its receipts.
@@ -75,5 +75,5 @@ func (t *tally) counts(sites int) (text string, waiting bool) {
 		return fmt.Sprintf("Read %d of %d sites.", visited, sites), false
 	}
 	acknowledged, ended := t.acknowledged.Load(), t.ended.Load()
-	return fmt.Sprintf("Renewing %d of %d sites: %d acknowledged, %d done.", t.ordered.Load(), sites, acknowledged, ended), acknowledged > 0 && ended == 0
+	return fmt.Sprintf("Renewing %d of %d sites: %d acknowledged, %d done.", t.ordered.Load(), sites, acknowledged, ended), acknowledged > t.issued.Load()
 }

@@ -93,6 +93,7 @@ func (r *renewer) obtain(ctx context.Context, visits []*visit) {
 			return subject, err
 		}
 		orders[i].Issued = func(der []byte) {
+			r.tally.issued.Add(1)
 			r.work(func() {
 				k, err := v.accept(ctx, der)
 				if v.result.State = Renewed; k != nil {

@@ -18,9 +18,11 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 func call(door http.Handler, path string, body io.Reader) *httptest.ResponseRecorder {
@@ -57,7 +59,11 @@ func decode[T any](t testing.TB, w *httptest.ResponseRecorder, code int) (v T) {
 }
 
 func TestEachRequestIsAnsweredByItself(t *testing.T) {
-	issuer := issuertest.New(t, policy.Policy{Start: time.Now().Truncate(time.Hour).Add(-10 * time.Hour)})
+	issuer := issuertest.New(t, policy.Policy{Start: time.Now().Truncate(time.Hour).Add(-10 * time.Hour), Instant: true})
+	for range 11 {
+		issuer.Publish(issuertest.Everyone)
+	}
+	issuer.AtOnce = passAll
 	account := issuertest.NewKey()
 	signed := func(change func(*request.Request)) *request.Request {
 		r := issuer.Requests("a.test")[0]
@@ -88,19 +94,61 @@ func TestEachRequestIsAnsweredByItself(t *testing.T) {
 	for _, c := range cases {
 		reqs = append(reqs, c.request)
 	}
-	out := decode[api.SubmitResponse](t, call(issuer.Serve(issuer), api.PathRequests, submission(reqs...)), 200)
-	receipts, errs := out.Receipts()
+	out := decode[api.StatusResponse](t, call(issuer.Serve(issuer), api.PathRequests, submission(reqs...)), 200)
 	for i, c := range cases {
 		if c.problem == "" {
-			if errs[i] != nil || receipts[i].Verify(issuer.Policy, c.request.ID(issuer.Policy)) != nil {
-				t.Errorf("request %d has no good receipt: %v", i, errs[i])
+			if s := out.Results[i].Status; s == nil || s.Inclusion.Verify(issuer.Policy, c.request) != nil {
+				t.Errorf("request %d has no good receipt: %v", i, out.Results[i].Problem)
 			}
 		} else if got := out.Results[i].Problem; got == nil || got.Type != c.problem {
 			t.Errorf("request %d: got %v, want %s", i, got, c.problem)
 		}
 	}
-	if len(out.Parcels) != 1 || len(issuer.Pending()) != 2 {
-		t.Errorf("%d requests reached the issuer, in %d parcels", len(issuer.Pending()), len(out.Parcels))
+	if issuer.Publish(issuertest.Everyone); issuer.Store.Latest().Head().Size() != 2 {
+		t.Errorf("%d requests reached the issuer", issuer.Store.Latest().Head().Size())
+	}
+}
+
+func passAll(*request.Request) policy.Set { return issuertest.Everyone }
+
+func TestABulkAnswerHasEachSliceOnce(t *testing.T) {
+	issuer := issuertest.New(t, policy.Policy{Instant: true})
+	reqs := issuer.Requests(slices.Repeat([]string{"a.test"}, 100)...)
+	issuer.Judge(issuertest.Everyone, "", reqs[:50]...)
+	issuer.Judge(issuertest.Set(3, 4, 5, 6, 7), "", reqs[50:]...)
+	var query api.StatusQuery
+	for _, r := range reqs {
+		query.IDs = append(query.IDs, r.ID(issuer.Policy))
+	}
+	issued, _ := issuer.Status(t.Context(), query.IDs...)
+	for path, body := range map[string]io.Reader{api.PathRequests: submission(reqs...), api.PathStatus: bytes.NewReader(encode(query))} {
+		w := call(issuer.Serve(issuer), path, body)
+		if text := w.Body.String(); strings.Count(text, `"slice"`) != 2 || strings.Contains(text, `"certificate"`) {
+			t.Errorf("%s: the answer has %d bytes", path, len(text))
+		}
+		for i, result := range decode[api.StatusResponse](t, w, 200).Results {
+			in := result.Status.Inclusion
+			if der, err := in.Standalone(issuer.Policy, reqs[i]); !in.Complete || !bytes.Equal(der[:300], issued[i].Certificate[:300]) || verify.New(issuer.Policy).Verify(der, "a.test", time.Now()) != nil {
+				t.Fatalf("%s: request %d does not get its certificate: %v", path, i, err)
+			}
+		}
+	}
+}
+
+type nothingToRevoke struct{ frontdoor.Rules }
+
+func (nothingToRevoke) Screen(*request.Request) request.Verdict {
+	return request.Refusal(request.AlreadyRevoked, 0, "")
+}
+
+func TestARequestIsNotRefusedForItsOwnSuccess(t *testing.T) {
+	issuer := issuertest.New(t, policy.Policy{Instant: true})
+	reqs := issuer.Requests("other.test", "granted.test")
+	issuer.Judge(issuertest.Everyone, "", reqs[1])
+	door := frontdoor.New(issuer.Policy, nothingToRevoke{issuer.Rules()}, new(stillLine), issuer, time.Now)
+	results := decode[api.StatusResponse](t, call(door, api.PathRequests, submission(reqs...)), 200).Results
+	if results[0].Problem == nil || results[1].Status == nil {
+		t.Errorf("got %+v", results)
 	}
 }
 
@@ -135,9 +183,9 @@ type stuck struct {
 	err     error
 }
 
-func (s stuck) Submit(context.Context, []*request.Request) ([]*request.HeldReceipt, error) {
+func (s stuck) Submit(context.Context, []*request.Request) error {
 	<-s.release
-	return nil, s.err
+	return s.err
 }
 
 func TestNoRoomMeansTryLater(t *testing.T) {
@@ -205,29 +253,29 @@ func TestHealthAndPolicy(t *testing.T) {
 
 // Any body gets JSON, and nothing unsigned gets through.
 func FuzzBody(f *testing.F) {
-	issuer := issuertest.New(f, policy.Policy{})
+	issuer := issuertest.New(f, policy.Policy{Instant: true})
 	door, r := issuer.Serve(issuer), issuer.Requests("a.test")[0]
 	f.Add(submission(r).Bytes())
 	f.Add(encode(api.StatusQuery{IDs: []request.ID{{}}}))
 	f.Add([]byte(`{"requests":[null],"ids":[null]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		issuer.AtOnce = func(got *request.Request) policy.Set {
+			if !slices.Equal(got.Names, r.Names) {
+				t.Errorf("the issuer was given %v", got.Names)
+			}
+			return 0
+		}
 		for _, path := range []string{api.PathRequests, api.PathStatus} {
 			if w := call(door, path, bytes.NewReader(body)); w.Code == http.StatusInternalServerError || !json.Valid(w.Body.Bytes()) {
 				t.Errorf("status %d: %s", w.Code, w.Body)
 			}
 		}
-		for _, got := range issuer.Pending() {
-			if !slices.Equal(got.Names, r.Names) {
-				t.Errorf("the issuer was given %v", got.Names)
-			}
-		}
 	})
 }
 
-// BenchmarkDoor gives the door's cost for one request, over a stand-in issuer
-// and a real log store.
+// BenchmarkDoor gives the door's cost for one request, over a stand-in issuer.
 func BenchmarkDoor(b *testing.B) {
-	issuer := issuertest.New(b, policy.Policy{})
+	issuer := issuertest.New(b, policy.Policy{Instant: true})
 	var alone []*request.Request
 	var names []string
 	var query api.StatusQuery
@@ -237,7 +285,6 @@ func BenchmarkDoor(b *testing.B) {
 		query.IDs = append(query.IDs, alone[i].ID(issuer.Policy))
 	}
 	issuer.Judge(issuertest.Everyone, "", alone...)
-	issuer.Publish(issuertest.Everyone)
 	door := issuer.Serve(issuer)
 	measure := func(name, path string, body []byte, each int) {
 		b.Run(name, func(b *testing.B) {

@@ -55,7 +55,7 @@ func TestPlaceInLineIsCheckedOnce(t *testing.T) {
 	door := frontdoor.New(issuer.Policy, rules, still, issuer, time.Now)
 	reqs := issuer.Requests("full.test", "a.test")
 	submit := func(query string) (answers []string) {
-		for _, r := range decode[api.SubmitResponse](t, call(door, api.PathRequests+query, submission(reqs...)), 200).Results {
+		for _, r := range decode[api.StatusResponse](t, call(door, api.PathRequests+query, submission(reqs...)), 200).Results {
 			if answers = append(answers, r.Problem.Type); r.Problem.InLine {
 				answers[len(answers)-1] += " in line"
 			}
