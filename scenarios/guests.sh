@@ -9,13 +9,13 @@ directory=$1/acme/directory first=$(($2 + 2300))
 mkdir -p "$3" && cd "$3" || exit
 
 run_certbot() {
-	certbot certonly --server "$directory" --issuance-timeout 8400 --non-interactive --agree-tos --register-unsafely-without-email \
+	certbot certonly --server "$directory" --non-interactive --agree-tos --register-unsafely-without-email \
 		--config-dir certbot --work-dir certbot --logs-dir certbot --standalone --http-01-port "$port" -d "$name" -d "www.$name" &&
 		cp "certbot/live/$name/fullchain.pem" certbot.pem
 }
 
 run_lego() {
-	lego --server "$directory" --cert.timeout "${LEGO_TIMEOUT:-8400}" --accept-tos --email "owner@$name" --path lego \
+	lego --server "$directory" --accept-tos --email "owner@$name" --path lego \
 		--http --http.port ":$port" --domains "$name" --domains "www.$name" run &&
 		cp "lego/certificates/$name.crt" lego.pem
 }
@@ -43,7 +43,6 @@ run_caddy() {
 				issuer acme {
 					dir $directory
 					test_dir $directory
-					timeout 140m
 					disable_tlsalpn_challenge
 				}
 			}

@@ -31,7 +31,7 @@ next seed. Violations are counted, and do not change the exit status.`,
 		debug.SetGCPercent(trafficGCPercent)
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		defer table.Flush()
-		fmt.Fprintln(table, "build\tseed\tissued\tper CPU-s\tpeak MiB\tworst publication\tack p99\twrongly rejected\trefused\tput off\tdeferred\tviolations")
+		fmt.Fprintln(table, "build\tseed\tissued\tper CPU-s\tpeak MiB\tworst publication\twait p99\twrongly rejected\trefused\tput off\tdeferred\tviolations")
 		for round := range *rounds {
 			for _, build := range args[1:] {
 				s, err := v.read(cmd, args[0])
@@ -45,7 +45,7 @@ next seed. Violations are counted, and do not change the exit status.`,
 				}
 				r.Summary(cmd.ErrOrStderr())
 				fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.3f s\t%.3f s\t%d\t%d\t%d\t%d\t%d\n", build, r.Seed, r.Issued, r.IssuedPerCPUSecond,
-					r.OperatorPeakRSSMiB, r.CloseToPublish.Max, r.Ack.P99, r.WronglyRejected, r.Refused, r.PutOff, r.Deferred, len(r.Violations))
+					r.OperatorPeakRSSMiB, r.CloseToPublish.Max, r.Wait.P99, r.WronglyRejected, r.Refused, r.PutOff, r.Deferred, len(r.Violations))
 			}
 		}
 		return nil

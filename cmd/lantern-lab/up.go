@@ -92,7 +92,7 @@ In another terminal, point a name at a port of yours and get it a certificate:
   cd %[5]s
   %[6]s point --dir . shop.test 127.0.0.1:8080
   %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 shop.test
-  %[7]s verify --policy policy.toml shop.test/cert.pem
+  %[7]s verify --policy policy.toml --offline shop.test/standalone.pem
   %[7]s inspect shop.test/cert.pem
 
 Forbid a name by CAA, and see what each operator says:
@@ -104,11 +104,15 @@ Open a site in Chromium %[11]s. The lab serves a page for each certificate under
 
   %[6]s point --dir . www.example.com 127.0.0.1:8080
   %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 --out %[12]s/example www.example.com
+
+Chromium needs the compact form, so wait for the batch to close (the first does at %[17]s). Then:
+
+  %[7]s renew --policy policy.toml %[12]s/example
   %[7]s heads --policy policy.toml --chromium profile
   %[13]s --user-data-dir=profile --no-first-run --no-proxy-server --enable-features=%[14]s --host-resolver-rules='MAP www.example.com %[15]s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' %[16]swww.example.com
 
 Status page:     %[8]s/
 ACME directory:  %[9]s (its HTTPS root is %[10]s)
 `, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Operator(1).ACME, r.TLSRoot,
-		chromium.Versions, webFolder, browser, chromium.Features, site.secure, site.start)
+		chromium.Versions, webFolder, browser, chromium.Features, site.secure, site.start, r.Policy.Close(r.FirstBatch).Local().Format(time.TimeOnly))
 }

@@ -14,9 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // TestUp runs the commands that up prints, as they stand but for the port and
@@ -36,7 +39,7 @@ func TestUp(t *testing.T) {
 	out, err := os.Create(tour)
 	check(err)
 	defer out.Close()
-	up := exec.CommandContext(ctx, lab, "up", "--dir", dir, "--period", "2s")
+	up := exec.CommandContext(ctx, lab, "up", "--dir", dir, "--period", "10s")
 	up.Stdout, up.Stderr = out, t.Output()
 	check(up.Start())
 
@@ -45,7 +48,12 @@ func TestUp(t *testing.T) {
 		text, _ = os.ReadFile(tour)
 		return bytes.Contains(text, []byte("ACME directory"))
 	})
-	var manifest struct{ Operators, Mirrors []struct{ PID int } }
+	var manifest struct {
+		Operators, Mirrors []struct {
+			PID int
+			URL string
+		}
+	}
 	data, err := os.ReadFile(filepath.Join(dir, rig.ManifestName))
 	check(err)
 	check(json.Unmarshal(data, &manifest))
@@ -57,7 +65,12 @@ func TestUp(t *testing.T) {
 	defer ports.Close()
 	address, err := ports.Reserve()
 	check(err)
+	data, err = os.ReadFile(filepath.Join(dir, "policy.toml"))
+	check(err)
+	p, err := policy.Parse(data)
+	check(err)
 	var transcript string
+	var closing uint64 // the batch that was open after the last command
 	for line := range strings.Lines(strings.ReplaceAll(string(text), "127.0.0.1:8080", address)) {
 		if !strings.HasPrefix(line, "  ") {
 			continue
@@ -66,13 +79,18 @@ func TestUp(t *testing.T) {
 			browse(ctx, t, dir, line, tour)
 			continue
 		}
+		if strings.Contains(line, " renew ") {
+			for _, operator := range manifest.Operators {
+				awaitWindow(ctx, operator.URL, closing)
+			}
+		}
 		command := exec.CommandContext(ctx, "sh", "-c", line)
 		command.Dir = dir
 		output, err := command.CombinedOutput()
 		if forbidden := strings.HasSuffix(line, " no.shop.test\n"); (err != nil) != forbidden {
 			t.Errorf("%s%v\n%s", line, err, output)
 		}
-		transcript += string(output)
+		transcript, closing = transcript+string(output), p.OpenBatch(time.Now())
 	}
 	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "no: caa") || !served(tour) {
 		t.Errorf("the tour gave:\n%s", transcript)
@@ -85,6 +103,13 @@ func TestUp(t *testing.T) {
 			t.Errorf("process %d is still there", node.PID)
 		}
 	}
+}
+
+func awaitWindow(ctx context.Context, url string, n uint64) {
+	pace.Poll(ctx, 50*time.Millisecond, func() bool {
+		var health api.Health
+		return cluster.GetJSON(ctx, url+api.PathHealth, &health) == nil && health.Published > n
+	})
 }
 
 func served(tour string) bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -139,10 +140,11 @@ func (c *Cluster) writePolicy() (err error) {
 		Period:       table.Period.Duration,
 		WindowLength: table.Window,
 		Lifetime:     table.Lifetime,
-		Instant:      table.IsInstant(),
-		Draft:        table.Draft,
 		Capacity:     table.Capacity,
 		TestSuffixes: []string{"test"},
+	}
+	if table.History == 0 {
+		c.chooseForms(&template)
 	}
 	for i := range c.places {
 		c.Keys = append(c.Keys, c.keysOf(i+1, ""))
@@ -154,6 +156,12 @@ func (c *Cluster) writePolicy() (err error) {
 		return fmt.Errorf("[consortium]: %w", err)
 	}
 	return ReplaceFile(c.PolicyPath, c.Policy.Marshal())
+}
+
+// chooseForms gives a policy the scenario's instant and draft.
+func (c *Cluster) chooseForms(p *policy.Policy) {
+	table := &c.options.Consortium
+	p.Instant, p.MTCDraft = table.IsInstant(), cmp.Or(table.Draft, mtc.Draft5)
 }
 
 func (c *Cluster) keysOf(number int, generation string) *keys.Keys {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // plantingTime is a generous guess at how long plantHistory takes.
@@ -28,6 +28,11 @@ func (c *Cluster) plantHistory(nodes []*Node) error {
 	}
 	defer os.RemoveAll(source)
 	spec := history.Spec{Batches: c.FirstBatch, Entries: c.options.Consortium.HistoryEntries, Seed: c.options.Seed}
+	if spec.Amendment, err = c.turningAmendment(); err != nil {
+		return err
+	} else if spec.Amendment != nil {
+		spec.Format2 = spec.Batches - 2 // so that it is in force from the run's first batch
+	}
 	past, err := history.Build(c.alive, source, c.Policy, c.Keys[:len(c.Policy.Operators)], spec)
 	if err != nil {
 		return err
@@ -41,6 +46,19 @@ func (c *Cluster) plantHistory(nodes []*Node) error {
 		if err := history.Plant(source, dir.Log); err != nil {
 			return err
 		}
-		return operator.Seed(dir.WAL, past.Latest, past.Lists)
+		return past.Seed(n.Data, c.Policy)
 	})
+}
+
+// turningAmendment returns what a history, which is in format 2, must record to reach the scenario's policy; or nil.
+// Every machine makes the same.
+func (c *Cluster) turningAmendment() (a *policy.Amendment, err error) {
+	p, values := c.Policy, c.Policy.Edit()
+	if c.chooseForms(&values); values.NeedsSlices() {
+		a, err = p.Draft(values, p.Close(c.FirstBatch))
+	}
+	for i := 0; a != nil && err == nil && i < p.Quorum; i++ {
+		a, err = a.Approve(p, i+1, c.Keys[i].Cosign)
+	}
+	return a, err
 }

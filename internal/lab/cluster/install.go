@@ -52,7 +52,7 @@ func (c *Cluster) configure(n *Node) error {
 		Listen:     config.Listen{Public: at.public.listen, Peer: at.peer.listen, Admin: at.admin.listen},
 		Peers:      peers,
 		TLS:        c.tls,
-		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate, PerSource: math.MaxInt32}, // one host plays every client
+		Intake:     config.Intake{PerSource: math.MaxInt32}, // one host plays every client
 		Validation: c.options.Validation(n.Number),
 	}
 	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections

@@ -39,7 +39,7 @@ type orderer struct {
 
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
-	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
+	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, &l.Scenario.Consortium), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
 	o.Calls = &e.calls
 	ctx = acmeclient.With(ctx, o.Manner)
 	if l.Scenario.Consortium.TLS {

@@ -189,7 +189,7 @@ func (l *Load) issued(door int, site *population.Site, t *ticket, c certificate)
 	if site.Class.Expect == scenario.Rejected {
 		l.violations.Addf(judge.WronglyIssued, "%s, of class %s, has a certificate", site.Base(), site.Class.Name)
 	}
-	if early := time.Until(l.policy.Close(c.Batch)); early > judge.ClockSlack && !l.verifier.Policy().At(c.Batch).Instant {
+	if early := time.Until(l.policy.Close(c.Batch)); early > judge.ClockSlack && !l.Scenario.Consortium.IsInstant() {
 		l.violations.Addf(judge.Early, "batch %d is not instant, and %s has its certificate %v before the close", c.Batch, site.Base(), early)
 	}
 	if t.issued, t.owed = true, c.standalone && (l.roster.has(door) || len(l.Scenario.Liars) == 0); t.owed {

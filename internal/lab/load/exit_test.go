@@ -37,7 +37,7 @@ func newOrderer(t *testing.T, client scenario.Client) *orderer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &orderer{Load: l, errand: l.begin(sites.Site(0)), habits: habitsOf(client, p)}
+	return &orderer{Load: l, errand: l.begin(sites.Site(0)), habits: habitsOf(client, &s.Consortium)}
 }
 
 func TestWhatEachClientDoesAtA503(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // habits are how one ACME client paces itself, as read from its source.
@@ -45,13 +44,13 @@ type habits struct {
 }
 
 // habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/acme.md says.
-func habitsOf(c scenario.Client, p *policy.Policy) habits {
+func habitsOf(c scenario.Client, table *scenario.Consortium) habits {
 	h := defaultHabits(c)
-	if !p.Instant {
+	if !table.IsInstant() {
 		h.maxProcessing = 0
 	}
-	if !p.Instant && c == scenario.Lego {
-		h.ownPace = p.Period * 140 / 3600
+	if !table.IsInstant() && c == scenario.Lego {
+		h.ownPace = table.Period.Duration * 140 / 3600
 	}
 	return h
 }

@@ -109,7 +109,7 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 	t := l.ticket(e, r.ID(l.policy), api.Included)
 	t.batch, t.index = ack.Receipt.Batch, ack.Receipt.Index
 	l.follow(ctx, &e.Site, r)
-	if ack.Certificate == nil && l.client.Policy().At(t.batch).Instant {
+	if ack.Certificate == nil && l.Scenario.Consortium.IsInstant() {
 		ack.Operator, ack.Certificate = 0, l.client.Wait(ctx, r)[0].Certificate // Its status will tell of any failure.
 	}
 	if ack.Certificate != nil {

@@ -51,11 +51,11 @@ func (o *Observer) serving() []*source {
 // checkAmendments demands that each of the scenario's amendments is in force before
 // end, and that whoever it gave keys signed its first batch before the next closed.
 func (o *Observer) checkAmendments(end uint64) {
-	last := o.newest().At(max(end, 1) - 1)
-	if made, want := last.Revision(), len(o.Scenario.Amendments); made < want {
+	last := o.newest().At(max(end, o.first+1) - 1)
+	if made, want := last.Revision()-o.newest().At(o.first).Revision(), len(o.Scenario.Amendments); made < want {
 		o.violations.Addf(judge.NotAmended, "%d of %d amendments are in force by the end", made, want)
 	}
-	for p := last; p.Revision() > 0 && p.First() >= o.first; p = p.Previous() {
+	for p := last; p.Revision() > 0 && p.First() > o.first; p = p.Previous() {
 		due, _ := o.signers(p.First())
 		for operator := range ((p.Joined() | p.Rekeyed()) & due).All() {
 			if at := o.ledger.signedAt(operator, p.First()); at.IsZero() || at.After(p.Close(p.First()+1)) {

@@ -49,7 +49,6 @@ type Consortium struct {
 	WorkersOnlyCheck bool              `toml:"workers_only_check"`
 	MaxConnections   int               `toml:"max_connections"` // each operator's, of [validation]
 	OpenFiles        int               `toml:"open_files"`      // of each operator and worker; 0 is the lab's own limit
-	IntakeRate       int               `toml:"intake_rate"`     // each operator's [intake] rate
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
 	// TLS has operators and workers serve HTTPS, and gives each ACME order connections of its own.
 	TLS bool `toml:"tls"`
@@ -196,10 +195,12 @@ func (c *Consortium) check() error {
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
 	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
 		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
+	case c.History == 1:
+		return errors.New("history needs at least two batches, to amend the policy in")
 	case c.Workers < 0 || c.Workers > maxWorkers:
 		return fmt.Errorf("workers must be between 0 and %d", maxWorkers)
-	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0 || c.Timeout.Duration < 0:
-		return errors.New("cores, mirrors, intake_rate and timeout cannot be negative")
+	case c.Cores < 0 || c.Mirrors < 0 || c.Timeout.Duration < 0:
+		return errors.New("cores, mirrors and timeout cannot be negative")
 	}
 	return nil
 }
