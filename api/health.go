@@ -15,11 +15,18 @@ type Health struct {
 	Release    string   `json:"release,omitempty"`
 	Recovering bool     `json:"recovering"`
 	Published  uint64   `json:"published"` // count of windows
-	Round      int      `json:"round"`     // of agreement on the next window
+	Round      int      `json:"round"`     // of agreement on the next slice
 	Backlog    int      `json:"backlog"`   // requests that await this operator's verdict
 	Evidence   int      `json:"evidence"`  // count of proofs that an operator lied
 	Peers      []Peer   `json:"peers"`
 	Workers    []Worker `json:"workers,omitempty"`
+	// Slice is the number of the newest slice that a quorum has signed. There are none while nothing is asked for.
+	Slice uint64 `json:"slice"`
+	SliceTime time.Time `json:"slice_time,omitzero"`
+	// OldestSeal is for how long endorsed requests have waited for a signed slice.
+	OldestSeal time.Duration `json:"oldest_seal_ns"`
+	// Forgetful says that the operator counts among the faulty, if its disk was lost or restored before this start.
+	Forgetful bool `json:"forgetful"`
 	// Failing names what of the operator's own keeps it from issuing, such as "disk".
 	Failing string `json:"failing,omitempty"`
 	// Problems lists what is broken besides: such as damaged files, or a disk that is nearly full.
@@ -45,8 +52,9 @@ type Peer struct {
 	Recovering  bool          `json:"recovering"`
 	ClockOffset time.Duration `json:"clock_offset_ns"` // its clock less ours
 	Published   uint64        `json:"published"`
-	// Verdicts counts its verdicts on requests that verdicts settled, and
-	// Disagreements those that went against the outcome.
+	Slice uint64 `json:"slice"`
+	// Verdicts counts its verdicts on the requests that this front door has sealed, and
+	// Disagreements the noes among them.
 	Verdicts      uint64 `json:"verdicts"`
 	Disagreements uint64 `json:"disagreements"`
 }
@@ -68,6 +76,9 @@ func (h *Health) Active() policy.Set {
 // Deadline is how long after its close a batch may take to be published.
 const Deadline = 10 * time.Minute
 
+// StallAfter is how long endorsed requests may wait for a signed slice. It outlasts two leaders that fail in a row.
+const StallAfter = 10 * time.Second
+
 // Late reports whether a batch should have been published by now. Where periods are
 // short, as in a lab, it does not wait for the Deadline.
 func Late(p *policy.Policy, batch uint64, now time.Time) bool {
@@ -82,6 +93,7 @@ const (
 	Failing    FaultKind = "failing"    // something of its own keeps it from issuing
 	Recovering FaultKind = "recovering" // it has not caught up since it started
 	Isolated   FaultKind = "isolated"   // it is in touch with less than a quorum
+	Stalled FaultKind = "stalled" // endorsed requests are getting no signed slice
 	Behind     FaultKind = "behind"     // it lacks a batch that is late
 	Impaired   FaultKind = "impaired"   // it has Problems, and may be issuing all the same
 )
@@ -107,6 +119,9 @@ func (h *Health) Diagnose(p *policy.Policy, now time.Time) (faults []Fault) {
 			reached = "1 peer that takes part"
 		}
 		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %s, and it takes %d", reached, p.Quorum-1)})
+	}
+	if h.OldestSeal > StallAfter {
+		faults = append(faults, Fault{Stalled, fmt.Sprintf("requests have waited %v for slice %d", h.OldestSeal.Round(time.Second), h.Slice+1)})
 	}
 	if Late(p, h.Published, now) {
 		faults = append(faults, Fault{Behind, fmt.Sprintf("it lacks batch %d, which closed %v ago", h.Published, now.Sub(p.Close(h.Published)).Round(time.Second))})

@@ -32,7 +32,7 @@ type membership struct {
 
 	recalled  atomic.Pointer[window.Chain] // what the others' public interfaces have proved
 	unpledged atomic.Pointer[error]        // why the key files lack the policy in force
-	// submitted is a preview of what the amendment that the node offers would make.
+	// submitted is a preview of what the amendment that the core offers would make.
 	submitted atomic.Pointer[policy.Policy]
 }
 
@@ -51,21 +51,10 @@ func (o *Operator) join(id *config.Identity) error {
 	return id.CheckPledges(o.member.given)
 }
 
-// openNode starts the node from its write-ahead log. That may be old or empty, so the
-// node is given the newest policy of the policy file and the public log.
-func (o *Operator) openNode() (*node.Node, *wal.Log, error) {
-	c := node.Config{Policy: o.Newest(), Self: o.number, Keys: o.parts.keys, Boot: message.NewBoot(rand.Uint64()), Log: o.log}
-	n, log, err := driver.Open(c, o.parts.wal, o.parts.now())
-	if err == nil {
-		n.Follow(o.store.Chain())
-	}
-	return n, log, err
-}
-
 // followPolicy passes each amendment on to the operator's parts, until ctx ends.
 func (o *Operator) followPolicy(ctx context.Context) error {
 	for {
-		changed := o.changed.wait()
+		changed := o.amended.wait()
 		if err := o.applyPolicy(); err != nil {
 			return err
 		}
@@ -86,21 +75,21 @@ func (o *Operator) applyPolicy() error {
 	if latest := o.store.Latest(); latest != nil {
 		published = max(published, latest.Number+1)
 	}
-	if s := o.session.Load(); s != nil {
-		view := s.view.Load()
+	if h := o.host.Load(); h != nil {
+		view := h.View()
 		published = max(published, view.Windows)
 		if view.Policy.Revision() > newest.Revision() {
 			newest = view.Policy
 		} else if view.Policy.Revision() < newest.Revision() {
-			s.post(s.urgent, func() { s.node.Follow(chain) })
+			h.Do(func(c *slicer.Core) { c.Learn(chain) })
 		}
 	}
 	o.validator.Published(published)
 	o.pledge(o.store.Chain().Policy().At(published))
-	// The node recovers on the word of the given policy's operators, so keys that this
+	// The core recovers on the word of the given policy's operators, so keys that this
 	// policy has replaced must not get to speak for their operators.
 	peersFrom := max(published, m.given.First())
-	inForce, roster := newest.At(published), node.Roster(newest, peersFrom)
+	inForce, roster := newest.At(published), slicer.Roster(newest, peersFrom)
 	keys := m.peerKeys(chain.Newest(o.policy))
 	if m.newest != nil && newest.Revision() <= m.newest.Revision() && inForce.Revision() <= m.inForce.Revision() && roster == m.roster && len(keys) == m.shown {
 		return nil
@@ -147,7 +136,7 @@ func (o *Operator) membershipProblem() error {
 	switch err := o.member.unpledged.Load(); {
 	case !p.Members().Has(o.number):
 		return fmt.Errorf("an amendment has removed this operator; it can be stopped once batch %d is published, and `lantern amend retired` succeeds", p.First())
-	case !o.parts.keys.Serves(p):
+	case !o.keys.Serves(p):
 		return errors.New("an amendment gives this operator keys that it does not have: set next_keys, and restart")
 	case err != nil && *err != nil:
 		return errors.New("the key file does not name the policy in force: see the operator's log")
@@ -157,19 +146,15 @@ func (o *Operator) membershipProblem() error {
 
 // lacksKeys reports whether the policy in force counts on this operator, with keys that it does not have.
 func (o *Operator) lacksKeys() bool {
-	s, err := o.ready()
-	if err != nil {
-		return false
-	}
-	view := s.view.Load()
+	view := o.view()
 	inForce := view.Policy.At(view.Windows)
-	return inForce.Members().Has(o.number) && !o.parts.keys.Serves(inForce)
+	return !view.Recovering && inForce.Members().Has(o.number) && !o.keys.Serves(inForce)
 }
 
-// describeOffer returns what the amendment that the node offers would change, or nil. The node
-// has it from its own lane after a restart.
+// describeOffer returns what the amendment that the core offers would change, or nil. The core
+// has it from its disk after a restart.
 func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {
-	if a == nil || !o.parts.now().Before(a.Expires()) {
+	if a == nil || !o.parts.Now().Before(a.Expires()) {
 		return nil
 	}
 	newest, p := o.Newest(), o.member.submitted.Load()
@@ -188,23 +173,23 @@ func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {
 
 // Amend implements frontdoor.Issuer.
 func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
-	s, err := o.ready()
+	h, err := o.ready()
 	if err != nil {
 		return err
 	}
 	// Anyone can send one, so the loop gets only what a quorum has approved.
 	var refusal error
-	p := s.view.Load().Policy
-	if s.inPublicTurn(ctx, func() {
+	p := h.View().Policy
+	if err := o.inPublicTurn(ctx, func() {
 		if refusal = a.Verify(p); refusal == nil {
 			_, refusal = a.Preview(p)
 		}
-	}) != nil {
-		return errCancelled()
+	}); err != nil {
+		return err
 	}
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
-		if err := s.ask(func(n *node.Node) { refusal = n.Amend(a) }); err != nil {
-			return err
+		if !h.Ask(ctx, func(c *slicer.Core) { refusal = c.Amend(a) }) {
+			return errCatchingUp()
 		}
 	}
 	if refusal != nil {

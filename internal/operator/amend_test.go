@@ -102,7 +102,7 @@ func TestAnOperatorThatIsLeavingStartsWithItsOwnACMEURL(t *testing.T) {
 	ca.Amend([]policytest.Change{policytest.Evict(1)})
 	c := configure(t, ca.Policy)
 	c.ACME.URL = door
-	if o := open(t, c); !o.parts.keys.Serves(ca.Policy.At(1)) {
+	if o := open(t, c); !o.keys.Serves(ca.Policy.At(1)) {
 		t.Error("it cannot sign its last window")
 	}
 }

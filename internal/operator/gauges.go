@@ -18,12 +18,15 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 	return admin.Collector(func(m admin.Metrics) {
 		h := health()
 		m.Flag("recovering", "1 until the operator has heard from enough peers to take part.", h.Recovering)
-		for _, kind := range []api.FaultKind{api.Failing, api.Recovering, api.Isolated, api.Behind, api.Impaired} {
+		for _, kind := range []api.FaultKind{api.Failing, api.Recovering, api.Isolated, api.Stalled, api.Behind, api.Impaired} {
 			has := slices.ContainsFunc(h.Faults, func(f api.Fault) bool { return f.Kind == kind })
 			m.With("fault", string(kind)).Flag("unhealthy", "1 while health lists a fault of this kind.", has)
 		}
 		m.Gauge("problems", "What health lists as broken, such as damaged files.", float64(len(h.Problems)))
-		m.Gauge("round", "The round of agreement on the next window.", float64(h.Round))
+		m.Gauge("round", "The round of agreement on the next slice.", float64(h.Round))
+		m.Gauge("slice", "The number of the newest slice that a quorum has signed.", float64(h.Slice))
+		m.Gauge("oldest_seal_seconds", "For how long endorsed requests have waited for a signed slice.", h.OldestSeal.Seconds())
+		m.Flag("forgetful", "1 while the operator would count among the faulty if its disk was lost or restored.", h.Forgetful)
 		m.Gauge("backlog", "Requests that await this operator's verdict.", float64(h.Backlog))
 		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))
 		m.Gauge("lab_allowances", "Settings in force that are meant only for tests.", float64(len(h.Allowances)))
@@ -43,8 +46,9 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 			m.Flag("peer_recovering", "1 if the peer says that it is recovering.", peer.Recovering)
 			m.Gauge("peer_clock_offset_seconds", "The peer's clock less ours, when it was last heard.", peer.ClockOffset.Seconds())
 			m.Gauge("peer_windows", "How many windows the peer says that it has.", float64(peer.Published))
-			m.Counter("peer_verdicts", "The peer's verdicts on settled requests.", peer.Verdicts)
-			m.Counter("peer_disagreements", "The peer's verdicts that went against the outcome.", peer.Disagreements)
+			m.Gauge("peer_slice", "The newest signed slice that the peer says it has.", float64(peer.Slice))
+			m.Counter("peer_verdicts", "The peer's verdicts on the requests that this front door has sealed.", peer.Verdicts)
+			m.Counter("peer_disagreements", "The noes among those verdicts.", peer.Disagreements)
 		}
 	})
 }

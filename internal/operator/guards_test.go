@@ -21,7 +21,7 @@ func TestOnlyWellSignedMessagesReachTheNode(t *testing.T) {
 	p, keys := policytest.New(policy.Policy{}, 4)
 	var logged bytes.Buffer
 	o := &Operator{policy: p, log: slog.New(slog.NewTextHandler(&logged, nil))}
-	o.parts.keys = message.NewKeyring(1, keys[0])
+	o.keys = message.NewKeyring(1, keys[0])
 	s := &session{Operator: o, ctx: t.Context(), urgent: make(chan func(), 2)}
 	s.view.Store(&node.Summary{Policy: p})
 	o.session.Store(s)

@@ -15,12 +15,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/worker/hub"
 )
 
-// healthInterval is how often the loop may be asked for the operator's health.
-// Anyone can ask the operator, and must not get to fill the loop's queue.
+// healthInterval is how often the operator's health is taken. Anyone can ask for it.
 const healthInterval = 50 * time.Millisecond
 
-// healthPatience is how long the loop, or a lock, may keep the answer back. A sync can hang for good.
+// healthPatience is how long a step of the core, or a lock, may take. A sync can hang for good.
 const healthPatience = 10 * time.Second
+
+// stuck is what is failing then.
+const stuck = "disk or processor"
 
 type healthCache struct {
 	mu     sync.Mutex
@@ -54,33 +56,19 @@ func (o *Operator) Health() api.Health {
 	}
 	health := c.health
 	if asking != nil && asking == c.asking {
-		health.Operator, health.Policy, health.Failing = o.number, o.policy.Hash(), "disk or processor"
-		health.Faults = health.Diagnose(o.policy, o.parts.now())
+		health.Operator, health.Policy, health.Failing = o.number, o.policy.Hash(), stuck
+		health.Faults = health.Diagnose(o.policy, o.parts.Now())
 	}
 	return health
 }
 
 func (o *Operator) currentHealth() api.Health {
 	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Published: o.store.Count()}
-	if s := o.session.Load(); s != nil {
-		var own node.Health
-		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {
-			health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Published, own.Round, own.Backlog
-			if health.Submitted = o.describeOffer(own.Offered); own.Awaits != 0 {
-				health.Problems = append(health.Problems, fmt.Sprintf("it has started during a handover, and waits for more of operators %v to answer", own.Awaits))
-			}
-			for _, p := range own.Peers {
-				health.Peers = append(health.Peers, api.Peer{
-					Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Published: p.Published,
-					ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
-				})
-			}
-		}
-	}
+	o.describeCore(&health)
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.evidence.all()), o.config.Validation.Allowances(o.policy)
-	for _, err := range []error{o.monitor.Err(), o.archive.Err(), o.space.Err(), o.acme.Damage(), o.membershipProblem()} {
+	for _, err := range []error{o.monitor.Err(), o.upgrade.Archive().Err(), o.space.Err(), o.membershipProblem()} {
 		if err != nil {
 			health.Problems = append(health.Problems, err.Error())
 		}
@@ -88,26 +76,65 @@ func (o *Operator) currentHealth() api.Health {
 	if o.store.Progress().Forks > 0 {
 		health.Problems = append(health.Problems, "the log has forked: a quorum has signed windows that conflict; see log/forks/ in the data directory")
 	}
-	unchecked := o.describeWorkers(&health)
-	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
+	if o.started.Load() {
+		o.describeFailing(&health)
+	} else if waiting := o.upgrade.Waiting(); waiting != "" {
+		health.Problems = append(health.Problems, waiting)
+	}
+	health.Faults = health.Diagnose(o.policy, o.parts.Now())
+	return health
+}
+
+func (o *Operator) describeCore(health *api.Health) {
+	h := o.host.Load()
+	if h == nil {
+		return
+	}
+	own := h.View()
+	health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Windows, own.Round, o.validator.Stats().Pending
+	if last := own.Signatures.Last(); last != nil {
+		health.Slice, health.SliceTime = last.Number, time.UnixMilli(last.Time).UTC()
+	}
+	health.OldestSeal, health.Forgetful = own.Waited(), h.Forgetful()
+	if time.Since(own.At) > healthPatience {
+		health.Failing = stuck
+	}
+	if health.Submitted = o.describeOffer(own.Offered); own.Awaits != 0 {
+		health.Problems = append(health.Problems, fmt.Sprintf("it has started during a handover, and waits for more of operators %v to answer", own.Awaits))
+	}
+	for _, p := range own.Peers {
+		health.Peers = append(health.Peers, api.Peer{
+			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Published: p.Windows, Slice: p.Published,
+			ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
+		})
+	}
+}
+
+// describeFailing names what of the operator's own keeps it from issuing.
+func (o *Operator) describeFailing(health *api.Health) {
+	if err := o.acme.Damage(); err != nil {
+		health.Problems = append(health.Problems, err.Error())
+	}
+	unchecked, last, accounts := o.describeWorkers(health), o.lastFailure.Load(), o.acme.Accounts.Problem()
+	switch {
+	case health.Failing != "":
+	case last != nil && time.Since(last.at) < 10*reopenPause:
 		health.Failing = last.cause()
-	} else if o.lacksKeys() {
+	case o.lacksKeys():
 		health.Failing = "signing key"
-	} else if unchecked {
+	case unchecked:
 		health.Failing = "checking of sites"
-	} else if o.validator.Failing() {
+	case o.validator.Failing():
 		health.Failing = "resolver or network"
-	} else if !o.validator.Sound() || o.space.Full() || o.acme.Orders.DiskFails() { // no yes leaves until its observation is stored
+	case !o.validator.Sound() || o.space.Full() || o.acme.Orders.DiskFails(): // no yes leaves until its observation is stored
 		health.Failing = "disk"
-	} else if o.lacksLists() {
+	case o.lacksLists():
 		health.Failing = "copy of the log"
 		health.Problems = append(health.Problems, "it says yes to no key until it has every old revocation list, which it fetches from its peers' public URLs")
-	} else if err := o.acme.Accounts.Problem(); err != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering {
+	case accounts != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering:
 		// Otherwise the accounts only share the fault that the operator has anyway.
-		health.Failing, health.Problems = "account service", append(health.Problems, err.Error())
+		health.Failing, health.Problems = "account service", append(health.Problems, accounts.Error())
 	}
-	health.Faults = health.Diagnose(o.policy, o.parts.now())
-	return health
 }
 
 // describeWorkers adds the workers to a health, and reports whether nobody is left to check sites.
@@ -141,12 +168,10 @@ func (o *Operator) greeting() hub.Greeting {
 // cause names what failed, for anyone to read. The operator's log has the error.
 func (f *failure) cause() string {
 	switch {
-	case errors.Is(f.err, node.ErrDiverged):
-		return "tally"
-	case errors.Is(f.err, node.ErrKey):
+	case errors.Is(f.err, slicer.ErrDiverged):
+		return "computing of heads"
+	case errors.Is(f.err, slicer.ErrKey):
 		return "signing key"
-	case errors.Is(f.err, node.ErrFork):
-		return "sign-once check"
 	}
 	return "disk"
 }

@@ -71,10 +71,10 @@ func (o *Operator) collect(ctx context.Context, hc *http.Client, p *policy.Polic
 	}
 	i := slices.IndexFunc(theirs.Signatures, func(s window.Signature) bool { return s.Operator == leaver })
 	held, err := o.store.Window(n)
-	if err != nil || i < 0 || !o.parts.keys.Cosigned(p, held.Window, theirs.Signatures[i]) {
+	if err != nil || i < 0 || !o.keys.Cosigned(p, held.Window, theirs.Signatures[i]) {
 		return false
 	}
-	if err = o.parts.log.Publish(held.Merge(theirs.Signatures[i])); err != nil {
+	if err = o.store.Publish(held.Merge(theirs.Signatures[i])); err != nil {
 		o.log.Error("cannot store the signature of an operator that has left", "operator", leaver, "batch", n, "error", err)
 	}
 	return err == nil

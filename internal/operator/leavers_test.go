@@ -38,7 +38,7 @@ func TestALeaverSignsNothingAgainstItsDecision(t *testing.T) {
 		s := &session{Operator: o, ctx: t.Context(), queries: make(chan func())}
 		saved := node.Saved{Decision: &message.Decision{Window: decided, Policy: founding}, History: tally.History{&tally.List{}}}
 		var err error
-		s.node, err = node.Restore(node.Config{Policy: founding, Self: 1, Keys: o.parts.keys, Log: o.log}, founding.Start, saved,
+		s.node, err = node.Restore(node.Config{Policy: founding, Self: 1, Keys: o.keys, Log: o.log}, founding.Start, saved,
 			func(uint64, func(*message.Message)) error { return nil })
 		logtest.Must(t, err)
 		s.view.Store(&node.Summary{Recovering: true, Policy: founding})

@@ -13,87 +13,46 @@ import (
 )
 
 func (o *Operator) openDesk() {
-	o.desk = desk.New(clerk{o}, desk.Options{
-		Now: func() time.Time { return o.parts.now() }, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource,
-		Domain: o.validator.RegisteredDomain, Refused: func(count int) { o.counters.refused.Add(float64(count)) },
+	o.desk = desk.New(o, desk.Options{
+		Self: o.number, Validator: o.validator, Check: func(job validate.Job) { o.checker.Submit(job) },
+		Send:    func(to int, packet []byte) { o.network.Send(to, peer.Native, packet) },
+		Rations: o.rations, DiskFull: o.space.Full, Unable: o.isUnable,
+		Now: o.parts.Now, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource, Logger: o.log,
+		Refused:      func(count int) { o.counters.refused.Add(float64(count)) },
+		Acknowledged: func(count int) { o.counters.acknowledged.Add(float64(count)) },
 	})
 	o.metrics.MustRegister(o.desk.Collectors()...)
 }
 
-// load is what the node is told before each step.
-func (o *Operator) load() node.Load {
-	l := node.Load{
-		Validator:  line.Validator{Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets()},
-		DiskFails:  o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable(),
-		LacksLists: o.lacksLists(), CannotVisit: !o.validator.Sound(),
-		Rations: o.rations, Visits: o.validator.Visits(),
-	}
-	l.Trying = o.desk.Trying()
-	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
-	return l
+// isUnable reports whether the operator can give no yes for now.
+func (o *Operator) isUnable() bool {
+	return !o.started.Load() || o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable() || o.lacksLists()
 }
 
 // lacksLists reports whether every yes to a key has to wait for an old revocation list.
-// The newest is not needed, since the tally reads it.
 func (o *Operator) lacksLists() bool {
-	s, err := o.ready()
-	return err == nil && o.store.ListsHeld()+1 < s.view.Load().Windows
+	v := o.view()
+	return !v.Recovering && o.store.ListsHeld() < v.Windows
 }
 
-// isSound reports whether the operator can take on work. A disk that is nearly full is
-// kept for what it has promised, and for revocations.
-func (o *Operator) isSound() bool { return !o.space.Full() && o.validator.Sound() }
-
-// clerk is an operator as its desk sees it: a desk.Operator.
+// clerk is an operator as its ACME server sees it: an acme.Issuer.
 type clerk struct{ *Operator }
-
-func (c clerk) Closed() error {
-	s, err := c.ready()
-	if err != nil {
-		return err
-	}
-	if closed := s.view.Load().Closed; closed.Reason != "" {
-		return retry(&closed)
-	}
-	return nil
-}
 
 func (c clerk) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge(claim) }
 
-func (c clerk) Crowded() bool { return c.validator.Crowded() }
-
-func (c clerk) Claim(names []string, visited bool, within time.Duration) time.Duration {
-	s, err := c.ready()
-	if err != nil {
-		return within
-	}
-	return c.validator.Claim(s.ctx, names, visited, s.view.Load().Doors, within)
+func (c clerk) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
+	return c.desk.Submit(ctx, revocations)
 }
 
-func (c clerk) Pending(ids []request.ID) []bool { return askEach(c.Operator, ids, (*node.Node).Has) }
-
-func (c clerk) Backings(ids []request.ID) []node.Backing {
-	return askEach(c.Operator, ids, (*node.Node).Backing)
-}
-
-// IsBacked implements acme.Issuer.
-func (c clerk) IsBacked(id request.ID) bool { return c.Backings([]request.ID{id})[0] == node.Decided }
-
-// askEach puts a question about each request to the node. If it cannot answer, all answers are zero.
-func askEach[T any](o *Operator, ids []request.ID, question func(*node.Node, request.ID) T) []T {
-	answers := make([]T, len(ids))
-	s, err := o.ready()
-	if err != nil || s.ask(func(n *node.Node) {
-		for i, id := range ids {
-			answers[i] = question(n, id)
+// Issue counts an order's acknowledgement, as the desk does those of other requests.
+func (c clerk) Issue(order *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func()) {
+	return c.Operator.Issue(order, passers, func(a slicer.Answer) {
+		if a.Stage == slicer.Included {
+			c.counters.acknowledged.Inc()
 		}
-	}) != nil {
-		return make([]T, len(ids))
-	}
-	return answers
+		news(a)
+	})
 }
-
-func (c clerk) Pack(r *request.Request, done func(*request.HeldReceipt, error)) { c.pack(r, done) }
 
 // watched is a validator whose challenges the desk counts, and their front doors pay for.
 type watched struct {
@@ -104,7 +63,7 @@ type watched struct {
 
 func (w watched) SubmitChallenge(c validate.Challenge) {
 	if !w.rations.Take(c.Door, ration.OfChallenge(c.Name)) { // An honest door has stopped by then.
-		go c.Done(request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"})
+		go c.Done(rationSpent)
 		return
 	}
 	w.Validator.SubmitChallenge(w.desk.Watch(c))

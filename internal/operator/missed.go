@@ -12,8 +12,8 @@ import (
 )
 
 // signMissed signs the live windows that were published without this operator, as
-// its log fills. The node signs only the newest, and a standalone certificate needs
-// its validators' signatures on its own batch.
+// its log fills. The core signs only the newest, and a standalone certificate that is
+// made from the public log needs its validators' signatures on its own window.
 func (o *Operator) signMissed(ctx context.Context) error {
 	for pace.For(ctx, min(o.policy.Period/4, time.Second)) {
 		if err := o.signMissedNow(ctx); err != nil {
@@ -24,24 +24,23 @@ func (o *Operator) signMissed(ctx context.Context) error {
 	return nil
 }
 
-// signMissedNow keeps to the sign-once rule: it signs only what the node's synced
+// signMissedNow keeps to the sign-once rule: it signs only what the core's synced
 // decision has already fixed, by the chain of hashes behind it. One that has left has no
 // peers and decides no more, so it goes by what a quorum has signed since, unless its
 // last decision is against that.
 func (o *Operator) signMissedNow(ctx context.Context) error {
-	s := o.session.Load()
-	if s == nil {
+	view, latest := o.view(), o.store.Latest()
+	if view.At.IsZero() { // The core is closed.
 		return nil
 	}
-	view, latest := s.view.Load(), o.store.Latest()
-	p, head, left := view.Policy, view.Published, o.hasLeft(latest)
+	p, head, left := view.Policy, view.Window, o.hasLeft(latest)
 	if left {
 		p, head = o.Newest(), latest.Window
 	} else if view.Recovering || head == nil {
 		return nil
 	}
 	for _, n := range o.store.Unsigned(o.number, head) {
-		if !o.parts.keys.Serves(p.At(n)) {
+		if !o.keys.Serves(p.At(n)) {
 			continue
 		}
 		w, err := o.store.Window(n)
@@ -51,25 +50,33 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if left {
-			var fork bool
-			if err := s.ask(func(own *node.Node) { fork = own.Contradicts(w.Window) }); err != nil {
-				return err
-			} else if fork {
-				return fmt.Errorf("window %d: %w", n, node.ErrFork)
-			}
+		if left && contradicts(view, w.Window) {
+			return fmt.Errorf("window %d: %w", n, slicer.ErrDiverged)
 		}
-		signature, err := o.parts.keys.Cosign(p, w.Window, time.Time{})
+		signature, err := o.keys.Cosign(p, w.Window, time.Time{})
 		if err != nil {
 			return err
 		}
-		if !o.parts.keys.Cosigned(p, w.Window, signature) {
+		if !o.keys.Cosigned(p, w.Window, signature) {
 			return fmt.Errorf("the key made a bad signature on window %d", n)
 		}
-		if err := o.parts.log.Publish(w.Merge(signature)); err != nil {
+		if err := o.store.Publish(w.Merge(signature)); err != nil {
 			return err
 		}
 		o.log.Debug("signed a missed window", "batch", n)
 	}
 	return nil
+}
+
+// contradicts reports whether a window is against the last that the core has decided.
+func contradicts(own *slicehost.View, w *window.Window) bool {
+	switch last := own.Window; {
+	case own.Head != nil && w.Format == window.Format3 && own.Head.AgreesWith(w) != nil:
+		return true
+	case last == nil || last.Hash() == w.Hash():
+		return false
+	case w.Number < last.Number:
+		return last.Extends(w) != nil
+	}
+	return w.Extends(own.Window) != nil
 }

@@ -1,5 +1,5 @@
 // Package operator runs one member of the consortium. It gives the state
-// machine of package node a disk, a network, a validator and a clock, and puts
+// machine of package slicer a disk, a network, a validator and a clock, and puts
 // the public API and the log in front of it.
 package operator
 
@@ -41,7 +41,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// copyGrace is how long the log's follower leaves a new batch to the node.
+// copyGrace is how long the log's follower leaves a new batch to the core.
 const copyGrace = 2 * time.Second
 
 // An Operator is a running member of the consortium. It is a frontdoor.Issuer.
@@ -54,7 +54,7 @@ type Operator struct {
 
 	dir        *datadir.Dir
 	store      *logstore.Store
-	archive    *archive.Archive
+	upgrade *upgrade.Upgrade
 	space      *space
 	rations    *ration.Ledger
 	names      *nameindex.Index
@@ -64,28 +64,41 @@ type Operator struct {
 	hub        *hub.Hub // nil, like the next, unless it takes workers
 	checkers   *checking.Workers
 	desk       *desk.Desk
-	acme       *runner.Runner
-	acmeServer *acme.Server
-	judge      *revoke.Judge
+	board *revoke.Board
 	evidence   *evidenceStore
 	metrics    *prometheus.Registry
 	counters   counters
 	monitor    *serve.Monitor
-	parts      parts
 
-	session atomic.Pointer[session] // nil while the node is being opened
-	packer  packer
-	gate    gate
-	changed signal
-	health  healthCache
-	// logCurrent is set once the log has caught up with the node, after a start.
+	parts  Parts
+	keys   message.Keyring
+	link   Link
+	public http.Handler
+
+	// These are set before started is: see issue.
+	acme       *runner.Runner
+	acmeServer *acme.Server
+	judge      *revoke.Judge
+	checker    Validator // the judge, wrapped
+	started    atomic.Bool
+
+	host    atomic.Pointer[slicehost.Host]  // nil while the core is closed
+	origins atomic.Pointer[origins.Origins] // those of its latest life
+	tickets *tickets
+	proven  *recent.Map[mtc.Hash, struct{}]
+	lookups *source.Turns // the cores that answer status calls
+
+	changed   signal // a request's status may have
+	confirmed signal // the core has passed another barrier
+	amended   signal // the policy, or which is in force, may have changed
+	health    healthCache
+	// logCurrent is set once the log has caught up with the core, after a start.
 	logCurrent  atomic.Bool
 	lastFailure atomic.Pointer[failure]
-	badMessages [policy.MaxOperator + 1]rate.Sometimes // by peer: limits the log lines
 }
 
 // Open prepares an operator, and locks its data directory until Run returns.
-func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err error) {
+func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err error) {
 	id, err := c.Identity()
 	if err != nil {
 		return nil, err
@@ -95,14 +108,11 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if p.TallyVersion != tally.Version {
 		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
 	}
-	if p.NeedsSlices() {
-		return nil, errors.New("the policy asks for instant certificates or draft 9, which this release reads but does not issue")
+	o := &Operator{
+		config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry(), parts: with.orDefaults(), keys: id.Keyring(),
+		tickets: newTickets(), proven: recent.New[mtc.Hash, struct{}](provenKept), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
 	}
-	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
-	for peer := range o.badMessages {
-		o.badMessages[peer].Interval = time.Minute
-	}
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
 		return nil, err
 	}
@@ -112,7 +122,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		}
 	}()
 	stored := c.Log
-	stored.Disk = wrap.Disk
+	stored.Disk = with.Disk
 	if o.store, err = logstore.Open(o.dir.Log, p, stored, log); err != nil {
 		return nil, err
 	}
@@ -130,40 +140,41 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.names, err = nameindex.Open(filepath.Join(c.Data, nameindex.Folder), indexed, o.store, log); err != nil {
 		return nil, err
 	}
-	if o.evidence, err = openEvidence(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
+	if o.evidence, err = openEvidence(with.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
 		return nil, err
 	}
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
 		return nil, err
 	}
-	o.openRations(wrap)
-	if err = o.openArchive(wrap); err != nil {
-		return nil, err
-	}
+	o.openRations()
 	validation := c.Validation
 	validation.Operator = id.Number
-	if o.validator, err = validate.New(p, validation, wrap.Disk, o.dir.Observations, log); err != nil {
+	if o.validator, err = validate.New(p, validation, with.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
 	if err = o.openWorkers(p); err != nil {
 		return nil, err
 	}
-	// A configuration that is refused above leaves the way back open.
-	if err = o.dir.Upgrade(); err != nil {
+	if err = o.openUpgrade(); err != nil {
 		return nil, err
 	}
+	o.board = revoke.OpenBoard(with.Disk, filepath.Join(c.Data, revoke.NoticeFile), o.store, log)
 	o.openDesk()
-	if err = o.openACME(wrap, id.PassSecret()); err != nil {
-		return nil, err
-	}
-	o.parts = o.assemble(wrap, id.Keyring())
+	o.network.ReceiveNative = o.onceStarted(o.desk.Receive)
+	o.network.ReceiveACME = o.onceStarted(func(from int, packet []byte) { o.acme.Receive(from, packet) })
+	o.link, o.public = wrap[Link](with.Link, o.network), wrap(with.Public, o.publicHandler())
 	o.shareDisk()
 	return o, o.applyPolicy()
 }
 
 // Run serves until ctx ends, and then returns nil.
 func (o *Operator) Run(ctx context.Context) (err error) {
-	defer func() { err = errors.Join(err, o.dir.Close()) }()
+	defer func() {
+		if errors.Is(err, wal.ErrDamaged) {
+			err = errors.Join(err, errors.New(`see "Lost disk" in docs/runbooks.md`))
+		}
+		err = errors.Join(err, o.upgrade.Close(), o.dir.Close())
+	}()
 	peers, err := net.Listen("tcp", o.config.Listen.Peer)
 	if err != nil {
 		return err
@@ -181,26 +192,17 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	defer stopServing()
 	defer context.AfterFunc(asked, stopServing)()
 	g.Go(func() error {
-		if err := o.servePublicAndACME(serving); err != nil {
+		if err := o.servePublic(serving); err != nil {
 			return err
 		}
 		stop()
 		return nil
 	})
-	g.Go(func() error { return o.runNode(ctx) })
+	g.Go(func() error { return o.issue(ctx) })
 	g.Go(func() error {
-		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
+		return o.network.Run(ctx, peers, wrap[peer.Handler](o.parts.Inbox, inbox{o}), o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
-	g.Go(func() error { return o.desk.Run(ctx) })
-	g.Go(func() error { return o.acme.Run(ctx) })
-	g.Go(func() error { return o.judge.Run(ctx) })
-	g.Go(func() error { return o.recallRevocations(ctx) })
-	g.Go(func() error { return o.judge.Sweep(ctx, o.Submit) })
-	g.Go(func() error { return o.judge.Board.Run(ctx, o.number, o.network.Client) })
-	g.Go(func() error { return o.archive.Run(ctx) })
-	g.Go(func() error { return o.keepRations(ctx) })
-	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { o.page.Run(ctx); return nil })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
@@ -208,8 +210,6 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.followPolicy(ctx) })
 	g.Go(func() error { return o.recallAmendments(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
-	g.Go(func() error { return o.signMissed(ctx) })
-	g.Go(func() error { return o.collectFromLeavers(ctx) })
 	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })
 	return g.Wait()
 }
@@ -224,7 +224,8 @@ func (o *Operator) followLog(ctx context.Context) error {
 func (o *Operator) watchLog(ctx context.Context) error {
 	for {
 		changed := o.store.Changed()
-		o.changed.notify()
+		o.changed.notifyWithin(changePause)
+		o.amended.notify()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -233,8 +234,3 @@ func (o *Operator) watchLog(ctx context.Context) error {
 	}
 }
 
-// Seed makes a new operator start from a history that was made by other means.
-// history is the outcome lists that it would have kept, ending with latest's.
-func Seed(walDir string, latest *window.Signed, history tally.History) error {
-	return driver.Seed(wal.Dir(walDir), latest, history)
-}

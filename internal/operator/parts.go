@@ -18,14 +18,13 @@ import (
 // value changes nothing, and is what the lantern command uses.
 type Parts struct {
 	Now        func() time.Time
-	Keyring    func(message.Keyring) message.Keyring
 	Disk       disk.Disk
 	Space      func(dir string) (free, size uint64, err error)
 	Validator  func(Validator) Validator
 	Challenges func(runner.Validator) runner.Validator
 	Link       func(Link) Link
 	Inbox      func(peer.Handler) peer.Handler
-	Log        func(Log) Log
+	Log        func(slicedriver.Log) slicedriver.Log
 	Public     func(http.Handler) http.Handler
 }
 
@@ -34,44 +33,20 @@ type Validator interface {
 	Submit(validate.Job)
 }
 
-// A Link carries every message to a peer.
+// A Link carries each of the core's messages to a peer.
 type Link interface {
 	Send(to int, c peer.Class, msg []byte)
 	SendLazy(to int, load func() []byte)
 }
 
-// A Log takes the batches and windows that the operator computes.
-type Log interface {
-	Stage(*window.Window, []bundle.Bundle) error
-	Publish(*window.Signed) error
-}
-
-// parts are the surroundings, wrapped.
-type parts struct {
-	now       func() time.Time
-	keys      message.Keyring
-	wal       wal.FS
-	validator Validator
-	link      Link
-	inbox     peer.Handler
-	log       Log
-	public    http.Handler
-}
-
-func (o *Operator) assemble(with Parts, keys message.Keyring) parts {
-	if with.Now == nil {
-		with.Now = time.Now
+func (p Parts) orDefaults() Parts {
+	if p.Now == nil {
+		p.Now = time.Now
 	}
-	return parts{
-		now:       with.Now,
-		keys:      wrap(with.Keyring, keys),
-		wal:       wal.DirOn(with.Disk, o.dir.WAL),
-		validator: wrap[Validator](with.Validator, o.judge),
-		link:      wrap[Link](with.Link, o.network),
-		inbox:     wrap[peer.Handler](with.Inbox, inbox{o}),
-		log:       wrap[Log](with.Log, o.store),
-		public:    wrap(with.Public, o.publicHandler(with.Now)),
+	if p.Space == nil {
+		p.Space = datadir.Space
 	}
+	return p
 }
 
 func wrap[T any](wrapper func(T) T, part T) T {

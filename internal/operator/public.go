@@ -20,19 +20,24 @@ import (
 	"github.com/lantern-trust/lantern/internal/worker/serving"
 )
 
-func (o *Operator) publicHandler(now func() time.Time) http.Handler {
+func (o *Operator) publicHandler() http.Handler {
 	mux := http.NewServeMux()
-	door := frontdoor.New(o.policy, screen{o}, o.desk, o, now)
+	door := frontdoor.New(o.policy, screen{o}, o.desk, o, o.parts.Now)
 	for _, pattern := range frontdoor.Patterns() {
-		mux.Handle(pattern, door)
+		if strings.HasPrefix(pattern, api.PathRequests) {
+			mux.Handle(pattern, o.whenStarted(door.ServeHTTP))
+		} else {
+			mux.Handle(pattern, door)
+		}
 	}
-	mux.Handle(acme.Prefix, o.acmeServer)
+	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	o.page = statuspage.New(statuspage.Options{
-		Store: o.store, Names: o.names, Operator: o, KeyOf: o.judge.KeyOf, HTTP: logclient.NewHTTPClient(), Now: now,
+		Store: o.store, Names: o.names, Operator: o, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
+		Revoking: func(index uint64) bool { return o.started.Load() && o.judge.Revoking(index) },
 	})
 	mux.Handle(statuspage.Pattern, o.page)
 	mux.Handle(nameindex.Pattern, o.names)
-	mux.Handle(api.PathNotice, o.judge.Board)
+	mux.Handle(api.PathNotice, o.board)
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -46,20 +51,44 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	return mux
 }
 
+// whenStarted has callers try later until slice 0 is known.
+func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if o.started.Load() {
+			serve(w, r)
+			return
+		}
+		problem := api.NewProblem(errCatchingUp())
+		if strings.HasPrefix(r.URL.Path, acme.Prefix) {
+			problem.Type = "urn:ietf:params:acme:error:serverInternal"
+		}
+		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(problem) // It fails only if the caller has gone.
+	})
+}
+
+func (o *Operator) keyOf(index uint64) []byte {
+	if !o.started.Load() {
+		return nil
+	}
+	return o.judge.KeyOf(index)
+}
+
 // servesLog reports whether the log has caught up since the process started.
 // Until then it may be an old copy, and would show readers a stale window as new.
 func (o *Operator) servesLog() bool {
 	if o.logCurrent.Load() {
 		return true
 	}
-	s, err := o.ready()
-	if err != nil {
-		return false
+	v, latest := o.view(), o.store.Latest()
+	if v.Recovering {
+		// An operator that is behind must copy the earlier format's windows before it can pledge.
+		return latest != nil && latest.Format != window.Format3 && o.upgrade.Waiting() != ""
 	}
-	if last := s.view.Load().Outcomes.Last(); last != nil {
-		if latest := o.store.Latest(); latest == nil || latest.Number < last.Batch {
-			return false
-		}
+	if v.Windows > 0 && (latest == nil || latest.Number+1 < v.Windows) {
+		return false
 	}
 	o.logCurrent.Store(true)
 	return true
@@ -73,7 +102,7 @@ func (o *Operator) servePublic(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.listenPublic(ctx) })
 	if o.hub != nil {
-		clients := serving.Accept(o.hub, o.parts.public, serve.PublicMemory(o.config.Listen.MemoryMiB), o.monitor)
+		clients := serving.Accept(o.hub, o.public, serve.PublicMemory(o.config.Listen.MemoryMiB), o.monitor)
 		// The hub outlives ctx, to carry the last answers.
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
@@ -93,13 +122,13 @@ func (o *Operator) listenPublic(ctx context.Context) error {
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
 		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, Monitor: o.monitor,
-	}.Run(ctx, o.parts.public)
+	}.Run(ctx, o.public)
 }
 
 func (o *Operator) serveAdmin(ctx context.Context) error {
 	o.metrics.MustRegister(issuanceGauges(o.policy, o.Health), validationGauges(o.validator.Stats))
 	mux := admin.Handler(o.metrics, func() (free, size uint64, err error) { return datadir.Space(o.config.Data) })
-	mux.Handle(api.PathHealth, o.parts.public)
+	mux.Handle(api.PathHealth, o.public)
 	l := o.config.Listen
 	admin.ServeAddresses(mux, l.Public, l.Peer, l.Admin, o.config.Workers.Listen)
 	return admin.Server(o.config.Listen.Admin, o.monitor).Run(ctx, mux)

@@ -23,13 +23,10 @@ const rationsFile = "rations"
 
 const spacePause = time.Second
 
-func (o *Operator) openRations(with Parts) {
-	if with.Space == nil {
-		with.Space = datadir.Space
-	}
+func (o *Operator) openRations() {
 	o.space = &space{
 		log: o.log, accounts: filepath.Join(o.dir.ACME, accountstore.FileName),
-		measure: func() (free, size uint64, err error) { return with.Space(o.config.Data) },
+		measure: func() (free, size uint64, err error) { return o.parts.Space(o.config.Data) },
 	}
 	saved, _ := os.ReadFile(filepath.Join(o.config.Data, rationsFile))
 	o.rations = ration.Open(saved)
@@ -46,7 +43,7 @@ func (o *Operator) openRations(with Parts) {
 func (o *Operator) shareDisk() {
 	o.space.look()
 	p, spare := o.Newest(), o.space.Spare()
-	open := p.OpenBatch(o.parts.now())
+	open := p.OpenBatch(o.parts.Now())
 	o.rations.Turn(p.At(open), open, spare)
 	o.validator.LimitNotes(int64(spare))
 }

@@ -41,7 +41,7 @@ func (o *Operator) recallAmendments(ctx context.Context) error {
 		sources.For(o.store.View())          // They need not prove again what the log has.
 		_, _ = sources.Newest(ctx, patience) // Whatever was proved counts, and the rest is asked again.
 		if chain := sources.Chain(); o.member.recalled.Swap(chain) != chain {
-			o.changed.notify()
+			o.amended.notify()
 		}
 	}
 	return nil

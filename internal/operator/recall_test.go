@@ -36,7 +36,7 @@ func TestARecoveringOperatorServesItsAmendmentsAndDeniesNone(t *testing.T) {
 		api.AmendmentPath(1): http.StatusOK, api.AmendmentPath(2): http.StatusServiceUnavailable, api.PathView: http.StatusServiceUnavailable,
 	} {
 		answer := httptest.NewRecorder()
-		if o.parts.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != want {
+		if o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != want {
 			t.Errorf("%s: status %d, want %d", path, answer.Code, want)
 		}
 	}

@@ -15,9 +15,6 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// worthSending is the fewest proofs that cost more than their way to a worker and back.
-const worthSending = 4
-
 func (o *Operator) openWorkers(p *policy.Policy) (err error) {
 	if o.config.Workers.Listen == "" {
 		return nil
@@ -40,18 +37,3 @@ func (o *Operator) serveWorkers(ctx context.Context) error {
 	return o.hub.Serve(ctx, ln)
 }
 
-// prove reports, for each request, why it is not its owner's. A checking worker does the
-// work if there is one, but not for revocations, which depend on the newest amendment.
-//
-// The caller has one of cores. Another has it meanwhile, or the way to a worker and back would set the pace.
-func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []request.ID, cores *semaphore.Weighted) []error {
-	staysHere := func(r *request.Request) bool { return r == nil || r.Revocation != nil }
-	if o.checkers != nil && len(requests) >= worthSending && !slices.ContainsFunc(requests, staysHere) {
-		cores.Release(1)
-		errs := o.checkers.Prove(requests)
-		if _ = cores.Acquire(context.Background(), 1); errs != nil { // It fails only if its context ends.
-			return errs
-		}
-	}
-	return proof.Check(p, requests, ids)
-}

@@ -2,25 +2,16 @@
 // puts the public log, the open batch and the origins behind package slicedriver, which decides
 // the order of all that is done.
 //
-// A host's directory has:
-//
-//	wal/       what the core has endorsed, voted and decided
-//	log/       the public log, and its open batch
-//	recent/    the slices of a request's lifetime, and their index
-//	requests/  the request of each live entry
-//
-// The log may be lost or damaged, and comes back. The other three are lost or kept together.
+// Only the write-ahead log holds promises. The open batch is made again from the origins if it
+// is lost or old, and the origins are fetched again from the peers: see mend.go.
 package slicehost
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -29,40 +20,38 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
-// Config is what a Host is made from. Start, HTTP and Disk may be nil.
+// Config is what a Host is made from.
 type Config struct {
-	Dir    string
-	Policy *policy.Policy
-	Start  *apply.State // as in [slicer.Config]
-	Self   int
-	Keys   slicer.Keys
-	// Sign is [window.SignSlice] with the operator's signing key.
-	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)
+	Dir   *datadir.Dir
+	Disk  disk.Disk       // may be nil
+	Store *logstore.Store // the caller keeps it following the peers' logs
+	Start *apply.State    // as in [slicer.Config]
+	Self  int
+	Keys  message.Keyring
 
-	Desk    slicedriver.Desk
+	// Desk returns that for one task. It may lend the task's one of cores.
+	Desk func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
 	Network Network
-	// Answer takes the news of submitted requests, and must not block.
-	Answer func(slicer.Answer)
+	// Stepped follows each step of the core, with the news of submitted requests. It must not block.
+	Stepped func([]slicer.Answer)
 	// Keep stores a proof that an operator lied.
 	Keep func(evidence []byte)
+	// Equip, if set, may wrap or add to the tools.
+	Equip func(*slicedriver.Tools)
 
-	HTTP   *http.Client // for the peers' public logs
-	Disk   disk.Disk
+	Now    func() time.Time
 	Logger *slog.Logger
 }
 
@@ -82,98 +71,98 @@ var (
 type Host struct {
 	config Config
 	ctx    context.Context // ends with Run
-	end    context.CancelFunc
+	end    context.CancelCauseFunc
 
 	core     *slicer.Core // only the loop touches it
-	summary  atomic.Pointer[slicer.Summary]
+	view     atomic.Pointer[View]
 	wal      *wal.Log
 	store    *logstore.Store
 	open     *logstore.Log
 	origins  *origins.Origins
-	follower *mirror.Follower
 	tools    slicedriver.Tools
 	verifier *memo
+	// lacking is the slice that the origins must reach before the core can be restored, or zero if they have.
+	lacking uint64
+	mended  chan struct{} // closed once the log has all that the origins have
 
 	urgent, bulk chan func() // the loop's inputs
 	queued       sync.Map    // a *semaphore.Weighted of queueBytes, by stream
+	calls        calls
 	jobs         sync.WaitGroup
 	cores        *semaphore.Weighted // for the tasks that are not urgent
 }
 
-// Open opens the stores in c.Dir, and makes those that are missing. The caller must call Run,
-// which closes them. If the directory cannot be used again, the error is [wal.ErrDamaged].
+// ErrReopen ends a Run that has made the origins whole again. Nothing has failed.
+var ErrReopen = errors.New("the index of requests has caught up")
+
+// Open opens the stores, and makes those that are missing. The caller must call Run, which closes
+// them. If the write-ahead log cannot be used again, the error is [wal.ErrDamaged].
 func Open(c Config) (*Host, error) {
 	h := &Host{
-		config: c, urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
+		config: c, store: c.Store, urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
+		calls: calls{ready: make(chan struct{}, 1)}, mended: make(chan struct{}),
 		cores:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 		verifier: newMemo(message.NewVerifier()),
 	}
-	h.ctx, h.end = context.WithCancel(context.Background())
-	err := h.openLog()
-	if err == nil {
-		err = h.openCore()
-	}
-	if err != nil {
+	h.ctx, h.end = context.WithCancelCause(context.Background())
+	if err := h.openStores(); err != nil {
 		return nil, errors.Join(err, h.close())
 	}
-	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Desk: c.Desk, Sign: c.Sign, Prune: h.wal.Prune, Keep: c.Keep}
+	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Sign: c.Keys.SignSlice, Prune: world{h}.Prune, Keep: c.Keep}
+	if c.Equip != nil {
+		c.Equip(&h.tools)
+	}
+	h.view.Store(&View{Summary: h.summarize(), At: time.Now()})
 	return h, nil
 }
 
-func (h *Host) openLog() (err error) {
+func (h *Host) openStores() (err error) {
 	c := h.config
-	if h.store, err = logstore.Open(filepath.Join(c.Dir, "log"), c.Policy, logstore.Config{Disk: c.Disk}, c.Logger); err != nil {
-		return err
-	}
 	if h.open, err = h.store.OpenLog(); err != nil {
 		return err
 	}
-	// The core makes each batch itself, unless it is behind.
-	h.follower, err = mirror.New(h.store, nil, mirror.Options{Self: c.Self, Grace: 5 * c.Policy.Tick(), Logger: c.Logger, HTTP: c.HTTP})
+	if err = h.openOrigins(); err != nil {
+		return h.discardIfDamaged(err)
+	}
+	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier}, Boot: rand.Uint64() | 1, Log: c.Logger}
+	if h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now()); err != nil {
+		return err
+	}
+	return h.standInIfBehind(config)
+}
+
+func (h *Host) openOrigins() (err error) {
+	c := h.config
+	if err := errors.Join(c.Disk.MakeDir(c.Dir.Recent, 0o700), c.Disk.MakeDir(c.Dir.Requests, 0o700)); err != nil {
+		return err
+	}
+	h.origins, err = origins.Open(h.store.Policy(), wal.DirOn(c.Disk, c.Dir.Recent), wal.DirOn(c.Disk, c.Dir.Requests))
 	return err
 }
 
-func (h *Host) openCore() (err error) {
-	c := h.config
-	var folders []wal.FS
-	for _, name := range []string{"wal", "recent", "requests"} {
-		if err := c.Disk.MakeDir(filepath.Join(c.Dir, name), 0o700); err != nil {
-			return err
-		}
-		folders = append(folders, wal.DirOn(c.Disk, filepath.Join(c.Dir, name)))
-	}
-	if h.origins, err = origins.Open(c.Policy, folders[1], folders[2]); err != nil {
-		return err
-	}
-	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Self: c.Self, Keys: c.Keys, Boot: rand.Uint64() | 1, Log: c.Logger}
-	if h.core, h.wal, err = slicedriver.Open(config, folders[0], time.Now()); err != nil {
-		return err
-	}
-	h.summary.Store(new(h.core.Summary()))
-	// It would endorse by an index that lacks entries and revocations.
-	if last, _ := h.origins.Last(); last < h.Summary().Stored {
-		return fmt.Errorf("%w: the index of requests ends at slice %d, and had slice %d", wal.ErrDamaged, last, h.Summary().Stored)
-	}
-	return nil
-}
-
-// Run runs the core and the log's follower until ctx ends, when it returns nil, or until the core
-// stops. It waits for every task.
+// Run runs the core until ctx ends, when it returns nil, or until the core stops. It waits for every task.
 func (h *Host) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, h.end)()
-	h.jobs.Go(func() { h.follower.Run(h.ctx) })
-	err := h.mend()
-	if err == nil {
-		err = h.loop()
-	}
+	defer context.AfterFunc(ctx, func() { h.end(nil) })()
+	h.jobs.Go(func() {
+		if err := h.mend(); err != nil {
+			h.Fail(err)
+			return
+		}
+		close(h.mended)
+	})
+	err := h.loop()
 	if ctx.Err() != nil {
 		err = nil
 	}
-	return cmp.Or(err, h.close())
+	// The write-ahead log is read only at the start, so any damage is that of the origins.
+	return h.discardIfDamaged(cmp.Or(err, h.close()))
 }
 
+// Fail ends Run with an error, such as damage that a reader of the origins has met.
+func (h *Host) Fail(err error) { h.end(err) }
+
 func (h *Host) close() (err error) {
-	h.end()
+	h.end(nil)
 	h.jobs.Wait()
 	if h.wal != nil {
 		err = h.wal.Close()
@@ -187,40 +176,53 @@ func (h *Host) close() (err error) {
 	return err
 }
 
-// Store returns the public log, for a server.
-func (h *Host) Store() *logstore.Store { return h.store }
-
-// Summary returns where the core stood after its last step. It is forgetful too while the live log has a gap.
-func (h *Host) Summary() slicer.Summary {
-	s := *h.summary.Load()
-	s.Forgetful = s.Forgetful || h.store.LiveGaps() > 0
-	return s
-}
+// Origins returns the index of requests, for reading. That still works once Run has ended.
+func (h *Host) Origins() *origins.Origins { return h.origins }
 
 // policy returns the newest that the core knows.
-func (h *Host) policy() *policy.Policy { return h.summary.Load().Policy }
+func (h *Host) policy() *policy.Policy { return h.View().Policy }
 
-// Submit is [slicer.Core.Submit] for requests that the same operators have passed.
-func (h *Host) Submit(passers policy.Set, requests ...*request.Request) {
-	h.Do(func(c *slicer.Core) {
-		for _, r := range requests {
-			c.Submit(r, passers)
-		}
-	})
+// calls are the functions that wait for the core.
+type calls struct {
+	mu      sync.Mutex
+	waiting []func(*slicer.Core)
+	ready   chan struct{} // holds a token if any may wait
 }
 
-// Do has f called with the core, between two of its steps, unless Run ends first.
-func (h *Host) Do(f func(*slicer.Core)) { h.post(h.bulk, func() { f(h.core) }) }
+func (c *calls) take() (taken []func(*slicer.Core)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	taken, c.waiting = c.waiting, nil
+	return taken
+}
 
-// Standalone returns the certificate of a request whose answer is [slicer.Complete].
-func (h *Host) Standalone(r *request.Request, a slicer.Answer) ([]byte, error) {
-	entry, path, err := h.open.Prove(a.Entry.Index, a.Signed.Size)
-	if err != nil {
-		return nil, err
+// Do has f called with the core, between two of its steps and in the order of the calls, unless Run ends
+// first. It never blocks.
+func (h *Host) Do(f func(*slicer.Core)) {
+	h.calls.mu.Lock()
+	defer h.calls.mu.Unlock()
+	if h.calls.waiting = append(h.calls.waiting, f); len(h.calls.waiting) == 1 {
+		time.AfterFunc(callPause, func() {
+			select {
+			case h.calls.ready <- struct{}{}:
+			default:
+			}
+		})
 	}
-	c, err := mtc.CertificateOf(entry, r.Key, a.Entry.Index)
-	if err != nil {
-		return nil, err
+}
+
+// Ask is Do, and waits until f has been called and what it wrote is synced. It reports whether that was so.
+func (h *Host) Ask(ctx context.Context, f func(*slicer.Core)) bool {
+	done := make(chan struct{})
+	h.Do(func(c *slicer.Core) {
+		f(c)
+		h.Do(func(*slicer.Core) { close(done) })
+	})
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+	case <-h.ctx.Done():
 	}
-	return a.Signed.Standalone(h.policy(), c, path)
+	return false
 }

@@ -1,6 +1,7 @@
 package slicehost
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,8 @@ const (
 	queueLength = 512
 	// queueBytes is the most that one peer's messages may have in each queue.
 	queueBytes = 2 * peer.MaxMessage
+	// callPause gathers calls, so that the core does not take a step for each request.
+	callPause = 2 * time.Millisecond
 )
 
 // loop gives the core all that came during its last step, so that one sync serves it all.
@@ -30,28 +33,36 @@ func (h *Host) loop() error {
 		input := func() {}
 		select {
 		case <-h.ctx.Done():
-			return nil
+			return context.Cause(h.ctx)
 		case <-timer.C:
+		case <-h.calls.ready:
 		case input = <-h.urgent:
 		case input = <-h.bulk:
 		}
-		h.core.Tick(time.Now())
+		h.core.Tick(h.config.Now())
 		input()
 		for _, queue := range []chan func(){h.urgent, h.bulk} {
 			for range len(queue) {
 				(<-queue)()
 			}
 		}
+		for _, call := range h.calls.take() {
+			call(h.core)
+		}
 		if now := h.store.Chain(); now != chain {
 			chain = now
 			h.core.Learn(chain)
 		}
-		h.core.Tick(time.Now())
+		h.core.Tick(h.config.Now())
 		ready := h.core.Advance()
 		timer.Reset(ready.Wait)
-		h.summary.Store(new(h.core.Summary()))
 		if err := slicedriver.Apply(ready, world{h}); err != nil {
 			return err
+		}
+		h.look()
+		h.config.Stepped(ready.Answers)
+		if h.lacking > 0 && h.View().Stored >= h.lacking {
+			return ErrReopen
 		}
 	}
 }
@@ -98,9 +109,25 @@ func (h *Host) Disconnected(peer int) { h.post(h.urgent, func() { h.core.Disconn
 // world is the [slicedriver.World].
 type world struct{ *Host }
 
-func (w world) Commit(entries []wal.Entry) error          { return w.wal.Commit(entries) }
+// Commit and Prune do nothing for a stand-in.
+func (w world) Commit(entries []wal.Entry) error {
+	if w.lacking > 0 {
+		return nil
+	}
+	return w.wal.Commit(entries)
+}
+
+func (w world) Prune(below uint64) error {
+	if w.lacking > 0 {
+		return nil
+	}
+	return w.wal.Prune(below)
+}
+
 func (w world) Send(to int, class peer.Class, raw []byte) { w.config.Network.Send(to, class, raw) }
-func (w world) Answer(a slicer.Answer)                    { w.config.Answer(a) }
+
+// Answer leaves the answers to the loop, which gives them once the view shows their causes.
+func (w world) Answer(slicer.Answer) {}
 
 func (w world) SendStored(to int, name mtc.Hash) {
 	w.config.Network.SendLazy(to, func() []byte {
@@ -112,13 +139,18 @@ func (w world) SendStored(to int, name mtc.Hash) {
 // Start leaves a core free for the urgent tasks. One that waits for peers takes none.
 func (w world) Start(task slicer.Task) {
 	w.jobs.Go(func() {
+		if _, serves := task.(*slicer.Recall); !serves && !w.awaitMending() {
+			return
+		}
 		if _, waits := task.(*slicer.Follow); !waits && !task.Urgent() {
 			if w.cores.Acquire(w.ctx, 1) != nil {
 				return
 			}
 			defer w.cores.Release(1)
 		}
-		err := w.tools.Perform(task)
+		tools := w.tools
+		tools.Desk = w.config.Desk(task, w.cores)
+		err := tools.Perform(task)
 		w.post(w.urgent, func() { w.core.Done(task, err) })
 	})
 }

@@ -5,49 +5,49 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // memoSize is some seconds' worth of signatures at any load.
 const memoSize = 1 << 14
 
-// A memo checks each signature by a peer key once. Every peer forwards a seal, with its door's
+// A memo checks each signature once. Every peer forwards a seal, with its door's
 // signature and its endorsers', and the proposal has it again. A liar that floods the memo costs
 // only those repeats.
 type memo struct {
 	message.SliceVerifier
-
-	mu           sync.Mutex
-	newer, older map[mtc.Hash]func() bool
+	checks *recent.Map[mtc.Hash, func() bool]
 }
 
 func newMemo(v message.SliceVerifier) *memo {
-	return &memo{SliceVerifier: v, newer: map[mtc.Hash]func() bool{}}
+	return &memo{v, recent.New[mtc.Hash, func() bool](memoSize)}
 }
 
-// Signed has those who ask at once wait for one check.
+// once has those who ask at once wait for one check. OnceValue lets go of the message when that has run.
+func (m *memo) once(check func() bool, name ...[]byte) bool {
+	return m.checks.Keep(sha256.Sum256(slices.Concat(name...)), sync.OnceValue(check))()
+}
+
 func (m *memo) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {
-	o := p.Operator(operator)
-	if o == nil {
-		return false
-	}
-	digest := sha256.Sum256(signed)
-	name := sha256.Sum256(slices.Concat(o.PeerKey, digest[:], signature))
-	m.mu.Lock()
-	check := m.newer[name]
-	if check == nil {
-		check = m.older[name]
-	}
-	if check == nil {
-		if len(m.newer) == memoSize {
-			m.older, m.newer = m.newer, map[mtc.Hash]func() bool{}
-		}
-		// OnceValue lets go of the message once it has run.
-		check = sync.OnceValue(func() bool { return m.SliceVerifier.Signed(p, operator, signed, signature) })
-		m.newer[name] = check
-	}
-	m.mu.Unlock()
-	return check()
+	o, digest := p.Operator(operator), sha256.Sum256(signed)
+	return o != nil && m.once(func() bool { return m.SliceVerifier.Signed(p, operator, signed, signature) }, []byte{0}, o.PeerKey, digest[:], signature)
+}
+
+func (m *memo) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool {
+	known, signed := p.RevisionHash(), window.SignedSlice{Slice: head, Signatures: []window.Signature{s}}
+	return m.once(func() bool { return m.SliceVerifier.CosignedSlice(p, head, s) }, []byte{1}, known[:], signed.Marshal())
+}
+
+// memoKeys are keys whose checks, which the core makes on its loop, go by the memo.
+type memoKeys struct {
+	message.Keyring
+	memo *memo
+}
+
+func (k memoKeys) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {
+	return k.memo.Signed(p, operator, signed, signature)
 }

@@ -1,0 +1,175 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+)
+
+const (
+	reopenPause = time.Second
+	// loadPause is how often the core is told of the load. It sends pulses no more often.
+	loadPause = 100 * time.Millisecond
+)
+
+// A failure is what stopped the core.
+type failure struct {
+	err error
+	at  time.Time
+}
+
+// runCore runs one life of the core after another. After a failed write nobody knows what is on the
+// disk, so the next starts as after a crash. It gives up only on a damaged write-ahead log.
+func (o *Operator) runCore(ctx context.Context, start *apply.State) error {
+	for {
+		switch err := o.runHost(ctx, start); {
+		case errors.Is(err, wal.ErrDamaged):
+			return err
+		case errors.Is(err, slicehost.ErrReopen):
+			continue
+		case ctx.Err() == nil:
+			o.lastFailure.Store(&failure{err, time.Now()})
+			o.log.Error("stopped issuing; starting again from the disk", "error", err)
+		}
+		if !pace.For(ctx, reopenPause) {
+			return nil
+		}
+	}
+}
+
+func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
+	h, err := slicehost.Open(slicehost.Config{
+		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Self: o.number, Keys: o.keys,
+		Desk: o.newEndorser, Network: o.link, Stepped: o.tickets.hear, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
+		Equip: func(t *slicedriver.Tools) {
+			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
+		},
+	})
+	if err != nil {
+		return err
+	}
+	o.origins.Store(h.Origins())
+	o.host.Store(h)
+	o.tickets.attach(h)
+	defer o.tickets.attach(nil)
+	defer o.host.Store(nil)
+	return h.Run(ctx)
+}
+
+// view returns where the core stands. One that is not open is recovering.
+func (o *Operator) view() *slicehost.View {
+	if h := o.host.Load(); h != nil {
+		return h.View()
+	}
+	return &slicehost.View{Summary: slicer.Summary{Policy: o.Newest(), Recovering: true}}
+}
+
+// Summary returns where the core stands.
+func (o *Operator) Summary() slicer.Summary { return o.view().Summary }
+
+// Changed implements frontdoor.Issuer.
+func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
+
+// Closed returns an *api.RetryError while the front doors can get nothing issued.
+func (o *Operator) Closed() error { return closed(o.view()) }
+
+func closed(v *slicehost.View) error {
+	switch {
+	case v.Recovering:
+		return errCatchingUp()
+	case !v.Serves:
+		return &api.RetryError{Reason: "the policy in force does not list this operator's keys", After: time.Second}
+	case (v.Up & v.Policy.At(v.Batch).Members()).Len() < v.Policy.Quorum:
+		return &api.RetryError{Reason: "this operator cannot reach a quorum", After: time.Second}
+	}
+	return nil
+}
+
+// ready returns the core's host, once it may answer clients.
+func (o *Operator) ready() (*slicehost.Host, error) {
+	h := o.host.Load()
+	if h == nil || h.View().Recovering {
+		return nil, errCatchingUp()
+	}
+	return h, nil
+}
+
+func errCatchingUp() error {
+	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
+}
+
+// followCore passes on what the core's steps bring, and tells the core of the load, until ctx ends. It takes
+// the locks that clients contend for, so that the core's loop takes none.
+func (o *Operator) followCore(ctx context.Context) error {
+	old, loads := o.view(), time.Tick(loadPause)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-loads:
+			if h, load := o.host.Load(), o.desk.Load(); h != nil {
+				h.Do(func(c *slicer.Core) { c.SetLoad(load) })
+			}
+		case <-o.tickets.stepped:
+			now := o.view()
+			o.follow(old, now)
+			o.tickets.deliver()
+			old = now
+		}
+	}
+}
+
+func (o *Operator) follow(old, now *slicehost.View) {
+	o.desk.Update(now.Summary)
+	if closed(now) != nil && closed(old) == nil {
+		o.desk.Shut()
+	}
+	if now.Confirmed != old.Confirmed {
+		o.confirmed.notify()
+	}
+	if now.Windows != old.Windows || now.Policy != old.Policy || now.At.IsZero() != old.At.IsZero() {
+		o.amended.notify()
+	}
+	if !now.Signatures.Equal(old.Signatures) || now.Recovering != old.Recovering {
+		o.changed.notifyWithin(changePause)
+	}
+	if now.Windows > old.Windows && !old.Recovering {
+		o.notePublished(now.Windows - 1)
+	}
+}
+
+func (o *Operator) notePublished(batch uint64) {
+	w, err := o.store.Window(batch)
+	if err != nil {
+		return
+	}
+	afterClose := o.parts.Now().Sub(o.policy.Close(batch))
+	o.counters.publication.Observe(afterClose.Seconds())
+	o.log.Info("published", "batch", batch, "entries", w.Head().Size(), "signers", w.Signers(), "after_close", afterClose.Round(time.Millisecond))
+}
+
+// inbox takes the core's messages, and drops those that come while it is not open.
+type inbox struct{ *Operator }
+
+func (in inbox) Receive(from int, raw []byte) {
+	if h := in.host.Load(); h != nil {
+		h.Receive(from, raw)
+	}
+}
+
+func (in inbox) Disconnected(peer int) {
+	if in.started.Load() {
+		in.acme.Accounts.Disconnected(peer)
+	}
+	if h := in.host.Load(); h != nil {
+		h.Disconnected(peer)
+	}
+}

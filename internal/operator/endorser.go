@@ -1,0 +1,125 @@
+package operator
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A kind of request has a desk of its own.
+type kind int
+
+const (
+	heldKind  kind = iota // an earlier release held it
+	orderKind             // an ACME order
+	nativeKind
+	kinds
+)
+
+// An endorser is the [slicedriver.Desk] of one task. It checks what all requests have in common, charges
+// the ration, and leaves the rest to the desk of the request's kind.
+type endorser struct {
+	*Operator
+	cores  *semaphore.Weighted // of which the task has one
+	desks  [kinds]slicedriver.Desk
+	used   [kinds]bool
+	proofs map[*request.Request]error
+}
+
+func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slicedriver.Desk {
+	e := &endorser{Operator: o, cores: cores}
+	e.desks = [kinds]slicedriver.Desk{heldKind: o.upgrade.Desk(o.acme.Desk), orderKind: o.acme.Desk, nativeKind: o.desk}
+	if t, ok := task.(*slicer.Examine); ok {
+		e.proveAll(t)
+	}
+	return e
+}
+
+// proveAll checks a parcel's proofs together, which lets a worker do it.
+func (e *endorser) proveAll(t *slicer.Examine) {
+	e.proofs = map[*request.Request]error{}
+	for _, parcel := range t.Parcels {
+		requests, ids := make([]*request.Request, len(parcel.Items)), make([]request.ID, len(parcel.Items))
+		for i, it := range parcel.Items {
+			requests[i], ids[i] = it.Request, it.ID
+		}
+		for i, err := range e.prove(t.Policy, requests, ids, e.cores) {
+			e.proofs[requests[i]] = err
+		}
+	}
+}
+
+func (e *endorser) kindOf(it seal.Item) kind {
+	switch {
+	case e.upgrade.Holds(it.ID):
+		return heldKind
+	case it.IsOrder():
+		return orderKind
+	}
+	return nativeKind
+}
+
+// use returns an item's desk, for a change that Sync must cover.
+func (e *endorser) use(it seal.Item) slicedriver.Desk {
+	k := e.kindOf(it)
+	e.used[k] = true
+	return e.desks[k]
+}
+
+func (e *endorser) Stamp(order *request.Request, batch uint64) uint64 {
+	return e.use(seal.Item{Request: order, ID: order.ID(e.policy)}).Stamp(order, batch)
+}
+
+func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
+	r, k := it.Request, e.kindOf(it)
+	if err, checked := e.proofs[r]; !checked {
+		return verdict.Facts{}
+	} else if err != nil {
+		return verdict.Facts{Proof: verdict.Of(request.Refusal(request.Unauthorized, 0, err.Error()))}
+	}
+	f := e.desks[k].Facts(p, it)
+	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
+	if r.Revocation == nil { // A revocation's rules are part of its pass.
+		f.Rules = verdict.Of(e.validator.Screen(r))
+	}
+	if !it.IsOrder() {
+		f.Account = e.acme.Accounts.Fact(r)
+	}
+	return f
+}
+
+func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if !it.Held && !e.rations.Grant(parcel.Door, it.ID, it.Request) {
+		return rationSpent
+	}
+	return e.use(it).Grant(parcel, it, was)
+}
+
+var rationSpent = request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"}
+
+// Sync lends out the task's core while it waits for the disk.
+func (e *endorser) Sync() (err error) {
+	lend(e.cores, func() {
+		for k, desk := range e.desks {
+			if e.used[k] {
+				err = errors.Join(err, desk.Sync())
+			}
+		}
+	})
+	return err
+}
+
+// lend lets another have the caller's one of cores during a wait.
+func lend(cores *semaphore.Weighted, wait func()) {
+	cores.Release(1)
+	wait()
+	_ = cores.Acquire(context.Background(), 1) // It fails only if its context ends.
+}

@@ -1,0 +1,59 @@
+package slicehost
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+)
+
+// A View is where the core stood after a step. It never changes.
+type View struct {
+	slicer.Summary
+	At time.Time
+	// unsignedAt is since when a decided slice has waited for its signatures while no other got them, or zero.
+	unsignedAt time.Time
+}
+
+// View returns the latest.
+func (h *Host) View() *View { return h.view.Load() }
+
+// Signed returns the number of the newest slice that the log has with a quorum's signatures.
+func (v *View) Signed() uint64 {
+	if last := v.Signatures.Last(); last != nil {
+		return last.Number
+	}
+	return 0
+}
+
+// Waited returns for how long a seal has waited for its slice, or a slice for its signatures.
+func (v *View) Waited() time.Duration {
+	if v.unsignedAt.IsZero() {
+		return v.OldestSeal
+	}
+	return max(v.OldestSeal, v.At.Sub(v.unsignedAt))
+}
+
+// Forgetful is [slicer.Summary.Forgetful], and is also true while the live log has a gap.
+func (h *Host) Forgetful() bool { return h.View().Forgetful || h.store.LiveGaps() > 0 }
+
+// look runs on the loop.
+func (h *Host) look() {
+	old, v := h.View(), &View{Summary: h.summarize(), At: time.Now()}
+	if v.Signed() < v.Applied {
+		if v.unsignedAt = old.unsignedAt; v.unsignedAt.IsZero() || v.Signed() > old.Signed() {
+			v.unsignedAt = v.At
+		}
+	}
+	h.view.Store(v)
+}
+
+func (h *Host) summarize() slicer.Summary {
+	s := h.core.Summary()
+	select {
+	case <-h.mended:
+		s.Recovering = s.Recovering || h.lacking > 0
+	default:
+		s.Recovering = true
+	}
+	return s
+}

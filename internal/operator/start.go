@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"context"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+)
+
+func (o *Operator) openUpgrade() (err error) {
+	o.upgrade, err = upgrade.Open(upgrade.Options{
+		Self: o.number, Data: o.config.Data, Disk: o.parts.Disk, Keys: o.keys, Log: o.store, Mark: o.dir.Upgrade,
+		Peer: o.network.Client, Caller: peer.From, Logger: o.log,
+	})
+	o.metrics.MustRegister(admin.Collector(func(m admin.Metrics) {
+		m.Gauge("outcome_lists_missing", "Outcome lists of formats 1 and 2 that are still to be fetched.", float64(o.upgrade.Archive().Missing()))
+	}))
+	return err
+}
+
+// peerCalls serves the calls of other operators.
+func (o *Operator) peerCalls() http.Handler {
+	mux := http.NewServeMux()
+	o.upgrade.Register(mux)
+	mux.Handle("GET "+api.PathNotice, o.board)
+	return mux
+}
+
+// issue finds slice 0, and then runs all that issues, until ctx ends. Before that nothing is
+// written that would keep an earlier release from the data directory.
+func (o *Operator) issue(ctx context.Context) error {
+	start, err := o.upgrade.Start(ctx)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // It was asked to stop.
+	} else if err != nil {
+		return err
+	}
+	if err := o.openACME(); err != nil {
+		return err
+	}
+	o.started.Store(true)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return o.runCore(ctx, start) })
+	g.Go(func() error { return o.followCore(ctx) })
+	g.Go(func() error { return o.desk.Run(ctx) })
+	g.Go(func() error { return o.acme.Run(ctx) })
+	g.Go(func() error { o.acmeServer.Run(ctx); return nil })
+	g.Go(func() error { return o.judge.Run(ctx) })
+	g.Go(func() error { return o.judge.Sweep(ctx, o.desk.Submit) })
+	g.Go(func() error { return o.board.Run(ctx, o.number, o.network.Client) })
+	g.Go(func() error { return o.upgrade.Run(ctx, o, o.checker) })
+	g.Go(func() error { return o.keepRations(ctx) })
+	g.Go(func() error { return o.names.Run(ctx) })
+	g.Go(func() error { return o.signMissed(ctx) })
+	g.Go(func() error { return o.collectFromLeavers(ctx) })
+	return g.Wait()
+}
+
+// onceStarted drops the packets that come before slice 0 is known.
+func (o *Operator) onceStarted(receive func(from int, packet []byte)) func(int, []byte) {
+	return func(from int, packet []byte) {
+		if o.started.Load() {
+			receive(from, packet)
+		}
+	}
+}
