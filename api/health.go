@@ -21,7 +21,7 @@ type Health struct {
 	Peers      []Peer   `json:"peers"`
 	Workers    []Worker `json:"workers,omitempty"`
 	// Slice is the number of the newest slice that a quorum has signed. There are none while nothing is asked for.
-	Slice uint64 `json:"slice"`
+	Slice     uint64    `json:"slice"`
 	SliceTime time.Time `json:"slice_time,omitzero"`
 	// OldestSeal is for how long endorsed requests have waited for a signed slice.
 	OldestSeal time.Duration `json:"oldest_seal_ns"`
@@ -52,7 +52,7 @@ type Peer struct {
 	Recovering  bool          `json:"recovering"`
 	ClockOffset time.Duration `json:"clock_offset_ns"` // its clock less ours
 	Published   uint64        `json:"published"`
-	Slice uint64 `json:"slice"`
+	Slice       uint64        `json:"slice"`
 	// Verdicts counts its verdicts on the requests that this front door has sealed, and
 	// Disagreements the noes among them.
 	Verdicts      uint64 `json:"verdicts"`
@@ -93,7 +93,7 @@ const (
 	Failing    FaultKind = "failing"    // something of its own keeps it from issuing
 	Recovering FaultKind = "recovering" // it has not caught up since it started
 	Isolated   FaultKind = "isolated"   // it is in touch with less than a quorum
-	Stalled FaultKind = "stalled" // endorsed requests are getting no signed slice
+	Stalled    FaultKind = "stalled"    // endorsed requests are getting no signed slice
 	Behind     FaultKind = "behind"     // it lacks a batch that is late
 	Impaired   FaultKind = "impaired"   // it has Problems, and may be issuing all the same
 )

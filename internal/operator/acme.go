@@ -2,7 +2,6 @@ package operator
 
 import (
 	"cmp"
-	"context"
 	"runtime"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 

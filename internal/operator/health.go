@@ -10,7 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/version"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
 )

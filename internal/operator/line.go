@@ -1,14 +1,15 @@
 package operator
 
 import (
-	"time"
+	"context"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 

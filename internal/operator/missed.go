@@ -8,7 +8,9 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // signMissed signs the live windows that were published without this operator, as

@@ -9,27 +9,32 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
-	"github.com/lantern-trust/lantern/internal/operator/driver"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
@@ -37,8 +42,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // copyGrace is how long the log's follower leaves a new batch to the core.
@@ -52,23 +57,23 @@ type Operator struct {
 	member membership
 	log    *slog.Logger
 
-	dir        *datadir.Dir
-	store      *logstore.Store
-	upgrade *upgrade.Upgrade
-	space      *space
-	rations    *ration.Ledger
-	names      *nameindex.Index
-	page       *statuspage.Page
-	network    *peer.Network
-	validator  *validate.Validator
-	hub        *hub.Hub // nil, like the next, unless it takes workers
-	checkers   *checking.Workers
-	desk       *desk.Desk
-	board *revoke.Board
-	evidence   *evidenceStore
-	metrics    *prometheus.Registry
-	counters   counters
-	monitor    *serve.Monitor
+	dir       *datadir.Dir
+	store     *logstore.Store
+	upgrade   *upgrade.Upgrade
+	space     *space
+	rations   *ration.Ledger
+	names     *nameindex.Index
+	page      *statuspage.Page
+	network   *peer.Network
+	validator *validate.Validator
+	hub       *hub.Hub // nil, like the next, unless it takes workers
+	checkers  *checking.Workers
+	desk      *desk.Desk
+	board     *revoke.Board
+	evidence  *evidenceStore
+	metrics   *prometheus.Registry
+	counters  counters
+	monitor   *serve.Monitor
 
 	parts  Parts
 	keys   message.Keyring
@@ -233,4 +238,3 @@ func (o *Operator) watchLog(ctx context.Context) error {
 		}
 	}
 }
-

@@ -4,14 +4,12 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // Parts lets a caller stand between an operator and its surroundings. The zero

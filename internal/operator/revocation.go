@@ -3,16 +3,10 @@ package operator
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"path/filepath"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )

@@ -1,8 +1,8 @@
 package operator
 
 import (
-"sync"
-"time"
+	"sync"
+	"time"
 )
 
 // A signal wakes everyone who waits on it. The zero value is ready to use.
@@ -10,7 +10,7 @@ type signal struct {
 	mu   sync.Mutex
 	next chan struct{}
 
-	due bool // notifyWithin has set a timer
+	due  bool // notifyWithin has set a timer
 	last time.Time
 }
 

@@ -4,15 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
 
 func (o *Operator) openWorkers(p *policy.Policy) (err error) {
@@ -36,4 +31,3 @@ func (o *Operator) serveWorkers(ctx context.Context) error {
 	}
 	return o.hub.Serve(ctx, ln)
 }
-

@@ -42,7 +42,7 @@ type Config struct {
 	Keys  message.Keyring
 
 	// Desk returns that for one task. It may lend the task's one of cores.
-	Desk func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
+	Desk    func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
 	Network Network
 	// Stepped follows each step of the core, with the news of submitted requests. It must not block.
 	Stepped func([]slicer.Answer)
