@@ -91,7 +91,7 @@ func (o *Operator) describeCore(health *api.Health) {
 		return
 	}
 	own := h.View()
-	health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Windows, own.Round, o.validator.Stats().Pending
+	health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Windows, own.Round, int(o.validator.Stats().Pending)
 	if last := own.Signatures.Last(); last != nil {
 		health.Slice, health.SliceTime = last.Number, time.UnixMilli(last.Time).UTC()
 	}

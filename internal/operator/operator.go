@@ -36,7 +36,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -45,6 +44,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
+
+// tallyVersion is the only one of the rules that turn verdicts into entries.
+const tallyVersion = 1
 
 // copyGrace is how long the log's follower leaves a new batch to the core.
 const copyGrace = 2 * time.Second
@@ -110,8 +112,8 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 	}
 	id.Policy = mirror.Recall(context.Background(), datadir.Layout(c.Data).Log, id.Policy, id.CheckPledges)
 	p := id.Policy
-	if p.TallyVersion != tally.Version {
-		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
+	if p.TallyVersion != tallyVersion {
+		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tallyVersion)
 	}
 	o := &Operator{
 		config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry(), parts: with.orDefaults(), keys: id.Keyring(),

@@ -31,7 +31,7 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 		if r == nil {
 			continue
 		}
-		name := sha256.Sum256(r.Marshal()) // The ID leaves out the proof.
+		name := sha256.Sum256(r.Append(nil)) // The ID leaves out the proof.
 		if _, proven := o.proven.Get(name); !proven {
 			places, names, fresh, freshIDs = append(places, i), append(names, name), append(fresh, r), append(freshIDs, ids[i])
 		}

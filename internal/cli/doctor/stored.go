@@ -14,10 +14,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
-	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 )
 
@@ -38,7 +38,7 @@ func (e *exam) stored(context.Context) {
 	const runbook = `; see "Damaged files" in docs/runbooks.md`
 	in := datadir.Layout(e.config.Data)
 	folders := []folder{
-		{in.WAL, func(dir string) error { return driver.Check(dir, e.Policy) }, Fail, `see "Lost disk" in docs/runbooks.md`},
+		{in.WAL, wal.Check, Fail, `see "Lost disk" in docs/runbooks.md`},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
 		{in.ACME, runner.Check, Fail, "the operator fetches accounts and finalized orders again by itself" + runbook},

@@ -36,6 +36,8 @@ type Keyring interface {
 	// Serves reports whether p lists the operator, with keys that are on the ring.
 	Serves(p *policy.Policy) bool
 	Sign(p *policy.Policy, message []byte) ([]byte, error)
+	// Cosign signs a window of any format.
+	Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error)
 	SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error)
 }
 
@@ -101,6 +103,14 @@ func (k keyring) Sign(p *policy.Policy, message []byte) ([]byte, error) {
 		return nil, err
 	}
 	return pair.peer.Sign(nil, message, crypto.Hash(0))
+}
+
+func (k keyring) Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error) {
+	pair, err := k.pairIn(w.Under(p))
+	if err != nil {
+		return window.Signature{}, err
+	}
+	return window.Sign(p, w, k.self, pair.cosign, now)
 }
 
 func (k keyring) SignSlice(p *policy.Policy, head *window.Slice, now time.Time) (window.Signature, error) {
