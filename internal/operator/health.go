@@ -143,9 +143,6 @@ func (o *Operator) describeWorkers(health *api.Health) (unchecked bool) {
 		return false
 	}
 	health.Workers = o.hub.Roll()
-	for i, w := range health.Workers {
-		health.Workers[i].Credulous = o.checkers.Credulous(w.Name)
-	}
 	for _, allowance := range o.checkers.Allowances() {
 		if !slices.Contains(health.Allowances, allowance) {
 			health.Allowances = append(health.Allowances, allowance)
