@@ -1,6 +1,7 @@
 package origins
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -112,7 +113,10 @@ func (c *commit) reach(head *window.Slice) {
 }
 
 func (c *commit) add(s Slice) error {
-	c.reach(s.Head)
+	hasEntries := c.chain != mtc.Hash{}
+	if c.reach(s.Head); hasEntries && s.Head.Closes() {
+		c.askForTable(s.Head.Size)
+	}
 	c.put(&c.recent, kindChange, kindChange.at(c.last), s.Change.Marshal())
 	var entered []apply.Record
 	var lists []*revocation.List
@@ -221,6 +225,10 @@ func (c *commit) finish() error {
 }
 
 func (c *commit) write() error {
+	if len(c.requests) > 0 || c.gap != c.o.gap {
+		c.written++
+		c.put(&c.requests, kindWritten, kindWritten.at(0), binary.BigEndian.AppendUint64(nil, c.written))
+	}
 	c.put(&c.recent, kindLast, mtc.Hash{}, c.marshal())
 	if err := c.o.requests.Commit(c.requests); err != nil {
 		return fmt.Errorf("storing the requests of slice %d: %w", c.last, err)
@@ -230,6 +238,12 @@ func (c *commit) write() error {
 	}
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()
+	if c.open != c.o.open || c.gap.To != c.o.gap.To {
+		select {
+		case c.o.batchDone <- struct{}{}:
+		default:
+		}
+	}
 	c.o.marks, c.o.revoked = c.marks, c.revoked
 	for _, e := range c.requests {
 		c.o.noteRepeat(e)

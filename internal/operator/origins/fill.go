@@ -6,6 +6,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // Gap returns the live batches whose records [Origins.Skip] has passed over, and Fill has yet to bring.
@@ -34,6 +35,9 @@ func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 		return nil
 	}
 	c.batch, c.gap = batch, left
+	if count := len(page.Records); count > 0 && was.Chain == (mtc.Hash{}) {
+		c.askForTable(page.Records[count-1].Index + 1)
+	}
 	for _, r := range page.Records {
 		if err := c.addRepeat(r); err != nil {
 			return err

@@ -6,7 +6,7 @@
 //	recent    for a request's lifetime: each slice's head and change, each request's entries,
 //	          the revocations, and the records of an unfinished tile
 //	requests  for a certificate's: the records of each entry tile, each batch's opening,
-//	          and the indexes of each request that has several entries
+//	          the indexes of each request that has several entries, and each batch's table of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
 // request's lifetime grows with the number of slices.
@@ -60,6 +60,9 @@ const (
 	kindRevoked                 // a list; no key
 	kindLast                    // marks; no key
 	kindRepeats                 // a list of entries, by ID
+	kindTable                   // an idTable, or only its end while it is still to be made, by batch
+	kindBucket                  // cells, by batch and bucket
+	kindWritten                 // as in marks, at zero
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -74,6 +77,7 @@ type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
 	parsed           atomic.Pointer[parsed]
+	batchDone        chan struct{} // wakes Run
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
@@ -90,11 +94,12 @@ type marks struct {
 	whole      uint64
 	chain      mtc.Hash // of the records of that batch's entries
 	gap        apply.Gap
+	written    uint64 // counts the commits that needed requests, which has that count too
 }
 
 func (m marks) marshal() []byte {
 	var w wire.Writer
-	for _, n := range []uint64{m.last, m.open, m.whole, m.gap.From, m.gap.To, m.gap.End} {
+	for _, n := range []uint64{m.last, m.open, m.whole, m.written, m.gap.From, m.gap.To, m.gap.End} {
 		w.U64(n)
 	}
 	w.Hash(m.gap.Chain)
@@ -104,7 +109,7 @@ func (m marks) marshal() []byte {
 
 func parseMarks(data []byte) (marks, error) {
 	r := wire.NewReader(data)
-	m := marks{last: r.U64(), open: r.U64(), whole: r.U64(), gap: apply.Gap{From: r.U64(), To: r.U64(), End: r.U64(), Chain: r.Hash()}, chain: r.Hash()}
+	m := marks{last: r.U64(), open: r.U64(), whole: r.U64(), written: r.U64(), gap: apply.Gap{From: r.U64(), To: r.U64(), End: r.U64(), Chain: r.Hash()}, chain: r.Hash()}
 	if err := r.Done(); err != nil {
 		return m, damaged(err)
 	}
@@ -113,8 +118,26 @@ func parseMarks(data []byte) (marks, error) {
 
 // Open opens the two tables, each in a directory of its own. Any policy of the log will do.
 // If stored data is bad, here or in any later call, the error is [wal.ErrDamaged].
+// If requests is lost or an older copy, it empties recent, so that every slice is fetched again.
 func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
-	o := &Origins{policy: p, repeated: map[mtc.Hash]uint64{}}
+	o, err := open(p, recent, requests)
+	if !errors.Is(err, errTorn) {
+		return o, err
+	}
+	names, err := recent.List()
+	for i := 0; i < len(names) && err == nil; i++ { // The marks go last, so a crash leaves it torn.
+		err = errors.Join(recent.Remove(names[i]), recent.Sync())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("emptying the recent slices: %w", err)
+	}
+	return open(p, recent, requests)
+}
+
+var errTorn = damaged(errors.New("the entries' requests are older than the recent slices"))
+
+func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
+	o := &Origins{policy: p, repeated: map[mtc.Hash]uint64{}, batchDone: make(chan struct{}, 1)}
 	first, err := wal.Open(recent, o.replay)
 	if err != nil {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)
@@ -127,6 +150,14 @@ func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
 	}
 	o.recent, o.requests = first, second
+	value, err := read(second, kindWritten.at(0))
+	written := wire.NewReader(value).U64() // zero if there is none
+	if err == nil && written < o.written {
+		err = errTorn
+	}
+	if o.written = written; err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
 	return o, nil
 }
 
@@ -135,7 +166,7 @@ func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 func Inspect(p *policy.Policy, recent, requests string, read func(*Origins) error) error {
 	return wal.Inspect(recent, func(first wal.FS) error {
 		return wal.Inspect(requests, func(second wal.FS) error {
-			o, err := Open(p, first, second)
+			o, err := open(p, first, second)
 			if err != nil {
 				return err
 			}
