@@ -16,6 +16,6 @@ fi
 wait "$probe"
 
 # The record does not say how many good requests the scenario allows to fail, or to be refused.
-mapfile -t bounds < <(sed -nE 's/^(failed|refused|lapses) *= *([0-9.]+|true).*/-\1=\2/p' "$scenario")
+mapfile -t bounds < <(sed -nE 's/^(failed|refused) *= *([0-9.]+).*/-\1=\2/p' "$scenario")
 "$bin/checker" "${bounds[@]}" "$record" || exit 1
 exit "$status"

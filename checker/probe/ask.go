@@ -81,10 +81,12 @@ func (a *asker) ask(ctx context.Context, sample []request) {
 }
 
 func (a *asker) note(about subject, r result) {
-	var status struct{ State string }
+	var status map[string]json.RawMessage
 	_ = json.Unmarshal(r.Status, &status) // absent beside a problem
+	delete(status, "inclusion")           // It may change with every slice.
+	r.Status, _ = json.Marshal(status)
 	now := summary{problem: r.Problem.Type, published: a.published}
-	if status.State == "included" || status.State == "rejected" {
+	if string(status["state"]) == `"included"` {
 		now = summary{settled: format.Sum(r.Status)}
 	}
 	if a.last[about] != now {

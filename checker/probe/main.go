@@ -116,7 +116,7 @@ func (p *probe) follow(in *json.Decoder, each func(*record.Line)) error {
 		if l.ID != "" { // of a request, or of an ACME order's acknowledgement
 			ids[about] = l.ID
 		}
-		if l.Type == "ack" && l.Receipt != nil && ids[about] != "" {
+		if l.Type == "ack" && l.Error == "" && ids[about] != "" {
 			p.mu.Lock()
 			p.acknowledged = append(p.acknowledged, request{about, ids[about]})
 			p.mu.Unlock()

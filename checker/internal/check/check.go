@@ -23,20 +23,19 @@ type Options struct {
 	Deadline time.Duration // from a batch's close until it is served whole
 	Failed   float64       // the share of good requests that may end without a certificate
 	Refused  float64       // the share that may be refused, beside those
-	Lapses   bool          // a good request that lapses counts as refused
 	AllowCut bool          // accept files that have no end line
 }
 
 type checker struct {
 	Options
 	*Report
-	run      *record.Line
-	policy   *format.Policy
-	liars    format.Set
-	receipts format.ReceiptVerifier
+	run    *record.Line
+	policy *format.Policy
+	liars  format.Set
 
-	// mu guards these three during the first pass, after which they are fixed.
+	// mu guards roots, and the other three during the first pass, after which they are fixed.
 	mu        sync.Mutex
+	roots     map[uint64]format.Hash    // signed, by the size of the log
 	observed  map[string][]*record.Line // the few lines about windows and faults, by type
 	sites     map[uint64][]*site        // the attempts of each
 	bySubject map[format.Hash]*site
@@ -44,6 +43,10 @@ type checker struct {
 	// What the observed lines come to; fixed before the later passes.
 	windows     map[format.Hash]*window
 	batches     map[uint64]*batch
+	slices      map[format.Hash]*slice
+	signed      reach // by any signature that counts for a certificate
+	served      reach // by the views
+	viewed      reach // not a size: how many windows each operator's own view came to
 	signers     map[head]format.Set
 	verified    map[format.Hash]int // the signer of each good signature, by the hash of it and its window
 	disabled    map[int]spans       // by operator
@@ -61,7 +64,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 		return nil, err
 	}
 	first := record.Handlers{"request": c.readRequest}
-	for _, kind := range []string{"amendment", "window", "signature", "seen", "served", "view", "fault", "list", "revocation"} {
+	for _, kind := range []string{"amendment", "window", "slice", "checkpoint", "signature", "seen", "served", "view", "fault", "list", "revocation"} {
 		first[kind] = c.keep
 	}
 	if err := record.Scan(files, first); err != nil {
@@ -69,10 +72,13 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	}
 	c.readAmendments()
 	c.readFaults()
+	c.readSlices()
 	c.poolSignatures()
 	c.checkViews(c.readViews())
 	c.findBatches()
 	c.checkOneHead()
+	c.checkSlices()
+	c.readCheckpoints()
 	c.checkDecisions()
 	c.checkChain()
 
@@ -94,8 +100,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	for _, s := range c.bySubject {
 		c.checkValidation(s)
 		c.checkOutcome(s)
-		c.checkBacking(s)
-		c.checkLapse(s)
+		c.checkNotStranded(s)
 		c.checkOrder(s)
 	}
 	for _, attempts := range c.sites {
@@ -127,7 +132,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 	}
 	return &checker{
 		Options: options, Report: newReport(run.Scenario), run: run, policy: p, liars: liars,
-		receipts: format.ReceiptVerifier{Policy: p},
+		slices: map[format.Hash]*slice{}, roots: map[uint64]format.Hash{}, signed: reach{}, served: reach{}, viewed: reach{},
 		observed: map[string][]*record.Line{}, sites: map[uint64][]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
 		verified: map[format.Hash]int{}, disabled: map[int]spans{}, faulty: map[int]spans{}, troubled: map[int]time.Time{},
@@ -168,7 +173,7 @@ func (c *checker) checkRun(files []*record.File) {
 			continue
 		}
 		good++
-		// A later attempt makes up for a refusal, and not for a receipt that came to nothing.
+		// A later attempt makes up for a refusal, and not for an acknowledgement that came to nothing.
 		broken := slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged && !s.issued() })
 		if !broken && slices.ContainsFunc(attempts, (*site).issued) {
 			continue

@@ -43,7 +43,7 @@ func (c *checker) readEntry(raw []byte, batch, index uint64) {
 }
 
 // checkEntries hashes the recorded entries up to each batch's head and, for as
-// long as it has the log from its start, up to each window's root.
+// long as it has the log from its start, up to each signed root.
 func (c *checker) checkEntries() {
 	if c.run.Every > 1 {
 		return
@@ -68,9 +68,21 @@ func (c *checker) checkEntries() {
 		for log.Size < b.Newest().Start {
 			log.Add(null)
 		}
-		if log.Add(leaves...); log.Root() != b.Root {
-			c.violate("P2/broken-chain", "the root in window %d is not that of the log's entries", n)
+		c.checkRoot(&log)
+		for _, leaf := range leaves {
+			log.Add(leaf)
+			c.checkRoot(&log)
 		}
-		c.count("roots of the whole log", 1)
+	}
+}
+
+// checkRoot tests whatever was signed for the log at its present size.
+func (c *checker) checkRoot(log *format.Tree) {
+	root, ok := c.roots[log.Size]
+	if !ok {
+		return
+	}
+	if c.count("roots of the whole log", 1); root != log.Root() {
+		c.violate("P2/broken-chain", "the root that was signed for size %d is not that of the log's entries", log.Size)
 	}
 }

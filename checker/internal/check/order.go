@@ -10,6 +10,8 @@ import (
 const (
 	// orderGrace is how long an order may take to show its outcome.
 	orderGrace = 30 * time.Second
+	// spareWait is how long a front door waits for the others once a quorum has passed a name.
+	spareWait = 2 * time.Second
 	// leastOrderLife is how long an order lasts where periods are short.
 	leastOrderLife = 2 * time.Minute
 )
@@ -19,19 +21,21 @@ func (c *checker) checkOrder(s *site) {
 	if !s.isACME() || !s.acknowledged || c.liars.Has(s.ackedBy) {
 		return
 	}
-	// An order may be valid before its door has the receipt.
-	valid := slices.ContainsFunc(s.certified, func(p placement) bool { return c.batches[p.batch].seen.Before(s.acked.Add(skew)) })
-	if s.holders == 0 && !valid && s.ackedBy == s.door && !c.lostDisk(operatorSource(s.door), s.ordered, s.acked) {
-		c.violate("P4/bad-receipt", "%v was acknowledged by its own front door, with no receipt", s)
+	// The sites' log dates the grounds for each yes.
+	if passed := c.validated(s, s.acked.Add(skew).UnixNano()); (passed | c.liars).Len() < c.policy.Quorum {
+		c.violate("P4/early-receipt", "%v was acknowledged by operator %d when only %v had checked it", s, s.ackedBy, passed)
+	}
+	if s.valid && len(s.entries()) == 0 && !c.mayBeOpen(s.due) {
+		c.violate("P4/bad-receipt", "%v was said to be valid, and has no entry", s)
 	}
 	c.checkSpare(s)
 	c.checkEnd(s)
 }
 
-// checkSpare tests that an order has one passer more than a quorum, if so many had
-// nothing wrong with them and the site was plain.
+// checkSpare tests that an order has one passer more than a quorum, or waited for one, if so
+// many had nothing wrong with them and the site was plain.
 func (c *checker) checkSpare(s *site) {
-	sound := c.policy.MembersAt(c.policy.OpenBatch(s.ordered)) & c.policy.MembersAt(s.heldIn+1) &^ c.liars
+	sound := c.policy.MembersAt(c.policy.OpenBatch(s.ordered)) & c.policy.MembersAt(s.due) &^ c.liars
 	for operator, since := range c.troubled {
 		if since.Before(s.acked.Add(settling)) {
 			sound &^= format.SetOf(operator)
@@ -42,8 +46,9 @@ func (c *checker) checkSpare(s *site) {
 	}
 	c.count("ACME orders that were owed a spare validator", 1)
 	// A liar may say that it passed without having looked.
-	if passed := c.validated(s, s.acked.Add(skew).UnixNano()); (passed | c.liars).Len() <= c.policy.Quorum {
-		c.violate("P4/no-spare", "%v was acknowledged when only %v had passed it", s, passed)
+	passed, earlier := c.validated(s, s.acked.Add(skew).UnixNano()), c.validated(s, s.acked.Add(skew-spareWait).UnixNano())
+	if (passed|c.liars).Len() <= c.policy.Quorum && (earlier|c.liars).Len() < c.policy.Quorum {
+		c.violate("P4/no-spare", "%v was acknowledged as soon as %v had passed it", s, passed)
 	}
 }
 
@@ -62,11 +67,14 @@ func (c *checker) checkEnd(s *site) {
 			c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid when its validators had signed, or had no excuse", s)
 		}
 	}
-	second := c.batches[s.heldIn+1]
-	if second == nil || s.obtained {
+	if s.invalid && s.ended.Before(c.policy.Close(first+1).Add(-skew)) {
+		c.violate("P4/outcomes-differ", "%v was invalid while a slice could still take it", s)
+	}
+	last := c.batches[s.due]
+	if last == nil || s.obtained {
 		return
 	}
-	due := c.dueFrom(second.seen, s.ended)
+	due := c.dueFrom(last.seen, s.ended)
 	if len(s.entries()) > 0 {
 		expires = later(expires, due.Add(time.Duration(lifetime+1)*c.policy.Period)) // after an outage
 		due = later(due, c.usableAt(s, expires, 0))

@@ -16,45 +16,40 @@ const outcomesKept = 7 * 24 * time.Hour
 // answers is what a site's owner was told.
 type answers struct {
 	acknowledged bool
-	refused      bool       // the client gave up on getting a receipt
-	heldIn       uint64     // the batch of its receipt or, with none, the one that was open
-	holders      format.Set // who signed the receipt
-	outcome      outcome
-	grounds      *grounds // of a rejection
+	refused      bool       // the client gave up, with no reason about its site
+	valid        bool       // its finalize said so
+	due          uint64     // the last batch that its acknowledgement allows for its first entry
+	signers      format.Set // of the slice that acknowledged it
+	ackedBy      int
+	acked        time.Time
+
+	// What honest operators said: the batch of its first entry, and which of them rejected it.
+	included   *uint64
+	rejectedBy format.Set
+	// The first certificate that an honest door gave.
+	complete  placement
+	completed time.Time
 
 	// How a client ended that may ask anyone: with a certificate, or believing in a rejection.
 	obtained, gaveUp bool
 	ended            time.Time // when it stopped waiting
 	invalid          bool      // its ACME order was
 
-	// Who gave the acknowledgement, and when.
-	ackedBy int
-	acked   time.Time
-
-	// With no receipt: when an honest door first said that it was being checked, and whether one said that it had lapsed.
-	checking time.Time
-	lapsed   bool
-
-	// The most windows that an operator had published before it answered so.
-	pendingAfter, unknownAfter uint64
-	unknownTo                  format.Set
-}
-
-type outcome struct {
-	State string // empty until there is one
-	Batch uint64
+	// The most windows that an operator had published before it said that it was pending or rejected, or unknown.
+	outsideAfter, unknownAfter uint64
+	unknownTo                  format.Set // after its acknowledgement
 }
 
 // grounds are the operators that a status credits with each kind of verdict.
 // A no that blames is one that faults the site or the request, and not the operator itself.
-type grounds struct{ yes, no, finalNo, blames format.Set }
+type grounds struct{ yes, no, blames format.Set }
 
 func (c *checker) readObtained(s *site, l *record.Line) {
 	s.gaveUp = s.gaveUp || l.Rejected
 	s.ended, s.invalid = l.Time, strings.Contains(l.Error, "the order is invalid")
 	if l.Certificate != nil {
 		s.obtained = true
-		c.readCertificate(s, l.Certificate)
+		c.readCertificate(s, l.Certificate, l.Time, c.liars == 0 || s.valid)
 	}
 }
 
@@ -63,39 +58,45 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 	case c.liars.Has(l.Operator) || !s.hasID():
 	case l.Error == "unknownRequest":
 		s.unknownAfter = max(s.unknownAfter, l.Published)
-		s.unknownTo |= format.SetOf(l.Operator)
-	case l.Error == "expired" && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
+		if l.Time.After(s.acked) {
+			s.unknownTo |= format.SetOf(l.Operator)
+		}
+	case l.Error == "expired" && s.acknowledged && l.Time.After(s.acked) && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
 		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
 	case status == nil:
 		c.count("statuses that an operator would not give", 1)
 	case status.ID != s.id.String():
 		c.violate("P4/outcomes-differ", "%v: operator %d answers about the request %q", s, l.Operator, status.ID)
-	case status.State == "pending":
-		s.pendingAfter = max(s.pendingAfter, l.Published)
+	case status.State == "included":
+		c.readIncluded(s, l)
 	default:
-		c.readOutcome(s, l.Operator, status)
+		s.outsideAfter = max(s.outsideAfter, l.Published)
+		g, explained := groundsOf(status)
+		if s.saidYes |= g.yes; status.State == "pending" {
+			return
+		}
+		if status.State != "rejected" || !explained {
+			c.violate("P4/no-reason", "%v: operator %d says %q, and not why", s, l.Operator, status.State)
+		}
+		c.checkRejection(s, l, g)
 	}
 }
 
-func (c *checker) readOutcome(s *site, operator int, status *record.Status) {
-	got := outcome{status.State, status.Batch}
-	if s.outcome != (outcome{}) && s.outcome != got {
-		c.violate("P4/outcomes-differ", "%v: operator %d says %v, and another answer was %v", s, operator, got, s.outcome)
+func (c *checker) readIncluded(s *site, l *record.Line) {
+	if s.included != nil && *s.included != l.Status.Batch {
+		c.violate("P4/outcomes-differ", "%v: operator %d says that it is in batch %d, and another answer was %d", s, l.Operator, l.Status.Batch, *s.included)
 	}
-	s.outcome = got
-	g, explained := groundsOf(status)
-	s.saidYes |= g.yes
-	if got.State != "included" && (got.State != "rejected" || !explained) {
-		c.violate("P4/no-reason", "%v: operator %d says %q, and not why", s, operator, got.State)
+	s.included = new(l.Status.Batch)
+	for _, e := range l.Status.Entries {
+		s.told.add(placementOf(e))
 	}
-	if got.State == "rejected" {
-		c.checkRejection(s, operator, g)
+	if l.Inclusion != nil {
+		if err := c.readInclusion(s, l); err != nil {
+			c.violate("P4/bad-receipt", "%v, from operator %d: %v", s, l.Operator, err)
+		}
 	}
-	for _, e := range status.Entries {
-		s.told.add(placement{e.Batch, e.Index, format.SetOf(e.Validators...)})
-	}
-	if status.Certificate != nil {
-		c.readCertificate(s, status.Certificate)
+	if l.Status.Certificate != nil {
+		c.readCertificate(s, l.Status.Certificate, l.Time, true)
 	}
 }
 
@@ -108,10 +109,7 @@ func groundsOf(status *record.Status) (g grounds, explained bool) {
 			g.yes |= by
 			continue
 		}
-		if g.no |= by; v.Final {
-			g.finalNo |= by
-		}
-		if v.Problem != "serverInternal" {
+		if g.no |= by; v.Problem != "serverInternal" {
 			g.blames |= by
 		}
 		explained = explained && v.Problem != ""
@@ -119,18 +117,25 @@ func groundsOf(status *record.Status) (g grounds, explained bool) {
 	return g, explained
 }
 
-func (c *checker) checkRejection(s *site, operator int, g grounds) {
+// checkRejection tests that a front door gave up only on a request that a quorum could not pass.
+func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
+	s.rejectedBy |= format.SetOf(l.Operator)
 	if g.yes.Len() >= c.policy.Quorum {
-		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, g.yes)
+		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, l.Operator, g.yes)
 	}
-	// No cut before batch t can have the request, so batch t is a first chance.
-	if s.outcome.Batch == s.id.FirstBatch() && !c.someHonest(g.finalNo) {
-		c.violate("P4/no-reason", "%v was rejected at its first chance, with final noes from only %v", s, g.finalNo)
+	// A liar may withhold its no, and a fault may keep one from the door.
+	unsure := c.policy.MembersAt(c.policy.OpenBatch(l.Time)) &^ c.faultless(s.sent, l.Time)
+	if g.blames&^c.liars == 0 || !c.someHonest(g.blames|unsure) {
+		c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
 	}
-	if s.grounds != nil && *s.grounds != g {
-		c.violate("P4/outcomes-differ", "%v: operator %d gives the verdicts as %v, and another answer was %v", s, operator, g, *s.grounds)
+	if s.expect == "issued" {
+		c.violate("P4/good-rejected", "%v was rejected by operator %d, with noes from %v", s, l.Operator, g.no)
 	}
-	s.grounds = &g
+}
+
+// someHonest reports whether a set has more operators than may be faulty.
+func (c *checker) someHonest(set format.Set) bool {
+	return set.Len() > len(c.policy.Operators)-c.policy.Quorum
 }
 
 // checkOutcome tests P4, and that what the owner was told is what the log has.
@@ -138,64 +143,62 @@ func (c *checker) checkOutcome(s *site) {
 	entries := s.entries()
 	slices.SortFunc(entries, func(a, b placement) int { return cmp.Compare(a.index, b.index) })
 	entries = slices.Compact(entries)
-	c.checkAgainstLog(s, entries)
-	if s.gaveUp && len(entries) > 0 {
-		c.violate("P4/outcomes-differ", "%v is in the log, but its owner was led to believe that it was rejected", s)
+	if s.rejectedBy != 0 {
+		c.count("requests rejected", 1)
 	}
-	settled := s.outcome.State != ""
-	if settled {
-		c.count("requests "+s.outcome.State, 1)
-	}
-	good := s.expect == "issued"
-	if s.acknowledged && !settled && c.owesOutcome(s, s.heldIn) {
-		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
-	}
-	if settled && (c.batches[s.outcome.Batch] == nil || s.pendingAfter > s.outcome.Batch) {
-		c.violate("P4/outcomes-differ", "%v is %v, but that batch is unpublished, or it was pending after it", s, s.outcome)
-	}
-	if !s.acknowledged {
+	if len(entries) == 0 {
+		c.checkLeftOut(s)
 		return
 	}
-	if good && s.outcome.State == "rejected" {
-		c.violate("P4/good-rejected", "%v was acknowledged for batch %d, and rejected", s, s.heldIn)
+	c.count("requests included", 1)
+	c.checkAgainstLog(s, entries)
+	first := entries[0].batch
+	if s.gaveUp {
+		c.violate("P4/outcomes-differ", "%v is in the log, but its owner was led to believe that it was rejected", s)
 	}
-	if s.outcome.Batch > s.heldIn+1 || s.pendingAfter > s.heldIn+1 {
-		c.violate("P4/unsettled", "%v was acknowledged for batch %d, and has no outcome by the next", s, s.heldIn)
+	if s.included != nil && *s.included != first || s.outsideAfter > first {
+		c.violate("P4/outcomes-differ", "%v is in batch %d, but an operator named another, or had published it and said that it was not included", s, first)
 	}
-	if s.unknownAfter > s.heldIn || s.unknownTo&s.holders != 0 {
-		c.violate("P4/forgotten", "%v has a receipt from %v for batch %d, and was unknown to %v", s, s.holders, s.heldIn, s.unknownTo)
+	if s.acknowledged && (first > s.due || s.included == nil && !c.mayBeOpen(first)) {
+		c.violate("P4/unsettled", "%v was due by batch %d, and no operator said that it was included by then", s, s.due)
+	}
+	if s.unknownAfter > first || s.unknownTo&s.signers != 0 {
+		c.violate("P4/forgotten", "%v is in batch %d, signed by %v, and was unknown to %v", s, first, s.signers, s.unknownTo)
 	}
 }
 
-// owesOutcome reports whether the run must have settled a request that was held in a batch.
-// A bad one may need the second chance that a run which stops at its last close leaves out.
-func (c *checker) owesOutcome(s *site, heldIn uint64) bool {
-	return s.expect == "issued" || !c.run.Stops || heldIn+1 < c.run.FirstBatch+c.run.Batches
+// checkLeftOut tests a request that has no entry. Only an ACME order can end so after its acknowledgement.
+func (c *checker) checkLeftOut(s *site) {
+	switch {
+	case s.included != nil:
+		c.violate("P4/outcomes-differ", "%v is said to be included, and has no entry", s)
+	case !s.acknowledged:
+	case s.expect == "issued" && s.invalid:
+		c.violate("P4/good-rejected", "%v was acknowledged, and its order became invalid", s)
+	case !s.invalid && (s.expect == "issued" || !c.mayBeOpen(s.due)):
+		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
+	}
 }
+
+// entriesForADoor is how many one front door can get for a request.
+const entriesForADoor = 3
 
 // checkAgainstLog takes all of a site's entries, from any source, in log order.
 func (c *checker) checkAgainstLog(s *site, entries placements) {
 	for _, p := range entries {
-		if b := c.batches[p.batch]; b == nil || b.whole && !slices.Contains(s.logged, p) {
+		if b := c.batches[p.batch]; b == nil && !c.mayBeOpen(p.batch) || b != nil && b.whole && !slices.Contains(s.logged, p) {
 			c.violate("P5/not-in-log", "%v: the log does not have its entry at index %d", s, p.index)
 		}
-	}
-	want := outcome{"rejected", s.outcome.Batch}
-	if len(entries) > 0 {
-		want = outcome{"included", entries[0].batch}
-	}
-	if s.outcome.State != "" && s.outcome != want {
-		c.violate("P4/outcomes-differ", "%v is said to be %v, but by its entries it is %v", s, s.outcome, want)
-	}
-	for i := 1; i < len(entries); i++ {
-		late := s.hasID() && entries[i].batch > s.id.FirstBatch()+c.policy.Lifetime(s.id.FirstBatch())+2
-		if late || entries[i].batch == entries[i-1].batch || entries[i].validators&^entries[i-1].validators == 0 {
-			c.violate("P4/entered-twice", "%v has entries %v", s, entries)
+		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch > t+c.policy.Lifetime(t)) {
+			c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
 		}
 	}
-	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch > t+c.policy.Lifetime(t)) {
-		c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, want.Batch)
+	// A yes counts only in its own batch, and those who know of a complete entry say no.
+	needless := !s.completed.IsZero() && entries[len(entries)-1].batch > c.policy.OpenBatch(s.completed.Add(skew))
+	if needless || len(entries) > entriesForADoor*c.policy.Highest() {
+		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}
+	c.count("further entries of a request", len(entries)-1)
 }
 
 // checkOneKey tests that no ACME order is behind the entries of two keys.

@@ -21,13 +21,16 @@ func (c *checker) checkRevocations() {
 			continue
 		}
 		if len(l.Held) == 0 {
-			c.violate("P4/not-revoked", "a revocation by %s (site %d) never got a receipt", l.By, l.Site)
+			c.violate("P4/not-revoked", "a revocation by %s (site %d) was never acknowledged", l.By, l.Site)
 			continue
 		}
-		c.count("revocations with a receipt", 1)
-		due := slices.Min(l.Held) + 1
-		if l.By == "operators" { // Each part of a decision has a receipt of its own.
-			due = slices.Max(l.Held) + 1
+		c.count("acknowledged revocations", 1)
+		due := slices.Min(l.Held)
+		if l.By == "operators" { // Each part of a decision is acknowledged by itself.
+			due = slices.Max(l.Held)
+		}
+		if c.mayBeOpen(due) {
+			continue
 		}
 		if _, ok := upTo[due]; !ok {
 			early := maps.Clone(lists)
@@ -84,7 +87,7 @@ func (c *checker) readLists() map[uint64]format.Revocations {
 }
 
 // readRevocation returns what a revocation lets the operators list, and the part
-// of that which its receipt obliges them to.
+// of that which its acknowledgement obliges them to.
 func (c *checker) readRevocation(l *record.Line) (asked, owed format.Revocations) {
 	if l.By == "operators" {
 		list, err := format.ParseRevocations(l.Raw)

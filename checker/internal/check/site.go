@@ -19,7 +19,8 @@ type site struct {
 	class          string
 	expect, method string
 	names          []string
-	subject        format.Hash // of its key and names
+	entry          format.Entry // with only its key and names
+	subject        format.Hash  // of those
 	keyHash        format.Hash
 	id             format.ID // zero for an ACME order that was not acknowledged, as is order
 	order          format.Hash
@@ -37,9 +38,10 @@ type site struct {
 	forbidden format.Set // operators that CAA told not to issue
 	saidYes   format.Set // operators that a status credits with a yes
 
-	logged    placements // its entries in the log
-	certified placements // those of its certificates that verify
-	told      placements // those that a status named
+	logged    placements              // its entries in the log
+	certified placements              // those of its certificates that verify
+	told      placements              // those that a status named
+	signed    map[placement]time.Time // when each was first shown with a quorum's signatures
 
 	answers
 }
@@ -54,6 +56,19 @@ func (s *site) hasID() bool { return s.id != format.ID{} }
 type placement struct {
 	batch, index uint64
 	validators   format.Set
+}
+
+func placementOf(p format.Place) placement {
+	return placement{p.Batch, p.Index, format.SetOf(p.Validators...)}
+}
+
+func (s *site) noteSigned(p placement, at time.Time) {
+	if s.signed == nil {
+		s.signed = map[placement]time.Time{}
+	}
+	if first, ok := s.signed[p]; !ok || at.Before(first) {
+		s.signed[p] = at
+	}
 }
 
 type placements []placement
@@ -73,13 +88,14 @@ func (c *checker) readRequest(l *record.Line) {
 		c.violate("record/inconsistent", "site %d has no names, or no account key", l.Site)
 		return
 	}
+	entry := format.EntryFor(l.Key, l.Names)
 	s := &site{
 		number: l.Site, attempt: l.Attempt, class: l.Class, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
-		subject: format.Subject(l.Key, l.Names), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
+		entry: *entry, subject: entry.Subject(), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
 	}
 	if !s.isACME() {
 		r, err := c.policy.ParseRequest(l.Raw)
-		if err != nil || r.ID.String() != l.ID || format.Subject(r.Key, r.Names) != s.subject || !bytes.Equal(r.Account, l.Account) {
+		if err != nil || r.ID.String() != l.ID || format.EntryFor(r.Key, r.Names).Subject() != s.subject || !bytes.Equal(r.Account, l.Account) {
 			c.violate("record/inconsistent", "%v: the request's bytes are not what its line says", s)
 		}
 		s.id, s.order = r.ID, r.Order

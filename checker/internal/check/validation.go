@@ -1,8 +1,6 @@
 package check
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -65,44 +63,14 @@ func (c *checker) readCAA(s *site, l *record.Line) {
 	}
 }
 
-// readCertificate verifies a certificate as a relying party would that had
-// every signature in the record.
-func (c *checker) readCertificate(s *site, raw []byte) {
-	cert, err := c.policy.ParseCertificate(raw)
-	if err == nil {
-		err = c.verify(s, cert)
-	}
-	if err != nil {
-		c.violate("P1/bad-certificate", "%v: %v", s, err)
-		return
-	}
-	c.count("certificates", 1)
-	c.batches[cert.Batch].certified.Store(true)
-	s.certified.add(placement{cert.Batch, cert.Index, cert.Validators})
-}
-
-func (c *checker) verify(s *site, cert *format.Certificate) error {
-	if cert.Subject() != s.subject {
-		return errors.New("the certificate has another key or other names")
-	}
-	if cert.Standalone() {
-		return errors.New("the certificate is not in the compact form")
-	}
-	if b := c.batches[cert.Batch]; b == nil || b.Newest() != cert.Proves || b.Dense(cert.Batch) != cert.Dense {
-		return fmt.Errorf("the proof does not lead to a signed head of batch %d", cert.Batch)
-	}
-	if signers := c.signers[head{cert.Batch, cert.Proves}]; (signers & cert.Validators).Len() < c.policy.Quorum {
-		return fmt.Errorf("validators %v and signers %v do not share a quorum", cert.Validators, signers)
-	}
-	return nil
-}
-
 // checkValidation tests P1 against the site's own log. It asks more than five
 // signers that were shown the right answer: every honest validator must have been.
 func (c *checker) checkValidation(s *site) {
-	for _, p := range slices.Concat(s.logged, s.certified) {
-		signed := c.batches[p.batch].seen.Add(skew).UnixNano()
-		if unshown := p.validators &^ c.liars &^ c.validated(s, signed); unshown != 0 {
+	for _, p := range s.logged {
+		s.noteSigned(p, c.batches[p.batch].seen)
+	}
+	for p, signed := range s.signed {
+		if unshown := p.validators &^ c.liars &^ c.validated(s, signed.Add(skew).UnixNano()); unshown != 0 {
 			c.violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, unshown)
 			return
 		}

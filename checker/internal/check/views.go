@@ -1,6 +1,8 @@
 package check
 
 import (
+	"fmt"
+
 	"github.com/lantern-trust/lantern/checker/internal/format"
 	"github.com/lantern-trust/lantern/checker/internal/record"
 )
@@ -8,8 +10,8 @@ import (
 // A view is what one source told relying parties at one time.
 type view struct {
 	*record.Line
-	newest  *window
-	signers map[head]format.Set
+	newest *window
+	reach  reach // within the newest window
 }
 
 // readViews verifies the views that the probe fetched, and adds their windows
@@ -21,14 +23,24 @@ func (c *checker) readViews() (views []view) {
 			c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
 			continue
 		}
-		v := view{Line: l, signers: map[head]format.Set{}}
+		v := view{Line: l, reach: reach{}}
 		for _, s := range signed {
-			signers := c.readSigned(l, s)
-			for i, b := range s.Batches {
-				v.signers[head{s.Oldest() + uint64(i), b}] |= signers
+			v.reach.raise(c.readSigned(l, s), s.Size)
+			sizes, err := c.policy.SignedSizes(s)
+			if err != nil {
+				c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+			}
+			for operator, size := range sizes {
+				for _, r := range []reach{v.reach, c.served, c.signed} {
+					r.raise(format.SetOf(operator), min(size, signed[0].Size))
+				}
 			}
 		}
 		v.newest = c.windows[signed[0].Hash]
+		var operator int
+		if _, err := fmt.Sscanf(l.Source, "operator-%d", &operator); err == nil {
+			c.viewed.raise(format.SetOf(operator), v.newest.Number+1)
+		}
 		views = append(views, v)
 	}
 	c.count("views", len(views))
@@ -65,9 +77,9 @@ func (c *checker) checkViews(views []view) {
 			c.violate("P3/withdrawn", "%s went back from window %d to %d", v.Source, before.newest.Number, v.newest.Number)
 			continue
 		}
-		for h, signers := range before.signers {
-			if lost := signers &^ v.signers[h]; lost != 0 && h.number >= v.newest.Oldest() {
-				c.violate("P3/withdrawn", "%s no longer shows that operators %v signed batch %d", v.Source, lost, h.number)
+		for operator, size := range before.reach {
+			if v.reach[operator] < size && size > v.newest.Batches[0].Start {
+				c.violate("P3/withdrawn", "%s no longer shows that operator %d signed the log of size %d", v.Source, operator, size)
 				break
 			}
 		}

@@ -66,7 +66,9 @@ func (c *checker) poolSignatures() {
 		}
 	}
 	for _, l := range c.inOrder("signature") {
-		if w := c.windows[l.Window]; w == nil {
+		if l.Slice != (format.Hash{}) {
+			c.readSliceSignature(l)
+		} else if w := c.windows[l.Window]; w == nil {
 			c.violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
 		} else if _, err := c.addSignature(w, l.Raw, l.Time); err != nil {
 			c.violate("record/inconsistent", "from %s: %v", l.Source, err)
@@ -180,9 +182,15 @@ func (c *checker) checkChain() {
 			c.violate("P2/broken-chain", "window %d does not extend window %d", n, n-1)
 		}
 	}
-	if end := c.run.FirstBatch + c.run.Batches; next < end {
+	if end := c.run.FirstBatch + c.run.Batches; next < end && !c.mayBeOpen(next) {
 		c.violate("P3/gap", "batches %d to %d were never published", next, end-1)
 	}
+}
+
+// mayBeOpen reports whether a batch has no window because the run did not wait for it.
+func (c *checker) mayBeOpen(n uint64) bool {
+	end := c.run.FirstBatch + c.run.Batches
+	return c.batches[n] == nil && (c.run.Open && n+1 >= end || c.run.Stops && n >= end)
 }
 
 func extends(w, before *format.Window) bool {

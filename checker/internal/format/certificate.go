@@ -71,8 +71,8 @@ func (c *Certificate) follow(proof []byte, listLength uint64, leaf Hash) (err er
 // validators returns those that c names and that are in force for its batch.
 func (p *Policy) validators(c *Certificate) Set { return c.Validators & p.MembersAt(c.Batch) }
 
-// checkStandalone tests that a quorum of c's validators have signed the subtree that it leads to.
-func (p *Policy) checkStandalone(c *Certificate) error {
+// CheckStandalone tests that a quorum of c's validators have signed the subtree that it leads to.
+func (p *Policy) CheckStandalone(c *Certificate) error {
 	if c.Dense && c.Proves.Start != 0 {
 		return errors.New("the certificate's range is not the whole log")
 	}

@@ -16,24 +16,24 @@ func (s *Slice) Conflicts(other *Slice) bool {
 	if a.closes {
 		next++
 	}
-	return b.Batch < next || b.Batch-next > between || b.time.Before(a.time) ||
+	return b.Batch < next || b.Batch-next > between || b.Time.Before(a.Time) ||
 		b.Size < a.Size || b.Size == a.Size && b.Root != a.Root || b.Batch > a.Batch && b.Size < denseStart(a.Size) ||
 		between == 0 && b.previous != a.Hash
 }
 
-// conflictsWithSlice reports whether no one log has both w and s.
-func (w *Window) conflictsWithSlice(s *Slice) bool {
+// ConflictsWithSlice reports whether no one log has both w and s.
+func (w *Window) ConflictsWithSlice(s *Slice) bool {
 	switch {
 	case s.Batch <= w.Number && !w.Dense(s.Batch):
 		return true
-	case w.closing == nil:
+	case w.Closing == nil:
 		return s.Size < denseStart(w.Size) || s.Number == 1 && s.Batch == w.Number+1 && s.previous != w.Hash
 	case w.lists(s.Batch):
 		if b := w.row(s.Batch); s.Size < b.Start || s.Size > b.End || s.closes && s.Size != b.End {
 			return true
 		}
 	}
-	return w.closing.Conflicts(s)
+	return w.Closing.Conflicts(s)
 }
 
 // conflicts reports whether no one log has both windows.
@@ -53,5 +53,5 @@ func (w *Window) conflicts(other *Window) bool {
 	next := a.Number + 1 // a knows of no boundary from here on
 	return min(a.Boundary, next) != min(b.Boundary, next) || min(a.boundary3, next) != min(b.boundary3, next) ||
 		b.Number == next && b.Previous != a.Hash || b.Size < a.Size || b.Size == a.Size && b.Root != a.Root ||
-		b.closing != nil && a.conflictsWithSlice(b.closing)
+		b.Closing != nil && a.ConflictsWithSlice(b.Closing)
 }

@@ -22,8 +22,8 @@ func (b row) subtrees() (left, right Batch) {
 	return Batch{start, mid, b.left}, Batch{mid, b.End, b.right}
 }
 
-// subtreeOf returns what the compact form of the entry at index leads to, in batch n.
-func (w *Window) subtreeOf(n, index uint64) Batch {
+// SubtreeOf returns what the compact form of the entry at index leads to, in batch n.
+func (w *Window) SubtreeOf(n, index uint64) Batch {
 	if !w.Dense(n) {
 		return w.row(n).Batch
 	}

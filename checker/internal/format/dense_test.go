@@ -52,15 +52,15 @@ func TestEachConflictOfASliceWithAWindow(t *testing.T) {
 		change func(*Slice)
 	}{
 		"a closed batch":         {before, func(s *Slice) { s.Batch-- }},
-		"too many closes":        {before, func(s *Slice) { s.Batch += s.Number - before.closing.Number }},
-		"an earlier time":        {before, func(s *Slice) { s.time = before.closing.time.Add(-time.Millisecond) }},
+		"too many closes":        {before, func(s *Slice) { s.Batch += s.Number - before.Closing.Number }},
+		"an earlier time":        {before, func(s *Slice) { s.Time = before.Closing.Time.Add(-time.Millisecond) }},
 		"no room for nulls":      {before, func(s *Slice) { s.Size = denseStart(before.Size) - 1 }},
-		"another head before it": {before, func(s *Slice) { s.Number, s.previous = before.closing.Number+1, Hash{1} }},
+		"another head before it": {before, func(s *Slice) { s.Number, s.previous = before.Closing.Number+1, Hash{1} }},
 		"before its batch":       {closed, func(s *Slice) { s.Size = closed.Newest().Start - 1 }},
 		"another root":           {closed, func(s *Slice) { s.Size, s.Root = closed.Size, Hash{1} }},
 	} {
 		s := *good
-		if c.change(&s); c.with.conflictsWithSlice(good) || !c.with.conflictsWithSlice(&s) {
+		if c.change(&s); c.with.ConflictsWithSlice(good) || !c.with.ConflictsWithSlice(&s) {
 			t.Errorf("%s is not what makes a conflict", name)
 		}
 	}

@@ -52,11 +52,11 @@ func (e *Entry) Subject() Hash {
 	return Sum(e.keyAlgorithm, e.keyHash[:], vector(4, strings.Join(e.Names, "\x00")), be(4, uint64(len(e.Names))))
 }
 
-// Subject returns the [Entry.Subject] of an entry for this key and these names.
-func Subject(key []byte, names []string) Hash {
-	e := Entry{Names: names}
+// EntryFor returns an entry that has only this key and these names.
+func EntryFor(key []byte, names []string) *Entry {
+	e := &Entry{Names: names}
 	e.setKey(key)
-	return e.Subject()
+	return e
 }
 
 func (e *Entry) setKey(key []byte) {

@@ -71,7 +71,8 @@ func FuzzParsers(f *testing.F) {
 		_, _ = p.ParseRequest(raw)
 		_, _ = p.ParseCertificate(raw)
 		_, _, _ = p.VerifySignature(&Window{}, raw)
-		_, _ = (&ReceiptVerifier{Policy: p}).verifyHold(raw, 0, Hash{})
+		_, _ = p.ParseSlice(raw)
+		_, _ = p.VerifySlice(raw)
 		if e, err := p.ParseEntry(raw); err == nil && (len(e.Names) == 0 || e.Validators.Has(0)) {
 			t.Errorf("accepted %+v", e)
 		}
@@ -94,14 +95,13 @@ func seed(f *testing.F) (p *Policy) {
 			Policy           string
 			Raw, Certificate []byte
 			Entries          [][]byte
-			Receipt          Receipt
 		}
 		check(in.Decode(&l))
 		if l.Policy != "" {
 			p, err = ParsePolicy(l.Policy)
 			check(err)
 		}
-		for _, raw := range append(append(l.Entries, l.Receipt.Holds...), l.Raw, l.Certificate, []byte(l.Policy)) {
+		for _, raw := range append(l.Entries, l.Raw, l.Certificate, []byte(l.Policy)) {
 			if len(raw) > 0 {
 				f.Add(raw)
 			}

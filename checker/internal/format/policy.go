@@ -182,6 +182,9 @@ func relativeOID(id string) ([]byte, error) {
 	return contents[1:], err
 }
 
+// Instant reports whether relying parties trust the slices of batch n.
+func (p *Policy) Instant(n uint64) bool { return p.at(n).instant }
+
 // Close returns the time at which batch n closes.
 func (p *Policy) Close(n uint64) time.Time { return p.Start.Add(time.Duration(n+1) * p.Period) }
 

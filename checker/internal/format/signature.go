@@ -30,8 +30,8 @@ type statement struct {
 func (p *Policy) windowMessage(w *Window) []byte { return p.windowStatement(w).message }
 
 func (p *Policy) windowStatement(w *Window) statement {
-	if w.closing != nil {
-		return p.sliceStatement(w.closing)
+	if w.Closing != nil {
+		return p.sliceStatement(w.Closing)
 	}
 	s := statement{w.Number, p.message("window signature", be(8, w.Number), w.Hash[:]), []Batch{{0, w.Size, w.Root}}}
 	if w.signsSubtree() {

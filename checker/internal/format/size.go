@@ -23,6 +23,18 @@ func (r *reader) signedSizes() (sizes []signedSize) {
 	return sizes
 }
 
+// SignedSizes verifies those that a window carries, and returns them by operator.
+func (p *Policy) SignedSizes(w SignedWindow) (map[int]uint64, error) {
+	sizes := map[int]uint64{}
+	for _, s := range w.sizes {
+		if err := p.verifySize(w.Window, s); err != nil {
+			return nil, err
+		}
+		sizes[s.operator] = s.log.End
+	}
+	return sizes, nil
+}
+
 // verifySize checks that s is valid for the window that carries it.
 func (p *Policy) verifySize(w *Window, s signedSize) error {
 	batch := w.Number + 1

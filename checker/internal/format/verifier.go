@@ -121,7 +121,7 @@ func (v *Verifier) VerifySlices(signed ...[]byte) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(seen, s.Conflicts) || len(v.windows) > 0 && v.windows[0].conflictsWithSlice(s) {
+		if slices.ContainsFunc(seen, s.Conflicts) || len(v.windows) > 0 && v.windows[0].ConflictsWithSlice(s) {
 			return fmt.Errorf("%w: slice %d", ErrConflict, s.Number)
 		}
 		seen = append(seen, s)
@@ -186,13 +186,13 @@ func (v *Verifier) checkUnlisted(c *Certificate) error {
 	if len(v.windows) > 0 && v.windows[0].Dense(c.Batch) && (!c.Dense || c.Index < denseStart(v.windows[0].Size)) {
 		return errors.New("the certificate has no place after the newest window")
 	}
-	return v.policy.checkStandalone(c)
+	return v.policy.CheckStandalone(c)
 }
 
 // checkListed judges a certificate that has not expired, of a batch that the view has reached.
 func (v *Verifier) checkListed(c *Certificate) error {
 	p, w := v.policy, v.windows[0]
-	b, subtree := w.row(c.Batch), w.subtreeOf(c.Batch, c.Index)
+	b, subtree := w.row(c.Batch), w.SubtreeOf(c.Batch, c.Index)
 	sameRange := c.Proves.Start == subtree.Start && c.Proves.End == subtree.End
 	switch {
 	case c.Dense != w.Dense(c.Batch) || c.Index < b.Start || c.Index >= b.End || p.validators(c).Len() < p.Quorum:
@@ -208,7 +208,7 @@ func (v *Verifier) checkListed(c *Certificate) error {
 	if !closing && !p.at(c.Batch).instant {
 		return errors.New("the certificate rests on a slice, and its batch is not instant")
 	}
-	return p.checkStandalone(c)
+	return p.CheckStandalone(c)
 }
 
 // signers returns those who have signed a head that has c's entry. No two windows that v holds differ on a row.

@@ -48,7 +48,7 @@ func (p *Policy) parseView(raw []byte) (view []SignedWindow, lists map[Hash]Revo
 	sized, records := r.viewHeader()
 	view, lists, err = p.readWindows(r, sized, func() *Window { return nil })
 	most := len(p.Operators) + len(records)*(len(p.Operators)-p.Quorum)
-	if err == nil && (len(view) == 0 || len(view) > 2*most || len(view) > most && view[0].closing == nil) {
+	if err == nil && (len(view) == 0 || len(view) > 2*most || len(view) > most && view[0].Closing == nil) {
 		err = errors.New("the view has no window, or too many")
 	}
 	return view, lists, err

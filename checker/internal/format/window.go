@@ -26,12 +26,12 @@ type Window struct {
 	// Boundary is the first batch after format 1. In a window of format 1 it is
 	// above every batch.
 	Boundary uint64
+	Closing  *Slice // in format 3
 
 	named
 	version   uint64
 	boundary3 uint64  // the first batch in format 3, or above every batch
 	covers    []cover // one for each batch
-	closing   *Slice  // in format 3
 }
 
 // A row is all that a window says of a batch. What its format lacks is zero.
@@ -66,7 +66,7 @@ func (w *Window) SignatureSize() uint64 {
 }
 
 func (w *Window) signsSubtree() bool {
-	return w.closing != nil || w.Number >= w.Boundary && len(w.Batches) > 0 && w.Newest().End > w.Newest().Start
+	return w.Closing != nil || w.Number >= w.Boundary && len(w.Batches) > 0 && w.Newest().End > w.Newest().Start
 }
 
 // Follows reports whether w keeps the boundary and the revocations of the window before it.
@@ -112,10 +112,10 @@ func (p *Policy) parseWindow(raw []byte, base *Window) (*Window, error) {
 		return nil, fmt.Errorf("the list of window %d is malformed", w.Number)
 	}
 	w.Hash = Sum(p.message("window", whole))
-	if w.closing != nil {
+	if w.Closing != nil {
 		rest := Sum(p.message("window rest", whole[1+sliceFields:]))
 		w.Hash = Sum(p.message("slice", []byte{0x14}, whole[1:1+sliceFields], rest[:]))
-		w.closing.Hash = w.Hash
+		w.Closing.Hash = w.Hash
 	}
 	return w, w.checkLayout()
 }
@@ -126,7 +126,7 @@ func (p *Policy) readWindowFields(r *reader) *Window {
 	if w.version == 0x13 {
 		s := p.readSliceFields(r)
 		s.closes = true
-		w.closing, w.Number, w.Size, w.Root, w.named = s, s.Batch, s.Size, s.Root, s.named
+		w.Closing, w.Number, w.Size, w.Root, w.named = s, s.Batch, s.Size, s.Root, s.named
 		w.Previous, w.Boundary, w.boundary3 = r.hash(), r.uint(8), r.uint(8)
 		r.require(p.timely(s) && w.Boundary <= w.boundary3 && w.boundary3 <= w.Number && s.Number > w.Number-w.boundary3)
 		return w

@@ -19,6 +19,7 @@ type Line struct {
 	FirstBatch uint64 `json:"first_batch"`
 	Batches    uint64
 	Stops      bool
+	Open       bool
 	Every      int
 	Liars      []int
 	Mirrors    []string
@@ -41,14 +42,12 @@ type Line struct {
 	Order       string
 	Rejected    bool
 	Raw         []byte
-	Receipt     *format.Receipt
+	State       string
+	Inclusion   *Inclusion
 	Published   uint64
 	Status      *Status
 	Certificate []byte
 	Error       string
-	Checking    time.Time
-	CheckingAt  int `json:"checking_at"`
-	Lapsed      []int
 
 	// Revocations.
 	By   string
@@ -65,6 +64,7 @@ type Line struct {
 	// Observers.
 	Source  string
 	Window  format.Hash
+	Slice   format.Hash
 	Number  uint64
 	Signers []int
 	Batch   uint64
@@ -73,6 +73,14 @@ type Line struct {
 	Root    format.Hash
 	Index   uint64
 	Entries [][]byte
+}
+
+// An Inclusion says that a signed slice has a request's entry.
+type Inclusion struct {
+	Entry   format.Place
+	Path    []format.Hash
+	Slice   format.Hash
+	Signers []int
 }
 
 // A Status is an operator's answer about a request.
@@ -86,9 +94,6 @@ type Status struct {
 		Yes, Final bool
 		Problem    string
 	}
-	Entries []struct {
-		Batch, Index uint64
-		Validators   []int
-	}
+	Entries     []format.Place
 	Certificate []byte
 }
