@@ -31,6 +31,10 @@ func (c *checker) readAck(s *site, l *record.Line) {
 		c.count("ACME orders whose finalize said "+l.State, 1)
 		return
 	}
+	if l.Inclusion == nil && l.Certificate != nil { // Its batch has closed.
+		c.readCertificate(s, l.Certificate, l.Time, !c.liars.Has(l.Operator))
+		return
+	}
 	if err := c.readInclusion(s, l); err != nil {
 		c.violate("P4/bad-receipt", "%v: %v", s, err)
 		return
