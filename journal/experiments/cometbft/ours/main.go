@@ -1,6 +1,5 @@
-// Command ours is a node whose core is internal/protocol/agree. Standings and recovery are
-// a small copy of the rules in internal/protocol/node, which cannot run without lanes.
-// It builds against commit 7b43e8ed.
+// Command ours is a node whose core is package agree, as it was at 7b43e8ed. Standings and recovery are
+// a small copy of the rules of that release's node, which cannot run without lanes.
 package main
 
 import (
@@ -13,8 +12,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/journal/experiments/cometbft/agree"
 	"github.com/lantern-trust/lantern/journal/experiments/cometbft/rig"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
