@@ -1,24 +1,48 @@
-// Package upgrade finds where an operator's slices begin, and looks after what earlier releases left.
+// Package upgrade finds where an operator's slices begin, and looks after what earlier releases
+// left: the outcomes that they gave, and the requests that they held and gave none.
+//
+// It keeps these in the write-ahead log's folder, so that they are lost or kept with it:
+//
+//	ready     the signatures on which the operator has pledged
+//	start     slice 0, and the pledges for it
+//	earlier/  the earlier release's write-ahead log, until the archive has its lists
+//	held/     the requests that were held, for as long as outcomes are kept
 package upgrade
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
-	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
-	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
+)
+
+const retryPause = time.Second
+
+const (
+	readyFile     = "ready"
+	startFile     = "start"
+	earlierFolder = "earlier"
+	heldFolder    = "held"
+	// A folder has another name while it is being filled or emptied, so that half of it is never read.
+	comingSuffix, goingSuffix = ".new", ".old"
 )
 
 // Options are an upgrade's surroundings.
@@ -62,47 +86,65 @@ type Validator interface {
 type Upgrade struct {
 	Options
 	archive *archive.Archive
+
+	waiting atomic.Pointer[string]
+	word    atomic.Pointer[word]      // for the peers
+	begun   atomic.Pointer[beginning] // set last by Start
+	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
+	held    atomic.Pointer[holdings]
+	index   atomic.Pointer[origins]
+	stamps  stamps
 }
 
 // Open changes nothing that an earlier release reads.
 func Open(o Options) (u *Upgrade, err error) {
 	u = &Upgrade{Options: o}
+	u.wait("reading the write-ahead log")
 	u.archive, err = archive.Open(archive.Options{
 		Policy: o.Log.Policy(), Self: o.Self, Dir: filepath.Join(o.Data, archive.Folder), Disk: o.Disk,
 		Log: o.Log, Peer: o.Peer, Caller: o.Caller, Logger: o.Logger,
+		Read: func(name mtc.Hash) ([]byte, error) { return u.earlier.Load().read(name) },
 	})
 	return u, err
 }
 
+func pathIn(data, name string) string { return filepath.Join(datadir.Layout(data).WAL, name) }
+
+func (u *Upgrade) path(name string) string { return pathIn(u.Data, name) }
+
 // Archive returns the outcomes of formats 1 and 2. Run keeps it whole.
 func (u *Upgrade) Archive() *archive.Archive { return u.archive }
 
-// Register adds the calls that peers make.
-func (u *Upgrade) Register(*http.ServeMux) {}
+// Run follows Start. It keeps the archive, and brings each held request to its outcome. It
+// returns nil when ctx ends.
+func (u *Upgrade) Run(ctx context.Context, issuer Issuer, validator Validator) error {
+	var jobs errgroup.Group
+	if u.begun.Load().Batch > 0 {
+		jobs.Go(func() error { return u.archive.Run(ctx) })
+	}
+	if held := u.held.Load(); held != nil {
+		jobs.Go(func() error { u.settle(ctx, held, issuer, validator); return nil })
+	}
+	if u.earlier.Load() != nil && pace.Poll(ctx, retryPause, u.archive.Copied) {
+		u.discard(earlierFolder, u.earlier.Swap(nil).close())
+	}
+	<-ctx.Done()
+	return jobs.Wait()
+}
 
-// Start returns slice 0, which is nil if the log began in format 3.
-func (u *Upgrade) Start(context.Context) (*apply.State, error) { return nil, nil }
-
-// Waiting says what Start is waiting for, or nothing once it knows slice 0.
-func (u *Upgrade) Waiting() string { return "" }
-
-// Run follows Start. It keeps the archive, and packs what was held, until ctx ends.
-func (u *Upgrade) Run(context.Context, Issuer, Validator) error { return nil }
+// discard removes a folder, given the result of closing it. After a failure the next start does.
+func (u *Upgrade) discard(name string, closed error) {
+	gone := u.path(name + goingSuffix)
+	err := errors.Join(closed, os.RemoveAll(gone), os.Rename(u.path(name), gone), u.Disk.SyncDir(u.path("")))
+	if err == nil {
+		err = os.RemoveAll(gone)
+	}
+	if err != nil {
+		u.Logger.Warn("cannot remove what an earlier release left", "error", err)
+	}
+}
 
 // Close is for when nothing else is being called.
-func (u *Upgrade) Close() error { return nil }
-
-// Holds reports whether [Upgrade.Desk] is the desk for a request.
-func (u *Upgrade) Holds(request.ID) bool { return false }
-
-// Held returns the stamp that a held request has in a batch.
-func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, ok bool) { return 0, false }
-
-// Desk returns the desk for held requests, given that for ACME orders.
-func (u *Upgrade) Desk(orders slicedriver.Desk) slicedriver.Desk { return orders }
-
-// Origins adds the entries of formats 1 and 2 to an index of format 3.
-func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins { return sliced }
-
-// Status describes a request that has an outcome of format 1 or 2, or was held.
-func (u *Upgrade) Status(request.ID) (*api.Status, error) { return nil, api.ErrUnknown }
+func (u *Upgrade) Close() error {
+	return errors.Join(u.earlier.Swap(nil).close(), u.held.Swap(nil).close())
+}

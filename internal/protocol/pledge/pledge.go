@@ -4,7 +4,7 @@
 // Earlier releases decide a whole batch at once, and share no message with this one. So that both
 // can never decide the same batch, and so that liars cannot leave each short of a quorum:
 //
-//  1. An operator whose log ends at a point signs that it is ready for it, unless it has prevoted for a value after it.
+//  1. An operator whose log ends where a quorum's do signs that it is ready there, unless it has prevoted for a value after it.
 //  2. With a quorum of those it pledges, unless it has precommitted for a value after it. It first stores
 //     them, and then marks its data so that no earlier release will run on it again.
 //  3. A quorum of pledges makes the point slice 0, for whoever sees them and whatever it had voted.
@@ -152,19 +152,15 @@ func (m *Machine) attested() (Point, bool) {
 	return Point{}, false
 }
 
-// isCurrent reports whether the keys in force at the log's end are still to be trusted. Those that
-// have left do not go away, and could pledge for a point that the log has long passed. So
-// under an amendment that is on its way, all but f of its members must be at this point too.
+// isCurrent reports whether the log really ends where this operator's copy does. Keys that have left
+// do not go away, nor does what was signed on an empty disk, so signatures alone could make a quorum
+// for a point that the log has long passed. All but f of the newest members must be there too.
 func (m *Machine) isCurrent() bool {
-	p := m.policy
-	if m.own.Batch >= p.First() {
-		return true
-	}
 	elsewhere := 0
-	for member := range p.Members().All() {
-		if member != m.Self && m.heard[member].Point != m.own.Point {
+	for member := range m.policy.Members().All() {
+		if s, heard := m.heard[member]; member != m.Self && (!heard || s.Point != m.own.Point) {
 			elsewhere++
 		}
 	}
-	return m.own.Batch+policy.Delay > p.First() && (elsewhere <= p.Faults() || !p.Members().Has(m.Self))
+	return elsewhere <= m.policy.Faults() && m.own.Batch+policy.Delay > m.policy.First()
 }

@@ -1,0 +1,144 @@
+package upgrade
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Two of a receipt's holders may be gone, and the two operators that must then take their place may never
+// have heard of the request. So each asks all its peers what they hold, and holds what f+1 do.
+
+const (
+	// fetchSize is how many requests are asked for at once.
+	fetchSize = 256
+	// lanesHeld is how many lanes' worth an operator can hold.
+	lanesHeld   = 3
+	listTimeout = 5 * time.Minute
+)
+
+type adopter struct {
+	*Upgrade
+	holdings *holdings
+
+	mu      sync.Mutex
+	holders map[request.ID]policy.Set // of the requests that too few are known to hold
+}
+
+// adopt returns once every peer has answered, or ctx ends.
+func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
+	a := &adopter{Upgrade: u, holdings: held, holders: map[request.ID]policy.Set{}}
+	var peers sync.WaitGroup
+	for peer := range u.peers().All() {
+		peers.Go(func() {
+			for pause := askPause; a.hear(ctx, peer) != nil && pace.For(ctx, pause); {
+				pause = min(2*pause, 2*retryPause)
+			}
+		})
+	}
+	peers.Wait()
+}
+
+func (a *adopter) hear(ctx context.Context, peer int) error {
+	listing, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	list, err := a.call(listing, peer, pathHeld, nil, lanesHeld*idSize*int(a.Log.Policy().At(a.begun.Load().Batch).Capacity))
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(list, fetchSize*idSize) {
+		wanted, err := a.count(peer, splitIDs(some))
+		if err == nil && len(wanted) > 0 {
+			err = a.fetch(ctx, peer, wanted)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// count adds a holder to some requests, and returns those that have enough only now. Some may lack their Request.
+func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, id := range ids {
+		h, err := a.holdings.find(id)
+		switch {
+		case err != nil:
+			return nil, err
+		case h == nil:
+			h = &hold{id: id}
+		case a.isOwed(h):
+			delete(a.holders, id)
+			continue
+		}
+		a.holders[id] = a.holders[id].With(peer)
+		if h.holders |= a.holders[id]; a.isOwed(h) {
+			wanted = append(wanted, h)
+		}
+	}
+	return wanted, nil
+}
+
+// fetch stores holds. It asks for the requests that they lack, first of one peer and then of their other holders.
+func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
+	for _, peer := range slices.AppendSeq([]int{first}, a.peers().All()) {
+		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request != nil || !h.holders.Has(peer) }))
+	}
+	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
+	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold) {
+	var ids []byte
+	for _, h := range holds {
+		ids = append(ids, h.id[:]...)
+	}
+	if ids == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data, _ := a.call(ctx, peer, pathRequests, ids, len(holds)*(4+request.MaxSize)) // The next holder is asked.
+	answers := wire.NewReader(data)
+	for _, h := range holds {
+		if r, err := request.Parse(answers.Bytes()); err == nil && r.ID(a.Log.Policy()) == h.id {
+			h.Request = r
+		}
+	}
+}
+
+func (u *Upgrade) serveHeld(out http.ResponseWriter, _ *http.Request) {
+	if u.begun.Load() == nil {
+		out.WriteHeader(http.StatusServiceUnavailable)
+	} else if held := u.held.Load(); held != nil {
+		_, _ = out.Write(held.all()) // The peer asks again.
+	}
+}
+
+func (u *Upgrade) serveRequests(out http.ResponseWriter, r *http.Request) {
+	ids, _ := io.ReadAll(io.LimitReader(r.Body, int64(fetchSize*idSize))) // Those that came are answered.
+	for _, id := range splitIDs(ids) {
+		var w wire.Writer
+		if h, _ := u.held.Load().find(id); h != nil { // Other holders have it.
+			w.Bytes(h.Append(nil))
+		} else {
+			w.Bytes(nil)
+		}
+		if _, err := out.Write(w); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package upgrade
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func (u *Upgrade) isOwed(h *hold) bool { return h.holders.Len() > u.Log.Policy().Faults() }
+
+// owed returns a request's hold if it may have a receipt, and otherwise nil.
+func (u *Upgrade) owed(id request.ID) (*hold, error) {
+	if u.begun.Load() == nil {
+		return nil, nil
+	}
+	h, err := u.held.Load().find(id)
+	if h == nil || !u.isOwed(h) {
+		return nil, err
+	}
+	return h, nil
+}
+
+// isEarlier reports whether a request was made before slices began.
+func (u *Upgrade) isEarlier(id request.ID) bool {
+	b := u.begun.Load()
+	return b != nil && id.Batch() < b.Batch
+}
+
+// results returns a request's lines in the outcome lists that are kept.
+func (u *Upgrade) results(id request.ID) ([]archive.Result, error) {
+	if !u.isEarlier(id) {
+		return nil, nil
+	}
+	reader := u.archive.NewReader()
+	defer reader.Close()
+	_, results, err := reader.FindThrough(id, u.begun.Load().Batch-1)
+	if errors.Is(err, archive.ErrGone) {
+		return nil, nil
+	}
+	return results, err
+}
+
+// isFinal reports whether a line leaves nothing owed: it is a rejection, a revocation, or an entry that verifies.
+func (u *Upgrade) isFinal(o archive.Result) bool {
+	if o.State == tally.Included {
+		return (o.Yes & u.Log.Signers(o.Batch)).Len() >= u.Log.Policy().Quorum
+	}
+	return o.State != tally.Waiting
+}
+
+// Holds reports whether [Upgrade.Desk] is the desk for a request: it was held, or an outcome list may have it.
+func (u *Upgrade) Holds(id request.ID) bool {
+	if h, err := u.owed(id); h != nil || err != nil {
+		return true
+	}
+	results, err := u.results(id)
+	return len(results) > 0 || err != nil
+}
+
+// pass returns this operator's own check of a held request. A stored no that was not final is as none.
+func (u *Upgrade) pass(h *hold) verdict.Fact {
+	if h.Yes.Has(u.Self) && (h.Revocation != nil || time.Since(time.Unix(h.checked, 0)) <= verdict.MaxAge) {
+		return verdict.Of(request.Verdict{Checked: h.checked})
+	}
+	for _, no := range h.No {
+		if no.Operator == u.Self && no.Final {
+			return verdict.Of(no.Unfolded())
+		}
+	}
+	if held := u.held.Load(); held != nil {
+		if v, ok := held.fresh.Load(h.id); ok {
+			return verdict.Of(v.(request.Verdict))
+		}
+	}
+	return verdict.Fact{}
+}
+
+// Desk returns the desk for what [Upgrade.Holds], given that for ACME orders.
+func (u *Upgrade) Desk(orders slicedriver.Desk) slicedriver.Desk { return desk{u, orders} }
+
+type desk struct {
+	*Upgrade
+	orders slicedriver.Desk
+}
+
+// Stamp is asked only of an order that has its outcome.
+func (desk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
+
+func (d desk) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
+	h, unread := d.owed(it.ID)
+	results, unknown := d.results(it.ID)
+	f := verdict.Facts{Account: verdict.Of(request.Verdict{})}
+	switch {
+	case h != nil && h.state == tally.Rejected, slices.ContainsFunc(results, func(o archive.Result) bool { return o.State == tally.Rejected }):
+		f.Pass = verdict.Of(request.Refusal(request.Malformed, 0, "the request has been rejected"))
+	case h == nil || !it.Held || unread != nil || unknown != nil || slices.ContainsFunc(results, d.isFinal):
+	case d.isUnjudgedOrder(h):
+		return d.orders.Facts(p, it)
+	case h.Method == request.ACME && !h.Yes.Has(d.Self) && !bytes.Equal(h.Proof, it.Request.Proof):
+		// A revocation's authority is read from its proof, and the one that is verified is the item's.
+	default:
+		f.Pass = d.pass(h)
+	}
+	return f
+}
+
+// isUnjudgedOrder reports whether the orders' desk must decide. With a stored yes, the order was bound to its key.
+func (u *Upgrade) isUnjudgedOrder(h *hold) bool {
+	return seal.Item{Request: h.Request}.IsOrder() && !h.Yes.Has(u.Self)
+}
+
+func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if h, _ := d.owed(it.ID); it.IsOrder() && (h == nil || d.isUnjudgedOrder(h)) { // If in doubt, it binds again.
+		return d.orders.Grant(parcel, it, was)
+	}
+	return request.Verdict{}
+}
+
+func (d desk) Sync() error { return d.orders.Sync() }

@@ -1,0 +1,195 @@
+package upgrade
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A hold is a request that had no final outcome in this operator's earlier write-ahead log, or in its peers'.
+type hold struct {
+	id request.ID
+	*request.Request
+	// holders are those known to have held it or given a verdict on it. A request with a
+	// receipt has more than f that are honest. One with no more than f is like any other request.
+	holders policy.Set
+	tally.Finding
+	checked int64 // the date of this operator's yes
+	// state is Waiting until the stamp has run out, and then Rejected, or Included if the log has its outcome.
+	state tally.State
+}
+
+// hear adds a verdict. An operator's yes beats its no.
+func (h *hold) hear(operator int, v request.Verdict) {
+	h.holders = h.holders.With(operator)
+	h.No = slices.DeleteFunc(slices.Clone(h.No), func(no lane.Objection) bool { return no.Operator == operator })
+	if v.Yes() {
+		h.Yes = h.Yes.With(operator)
+	} else if !h.Yes.Has(operator) {
+		h.No = append(h.No, lane.Objection{Operator: operator, Verdict: v})
+	}
+}
+
+// objectors returns those who have said a final no.
+func (h *hold) objectors() (set policy.Set) {
+	for _, no := range h.No {
+		if no.Final {
+			set = set.With(no.Operator)
+		}
+	}
+	return set
+}
+
+func (h *hold) marshal() []byte {
+	var w wire.Writer
+	w.Bytes(h.Append(nil))
+	w.U64(uint64(h.holders))
+	w.U64(uint64(h.Yes))
+	w.Time(h.checked)
+	w.U8(int(h.state))
+	for _, no := range h.No {
+		w.U8(no.Operator)
+		lane.WriteNo(&w, no.Verdict)
+	}
+	return w
+}
+
+func parseHold(id request.ID, data []byte) (*hold, error) {
+	r := wire.NewReader(data)
+	asked, err := request.Parse(r.Bytes())
+	h := &hold{id: id, Request: asked, holders: policy.Set(r.U64())}
+	h.Yes, h.checked, h.state = policy.Set(r.U64()), r.Time(), tally.State(r.U8())
+	for r.More() {
+		h.No = append(h.No, lane.Objection{Operator: r.U8(), Verdict: lane.ReadNo(r)})
+	}
+	if err := errors.Join(err, r.Done()); err != nil {
+		return nil, fmt.Errorf("%w: held request %v: %w", wal.ErrDamaged, id, err)
+	}
+	return h, nil
+}
+
+// The tags in the log of holdings.
+const (
+	tagHold  = 1 + iota // by the hash of its ID
+	tagIDs              // those that a commit adds
+	tagWhole            // all of the earlier log has been taken; it has any amendment that was on offer there
+)
+
+const idSize = len(request.ID{})
+
+// holdings keeps holds on disk, and their IDs in memory.
+type holdings struct {
+	folder wal.FS
+	// fresh has this operator's verdicts since its start, by ID. After a restart it checks again.
+	fresh sync.Map
+
+	writing sync.Mutex
+	mu      sync.RWMutex
+	stored
+}
+
+type stored struct {
+	log       *wal.Log
+	ids       []byte // only appended to
+	whole     bool
+	amendment []byte
+}
+
+// open also follows a failed write, after which a log takes no other.
+func (hs *holdings) open() (err error) {
+	var s stored
+	s.log, err = wal.Open(hs.folder, func(e wal.Entry, load func() ([]byte, error)) (err error) {
+		var ids []byte
+		switch e.Tag {
+		case tagIDs:
+			ids, err = load()
+		case tagWhole:
+			s.whole = true
+			s.amendment, err = load()
+		}
+		s.ids = append(s.ids, ids...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if hs.log != nil {
+		_ = hs.log.Close() // It has failed already.
+	}
+	hs.stored = s
+	return nil
+}
+
+// find returns nil for a request that is not there.
+func (hs *holdings) find(id request.ID) (*hold, error) {
+	if hs == nil {
+		return nil, nil
+	}
+	hs.mu.RLock()
+	defer hs.mu.RUnlock()
+	data, err := hs.log.Read(sha256.Sum256(id[:]))
+	if errors.Is(err, wal.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return parseHold(id, data)
+}
+
+// all returns the IDs, one after another in the order in which they came.
+func (hs *holdings) all() []byte {
+	hs.mu.RLock()
+	defer hs.mu.RUnlock()
+	return hs.ids
+}
+
+func splitIDs(data []byte) (ids []request.ID) {
+	for ; len(data) >= idSize; data = data[idSize:] {
+		ids = append(ids, request.ID(data))
+	}
+	return ids
+}
+
+// put durably adds or replaces holds, whose IDs differ.
+func (hs *holdings) put(holds ...*hold) error {
+	hs.writing.Lock()
+	defer hs.writing.Unlock()
+	var entries []wal.Entry
+	var added []byte
+	for _, h := range holds {
+		if was, _ := hs.find(h.id); was == nil { // An ID that is listed twice does no harm.
+			added = append(added, h.id[:]...)
+		}
+		entries = append(entries, wal.Entry{Key: sha256.Sum256(h.id[:]), Tag: tagHold, Data: h.marshal()})
+	}
+	if len(added) > 0 {
+		entries = append(entries, wal.Entry{Tag: tagIDs, Data: added})
+	}
+	if err := hs.log.Commit(entries); err != nil {
+		return errors.Join(err, hs.open())
+	}
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	hs.ids = append(hs.ids, added...)
+	return nil
+}
+
+func (hs *holdings) close() error {
+	if hs == nil {
+		return nil
+	}
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return hs.log.Close()
+}

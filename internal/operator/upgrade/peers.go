@@ -1,0 +1,113 @@
+package upgrade
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/pledge"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// What peers ask for. The first two are answered with a word.
+const (
+	pathPledges  = "/upgrade/pledges"
+	pathStart    = "/upgrade/start"
+	pathHeld     = "/upgrade/held"     // all IDs
+	pathRequests = "/upgrade/requests" // the requests that have the IDs in the call
+)
+
+const (
+	maxPledges  = 64 << 10
+	maxStart    = 16 << 20 // over the largest window and header
+	callTimeout = 10 * time.Second
+)
+
+// A word is what an operator says of slice 0, to its peers or on its disk.
+type word struct {
+	pledge.Statement
+	signature      []byte // its own, on a window that it has decided and the log lacked
+	window, header []byte // of a [beginning]
+}
+
+func (w *word) marshal() []byte {
+	var out wire.Writer
+	for _, part := range [][]byte{w.Marshal(), w.signature, w.window, w.header} {
+		out.Bytes(part)
+	}
+	out.Hash(sha256.Sum256(out))
+	return out
+}
+
+func parseWord(data []byte) (*word, error) {
+	r := wire.NewReader(data)
+	s, err := pledge.Parse(r.Bytes())
+	w := &word{s, r.Bytes(), r.Bytes(), r.Bytes()}
+	if sum := sha256.Sum256(data[:len(data)-r.Len()]); r.Hash() != sum {
+		r.Fail("wrong checksum")
+	}
+	if err := errors.Join(r.Done(), err); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Register adds the calls that peers make.
+func (u *Upgrade) Register(mux *http.ServeMux) {
+	mux.Handle(archive.PeerPattern, u.archive)
+	mux.HandleFunc("POST "+pathPledges, func(out http.ResponseWriter, _ *http.Request) {
+		if w := u.word.Load(); w != nil {
+			_, _ = out.Write((&word{Statement: w.Statement, signature: w.signature}).marshal()) // The peer asks again.
+		}
+	})
+	mux.HandleFunc("POST "+pathStart, func(out http.ResponseWriter, _ *http.Request) {
+		if w := u.word.Load(); w != nil {
+			_, _ = out.Write(w.marshal()) // likewise
+		}
+	})
+	mux.HandleFunc("POST "+pathHeld, u.serveHeld)
+	mux.HandleFunc("POST "+pathRequests, u.serveRequests)
+}
+
+// peers returns the other members, and those who were before the last amendment.
+func (u *Upgrade) peers() policy.Set {
+	p := u.Log.Policy()
+	return (p.Members() | p.Left()) &^ policy.Set(0).With(u.Self)
+}
+
+func (u *Upgrade) ask(ctx context.Context, peer int, path string) (*word, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	limit := maxPledges
+	if path == pathStart {
+		limit = maxStart
+	}
+	data, err := u.call(ctx, peer, path, nil, limit)
+	if err != nil {
+		return nil, err
+	}
+	return parseWord(data)
+}
+
+// call returns the first limit bytes of a peer's answer.
+func (u *Upgrade) call(ctx context.Context, peer int, path string, body []byte, limit int) ([]byte, error) {
+	call, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://peer"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	resp, err := u.Peer(peer).Do(call)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, errors.New(resp.Status)
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, int64(limit)))
+}
