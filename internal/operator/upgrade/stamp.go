@@ -38,7 +38,7 @@ func (u *Upgrade) stampIn(open uint64) (_ uint64, known bool) {
 		if err != nil {
 			return 0, false
 		}
-		if s.found = ran(u.Log.Policy(), w); !s.found {
+		if s.found = ran(u.Log.Policy(), w.Window); !s.found {
 			s.next++
 		}
 	}
