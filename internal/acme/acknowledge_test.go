@@ -1,78 +1,201 @@
 package acme
 
 import (
+	"encoding/base64"
+	"encoding/pem"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
-// An operator's own verdict finalizes an order there, which may be long before any receipt.
-func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
-	moved := func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
-		o.URL = strings.Replace(o.URL, doorURL(1), doorURL(2), 1)
-		return w.at(2, a).Poll(w.ctx, o)
-	}
-	for name, c := range map[string]struct {
-		then   func(*world, *acmeclient.Account, *acmeclient.Order) error
-		status string
-	}{
-		"in the answer to finalize": {func(*world, *acmeclient.Account, *acmeclient.Order) error { return nil }, statusProcessing},
-		"at another door":           {moved, statusProcessing},
-		"after a restart": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
-			w.restartFrom(1, w.dirs[1])
-			return a.Poll(w.ctx, o)
-		}, statusProcessing},
-		"once the door has stopped trying": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
-			w.mu.Lock()
-			for id := range w.requests {
-				w.statuses[id] = &api.Status{State: api.Pending}
+// download returns the leaf at a URL, and the answer's links.
+func (w *world) download(a *acmeclient.Account, url string) (*mtc.Certificate, []string) {
+	resp := must(a.Post(w.ctx, url, nil, nil))
+	block, _ := pem.Decode(resp.Body)
+	return must(mtc.ParseCertificate(block.Bytes)), resp.Header.Values("Link")
+}
+
+func TestFinalizeIsAnsweredWithTheStandaloneForm(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, began := w.owner(), time.Now()
+		w.sliceTime.Store(int64(time.Second))
+		o := w.finalized(a, "a.test")
+		if o.Status != statusValid || time.Since(began) > 2*time.Second {
+			t.Fatalf("after %v the order is %s", time.Since(began), o.Status)
+		}
+		compact := o.Certificate + pathCompact
+		expect := func(closed bool) {
+			cert, links := w.download(a, o.Certificate)
+			w.ok(window.VerifyStandalone(w.policy, cert))
+			if slices.Contains(links, link(compact, "alternate")) != closed || !slices.Contains(links, link(compact, "acme-optional-alternate")) {
+				t.Errorf("closed: %v, and the links are %v", closed, links)
 			}
-			clear(w.requests)
-			w.mu.Unlock()
-			w.nextBatch()
-			w.nextBatch()
-			time.Sleep(time.Minute)
-			return a.Poll(w.ctx, o)
-		}, statusProcessing},
-		"when it is rejected": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
-			w.nextBatch()
-			return a.Poll(w.ctx, o)
-		}, statusInvalid},
-		"when it is issued": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
-			w.mu.Lock()
-			for id := range w.requests { // The verdict of 6 had left before it stopped.
-				w.statuses[id].Verdicts = append(w.statuses[id].Verdicts, api.Verdict{Operator: 6, Yes: true})
-			}
-			w.mu.Unlock()
-			w.nextBatch()
-			return a.Poll(w.ctx, o)
-		}, statusValid},
-	} {
+		}
+		expect(false)
+		if early := must(a.Post(w.ctx, compact, nil, nil)); early.Status != http.StatusAccepted || early.RetryAfter() < w.operator(1).server.untilClose() {
+			t.Errorf("before the close the compact form gives %d, with Retry-After %v", early.Status, early.RetryAfter())
+		}
+		w.nextBatch()
+		expect(true)
+		if cert, _ := w.download(a, compact); len(cert.Signatures) > 0 {
+			t.Error("the compact form has signatures")
+		}
+	})
+}
+
+func TestCompactProfileWaitsForTheCloseAtEveryOperator(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, o := w.owner(), new(acmeclient.Order)
+		made := must(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "profile": compactProfile}, o))
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		began := time.Now()
+		if w.ok(a.Finalize(w.ctx, o, newKey())); time.Since(began) > time.Second || !strings.Contains(string(made.Body), `"profile":"compact"`) {
+			t.Errorf("finalize took %v, for %s", time.Since(began), made.Body)
+		}
+		there := &acmeclient.Order{URL: urlAt(2, made.Header.Get("Location"))}
+		if w.ok(w.at(2, a).Poll(w.ctx, there)); o.Status != statusProcessing || there.Status != statusProcessing || there.RetryAfter < w.policy.Period/2 {
+			t.Errorf("it is %s, and elsewhere %s with Retry-After %v", o.Status, there.Status, there.RetryAfter)
+		}
+		if w.nextBatch(); !isCompact(must(w.at(2, a).Collect(w.ctx, there))[0]) {
+			t.Error("it has got the standalone form")
+		}
+	})
+}
+
+func TestSlowFinalizeSaysProcessingOnlyOnceSealed(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.sealTime.Store(int64(holdPoll * 3 / 2))
+		w.sliceTime.Store(int64(holdPoll))
+		w.unsealed(a.Finalize(w.ctx, o, key))
+		if w.ok(a.Finalize(w.ctx, o, key)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
+			t.Errorf("once sealed it is %s, with Retry-After %v", o.Status, o.RetryAfter)
+		}
+		there, began := &acmeclient.Order{URL: urlAt(2, o.URL)}, time.Now()
+		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Status != statusValid || time.Since(began) > holdPoll/2+time.Second {
+			t.Errorf("a poll that was held across its slice says %s after %v", there.Status, time.Since(began))
+		}
+	})
+}
+
+// Operators 1 to 4 say yes, 5 sees the request and says no, 6 misses it, and 7 never hears of the order.
+func TestPackedOrderWithNoEntryEndsWithTheBatchAfterItsStamp(t *testing.T) {
+	for name, age := range map[string]int{"in its first batch": 0, "in its last": 1} {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, Config{}, func(w *world) {
+			t.Parallel()
+			under(t, policy.Policy{Instant: true, Lifetime: uint64(4 - age)}, Config{}, func(w *world) {
 				a := w.owner()
-				o := w.readyWithFourPassersUp(a)
-				if w.ok(a.Finalize(w.ctx, o, newKey())); len(w.requests) != 1 {
-					t.Fatal("the request was not submitted")
+				w.stop(7)
+				w.sitesShow(operators(5), timedOut, 0)
+				o := w.ready(a, "a.test")
+				for range age {
+					w.nextBatch()
 				}
-				w.ok(c.then(w, a, o))
-				if named := o.Request != (request.ID{}); o.Status != c.status || o.Receipt != nil && !named || named != (c.status == statusValid) {
-					t.Errorf("the order is %s, with request %v and receipt %v", o.Status, o.Request, o.Receipt)
+				w.stop(6)
+				w.unsealed(a.Finalize(w.ctx, o, newKey()))
+				w.refuse(1 << 30)
+				w.start(6)
+				w.start(7)
+				for _, want := range []string{statusProcessing, statusInvalid} {
+					w.nextBatch()
+					w.restartFrom(1, w.dirs[1])
+					for door := range w.policy.Members().All() {
+						there := &acmeclient.Order{URL: urlAt(door, o.URL)}
+						if w.ok(w.at(door, a).Poll(w.ctx, there)); there.Status != want {
+							w.t.Errorf("at operator %d it is %s, want %s", door, there.Status, want)
+						}
+					}
 				}
 			})
 		})
 	}
 }
 
-func TestNoReceiptOnAYesThatCanBeTakenBack(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		w.revoker.unbacked = true
-		if o := w.finalized(w.owner(), "a.test"); o.Receipt != nil {
-			t.Error("it has a receipt")
+func TestDoorKeepsItsStampAcrossARestartAndAClose(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.readyWithFourPassersUp(a)
+		w.unsealed(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		w.restartFrom(1, w.dirs[1])
+		w.start(6)
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
+			t.Errorf("it is %s", o.Status)
 		}
+	})
+}
+
+func TestEndorserTakesOneDoorAndOneStamp(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		r := w.requests[w.finalized(w.owner(), "a.test").Request]
+		w.nextBatch()
+		w.restartFrom(2, w.dirs[2])
+		time.Sleep(time.Minute)
+		for _, c := range []struct {
+			door  int
+			stamp uint64
+			want  string
+		}{{3, r.Batch, "another operator"}, {1, r.Batch + 1, "another batch"}, {1, r.Batch, ""}} {
+			v, _ := w.endorse(2, seal.Ref{Door: c.door, Batch: r.Batch + 1}, seal.Item{Request: r, Stamp: c.stamp})
+			if v.Yes() != (c.want == "") || !strings.Contains(v.Detail, c.want) {
+				t.Errorf("to %+v it says %+v", c, v)
+			}
+		}
+	})
+}
+
+func TestNoYesLeavesBeforeItsEvidenceAndItsOrderAreOnDisk(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		_, r := w.finalizedWithout(w.owner(), 4, 5)
+		w.evidenceTime.Store(int64(time.Minute))
+		if began := time.Now(); !w.verdictOf(4, r).Yes() || time.Since(began) < time.Minute {
+			t.Error("it did not wait for its evidence")
+		}
+		w.evidenceTime.Store(0)
+		w.full.Store(true)
+		time.AfterFunc(time.Minute, func() { w.full.Store(false) })
+		if w.verdictOf(5, r).Yes() && w.full.Load() {
+			t.Error("it said yes with a full disk")
+		}
+	})
+}
+
+// Such a request was held before an upgrade, and is packed however long that took.
+func TestOrderThatTheLogHasAsPendingOutlivesItsLifetime(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.locked(func() { w.statuses[o.Request] = &api.Status{State: api.Pending} })
+		for range w.policy.Lifetime + 1 {
+			w.nextBatch()
+		}
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing {
+			t.Errorf("it is %s", o.Status)
+		}
+	})
+}
+
+func TestCertificateOfTheOpenBatchCanBeRenewedAndRevoked(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		der := must(a.Collect(w.ctx, w.finalized(a, "a.test")))[0]
+		must(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+certificateID(der), nil))
+		replace := func(name string) error {
+			return errorOf(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", name}}, "replaces": certificateID(der)}, nil))
+		}
+		w.refused(replace("b.test"), 400, typeMalformed, "none of this order's names")
+		w.ok(replace("a.test"))
+		must(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(der)}, nil))
 	})
 }

@@ -75,7 +75,7 @@ func TestKnownBugBurstThatOutlastsACallLosesOwners(t *testing.T) {
 // burst brings new owners, who exit at their first error, to a door that reads at some rate.
 func (w *world) burst(owners, rate int) error {
 	w.stop(7)
-	w.room.Store(new(serve.Ample)) // so that late answers are late
+	w.room.Store(new(serve.Ample)) // so that calls are parked
 	defer w.readSlowly(rate)()
 	var running sync.WaitGroup
 	lost := make(chan error, owners)
@@ -98,7 +98,7 @@ func (w *world) burst(owners, rate int) error {
 	return fmt.Errorf("%d of %d owners were lost, the first by: %w", count, owners, <-lost)
 }
 
-// obtain takes a new owner as far as its receipt.
+// obtain takes a new owner as far as its entry.
 func (w *world) obtain(c *acmeclient.Client, names []string) error {
 	a, err := c.Register(w.ctx, newKey())
 	if err != nil {

@@ -13,7 +13,7 @@ func (w *world) amend(changes ...policytest.Change) {
 	defer w.notify()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ca.Amend(changes)
+	w.closed(w.ca.Amend(changes, w.unsliced...))
 	w.windows = append(w.windows, w.ca.View()[0])
 }
 

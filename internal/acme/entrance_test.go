@@ -117,7 +117,7 @@ func TestCrowdedEntranceDropsNewOrdersForThoseUnderWay(t *testing.T) {
 	})
 }
 
-func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
+func TestBurstThatCannotWaitIsParkedForAWhile(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, junk := w.owner(), w.owner()
 		id, _ := account.IDOf(junk.URL)
@@ -151,7 +151,7 @@ func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 			if late, refused := burst(a); late != 2*overdraftRounds || refused != orders-late-2-2*fewRounds {
-				t.Errorf("of %d orders, %d were answered late, and %d refused", orders, late, refused)
+				t.Errorf("of %d orders, %d were parked, and %d refused", orders, late, refused)
 			}
 		}
 		time.Sleep(time.Minute)

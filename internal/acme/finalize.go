@@ -78,7 +78,7 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case stage == slicer.Rejected && !known.acknowledged:
 			o.Refusals = u.reasons
 			return response{}, whyUnendorsed(s.newest(), o)
-		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage >= slicer.Sealed):
+		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage >= slicer.Sealed && stage <= slicer.Complete):
 			return s.showOutcome(c.base, o, known), nil
 		case !inTime && u == nil:
 			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")

@@ -17,7 +17,7 @@ func (w *world) handOver() time.Time {
 	return w.policy.Close(last)
 }
 
-func TestOrderGetsItsReceiptInAHandoverWithoutOneThatStays(t *testing.T) {
+func TestOrderGetsItsEntryInAHandoverWithoutOneThatStays(t *testing.T) {
 	for name, fault := range map[string]func(*world){
 		"it is down":   func(w *world) { w.stop(2) },
 		"it says no":   func(w *world) { w.sitesShow(operators(2), timedOut, 0) },
@@ -28,8 +28,8 @@ func TestOrderGetsItsReceiptInAHandoverWithoutOneThatStays(t *testing.T) {
 				a := w.owner()
 				fault(w)
 				w.handOver()
-				if o := w.finalized(a, "a.test", "b.test"); o.Receipt == nil {
-					t.Error("it has no receipt")
+				if o := w.finalized(a, "a.test", "b.test"); w.validators(o.Request) == 0 {
+					t.Error("it has no entry")
 				}
 			})
 		})
@@ -47,19 +47,5 @@ func TestOrderWaitsInAHandoverForThoseWhoStay(t *testing.T) {
 		o := w.ready(a, "a.test")
 		time.Sleep(time.Until(closes) + time.Second)
 		w.ok(a.Finalize(w.ctx, o, newKey()))
-	})
-}
-
-func TestNoReceiptOnTheYesOfOneWhoseLastBatchHasClosed(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.stop(2)
-		closes := w.handOver()
-		o := w.ready(a, "a.test")
-		time.Sleep(time.Until(closes) - 10*time.Second)
-		w.receiptTime.Store(int64(12 * time.Second))
-		if w.ok(a.Finalize(w.ctx, o, newKey())); o.Receipt != nil {
-			t.Error("it has a receipt")
-		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -35,7 +36,7 @@ func TestEveryKindOfAccountGetsACertificate(t *testing.T) {
 			a, key := must(w.client(1).Register(w.ctx, accountKey)), newKey()
 			o := w.ready(a, "B.test", "*.a.test", "a.test", "b.test")
 			w.ok(a.Finalize(w.ctx, o, key))
-			if o.Status != statusProcessing || o.Receipt == nil || w.validators(o.Request) != w.policy.Members() {
+			if o.Status != statusProcessing || w.validators(o.Request) != w.policy.Members() {
 				t.Fatalf("after finalize: %+v, validated by %v", o, w.validators(o.Request))
 			}
 			w.nextBatch()
@@ -65,19 +66,20 @@ func TestWildcardIsOfferedOnlyDNS(t *testing.T) {
 	})
 }
 
-// Two of five early yeses could be lies, and the client takes its response down
-// on "valid".
-func TestValidWaitsForEveryReachableOperator(t *testing.T) {
+// Two of five early yeses could be lies, and the client takes its response down on "valid".
+func TestValidWaitsTwoSecondsForTheRest(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		w.stop(7)
-		w.sitesShow(operators(6), request.Verdict{}, 20*time.Second)
-		start := time.Now()
-		o := w.finalized(w.owner(), "a.test")
-		if took := time.Since(start); took < 20*time.Second || took > 25*time.Second {
-			t.Errorf("took %v, want just over the slow operator's 20 s", took)
-		}
-		if got := w.validators(o.Request); got != operators(1, 2, 3, 4, 5, 6) {
-			t.Errorf("validated by %v", got)
+		a := w.owner()
+		for slow, want := range map[time.Duration]time.Duration{0: 0, 1500 * time.Millisecond: 1500 * time.Millisecond, 20 * time.Second: passes.Grace} {
+			w.sitesShow(operators(6, 7), request.Verdict{}, slow)
+			start := time.Now()
+			o := w.ready(a, "a.test")
+			if took := time.Since(start); took < want || took > want+time.Second/2 {
+				t.Errorf("with two that take %v it took %v", slow, took)
+			}
+			if w.ok(a.Finalize(w.ctx, o, newKey())); (w.validators(o.Request) == w.policy.Members()) != (slow < passes.Grace) {
+				t.Errorf("with two that take %v it is validated by %v", slow, w.validators(o.Request))
+			}
 		}
 	})
 }
@@ -90,8 +92,8 @@ func TestOperatorThatMissesTheDeadlineStillGivesItsVerdict(t *testing.T) {
 			t.Fatalf("at first, validated by %v", got)
 		}
 		time.Sleep(5 * time.Minute)
-		if got := w.validators(o.Request); got.Len() != 7 {
-			t.Errorf("in the end, validated by %v", got)
+		if v := w.verdictOf(7, w.requests[o.Request]); !v.Yes() {
+			t.Errorf("to a second parcel it says %+v", v)
 		}
 	})
 }
@@ -153,10 +155,7 @@ func TestOrdersAndResultsSurviveRestarts(t *testing.T) {
 		}
 		restartAll()
 		w.nextBatch()
-		o.Receipt = nil
-		if must(a.Collect(w.ctx, o)); o.Receipt == nil {
-			t.Error("the receipt was lost")
-		}
+		must(a.Collect(w.ctx, o))
 		var list struct{ Orders []string }
 		if must(a.Post(w.ctx, a.URL+"/orders/0", nil, &list)); !slices.Equal(list.Orders, []string{o.URL}) {
 			t.Errorf("the account's orders are %v", list.Orders)
@@ -203,14 +202,14 @@ func TestWaitingIsCheap(t *testing.T) {
 			w.ok(a.Poll(w.ctx, o))
 			return time.Since(start)
 		}
-		w.asked = 0 // finalize has asked for the verdicts
-		if took := poll(); took != holdPoll || w.asked != 0 {
+		w.asked = 0
+		if took := poll(); took != holdPoll || w.asked != 2 {
 			t.Errorf("an early poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
 
 		time.AfterFunc(time.Second, w.notify)
-		if took := poll(); took != holdPoll {
-			t.Errorf("after news that was not its own, a poll was held for %v", took)
+		if took := poll(); took != holdPoll || w.asked != 4 {
+			t.Errorf("across a slice, a poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
 
 		time.Sleep(time.Until(closes) - 5*time.Second)
@@ -258,10 +257,8 @@ func TestFinalize(t *testing.T) {
 			w.refused(errorOf(a.Post(w.ctx, o.Finalize, payload, nil)), 400, typeBadCSR, words)
 		}
 
-		w.refusals = 3 // a passing refusal is ridden out
-		if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt == nil {
-			t.Error("it has no receipt")
-		}
+		w.refuse(3) // a short stall is ridden out
+		w.ok(a.Finalize(w.ctx, o, key))
 		w.ok(a.Finalize(w.ctx, o, key))
 		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, "another key")
 		if len(w.requests) != 1 {
@@ -304,9 +301,13 @@ func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
 		w.mu.Lock()
 		w.withholding = operators(5) // so only four of those that passed it give a verdict
 		w.mu.Unlock()
-		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.unsealed(a.Finalize(w.ctx, o, newKey()))
 		w.nextBatch()
-		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "4 of 7", "has no result", "the CA's fault")
+		w.nextBatch()
+		time.Sleep(time.Minute)
+		w.restartFrom(1, w.dirs[1])
+		w.ok(a.Poll(w.ctx, o))
+		w.refused(o.Err(), 500, typeServerInternal, "before five operators", "Failed at "+nameOperators(w.policy, operators(6, 7)), "has no result")
 	})
 }
 
@@ -376,18 +377,5 @@ func TestRenewalInformation(t *testing.T) {
 
 		time.Sleep(w.policy.Period) // and this operator misses a batch
 		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "newest batch")
-	})
-}
-
-func TestAnOrderWhoseRequestIsForgottenIsInvalid(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.unreadable.Store(&ErrForgotten)
-		w.nextBatch()
-		o.RetryAfter = 0
-		if err := a.Poll(w.ctx, o); o.Status != statusInvalid {
-			t.Errorf("the order is %s: %v", o.Status, err)
-		}
 	})
 }

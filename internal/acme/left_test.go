@@ -12,7 +12,7 @@ func TestDoorThatHasLeftSendsItsUnacknowledgedOwnersAway(t *testing.T) {
 		w.nextBatch()
 		ready, unsent, acknowledged := w.ready(a, "a.test"), w.ready(a, "b.test"), w.finalized(a, "c.test")
 		w.refuse(1 << 30)
-		w.ok(a.Finalize(w.ctx, unsent, newKey()))
+		w.unsealed(a.Finalize(w.ctx, unsent, newKey()))
 		w.amend(policytest.Evict(1), policytest.Admit(8))
 		w.ok(a.Poll(w.ctx, unsent))
 		w.skew.Store(int64(2 * w.policy.Period))

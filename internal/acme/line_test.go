@@ -222,13 +222,9 @@ func TestOrderKeepsItsPlaceThroughLegosLongestPause(t *testing.T) {
 // certbot polls 30 times, and lego for 100 times the first Retry-After.
 func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 	for name, short := range map[string]func(*world){
-		"held":          func(*world) {},
-		"held_polls":    func(w *world) { w.operator(1).server.held.TryAcquire(math.MaxInt32) },
-		"answered late": func(w *world) { w.room.Store(new(serve.Tight)) },
-		"no room to be late": func(w *world) {
-			w.room.Store(new(serve.Tight))
-			w.neverLate.Store(true)
-		},
+		"held":       func(*world) {},
+		"held_polls": func(w *world) { w.operator(1).server.held.TryAcquire(math.MaxInt32) },
+		"no room":    func(w *world) { w.room.Store(new(serve.Tight)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {
@@ -251,21 +247,17 @@ func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 	}
 }
 
-// dehydrated polls every second, whatever it is told.
-func TestPollThatCannotBeHeldDoesNotComeStraightBack(t *testing.T) {
+func TestPollThatCannotBeHeldIsAskedToStayAway(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := must(a.NewOrder(w.ctx, "a.test"))
 		w.desk.set(func() { w.desk.shut = true })
 		w.room.Store(new(serve.Tight))
-		if w.begin(a, o); w.late.Load() != 0 {
-			t.Error("the call that starts a challenge was answered late")
-		}
+		w.begin(a, o)
 		for _, url := range []string{o.Authorizations[0], must(a.Challenge(w.ctx, o.Authorizations[0], request.DNS01)).URL, o.URL} {
 			polls := 0
-			for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
-				must(a.Post(w.ctx, url, nil, nil))
-				polls++
+			for end := time.Now().Add(time.Minute); time.Now().Before(end); polls++ {
+				time.Sleep(must(a.Post(w.ctx, url, nil, nil)).RetryAfter())
 			}
 			if polls > 5 {
 				t.Errorf("%d polls of %s in a minute", polls, url)
@@ -307,10 +299,10 @@ func TestPollsOfAnAccountThatFailsAreTheFirstNotToBeHeld(t *testing.T) {
 			t.Helper()
 			w.desk.set(func() { w.desk.standings = map[string]line.Standing{id: s} })
 			w.room.Store(&room)
-			w.late.Store(0)
+			start := time.Now()
 			must(a.Post(w.ctx, o.Authorizations[0], nil, nil))
-			if late := w.late.Load() > 0; late == held {
-				t.Errorf("with standing %d and room %d, its answer is late: %v", s, room, late)
+			if took := time.Since(start); (took > 0) != held {
+				t.Errorf("with standing %d and room %d, its answer takes %v", s, room, took)
 			}
 		}
 		expect(line.Failed, serve.Ample, true)
@@ -360,13 +352,13 @@ func TestLineHearsOfNamesThatTooFewHaveAnswered(t *testing.T) {
 	})
 }
 
-func TestLineHearsOfOrdersThatAreSlowToGetReceipts(t *testing.T) {
+func TestLineHearsOfOrdersThatAreSlowToBeSealed(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, lag := w.owner(), func() int { return with(&w.desk, func() int { return w.desk.lag }) }
 		o := w.ready(a, "a.test", "b.test")
-		w.receiptTime.Store(int64(3 * slowReceipt))
+		w.sealTime.Store(int64(3 * slowSeal))
 		during := make(chan int, 1)
-		time.AfterFunc(2*slowReceipt, func() { during <- lag() })
+		time.AfterFunc(2*slowSeal, func() { during <- lag() })
 		if w.ok(a.Finalize(w.ctx, o, newKey())); <-during != 2 || lag() != 0 {
 			t.Errorf("its names did not lag while it waited, or %d still do", lag())
 		}

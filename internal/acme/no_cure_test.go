@@ -2,8 +2,6 @@ package acme
 
 import (
 	"testing"
-
-	"github.com/lantern-trust/lantern/api"
 )
 
 // These tests show limits that docs/threat-model.md states.
@@ -13,7 +11,7 @@ func TestAnAcknowledgedOrderOutlivesItsAccount(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.ok(w.deactivate(a))
-		if w.nextBatch(); w.statuses[o.Request].State != api.Included {
+		if w.nextBatch(); w.statuses[o.Request].Certificate == nil {
 			w.t.Errorf("the order is %s", w.statuses[o.Request].State)
 		}
 	})
@@ -25,13 +23,13 @@ func TestAKeyChangeStopsAFinalizeThatHasNotLeft(t *testing.T) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
 		w.refuse(1 << 30)
-		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.unsealed(a.Finalize(w.ctx, o, newKey()))
 		w.ok(w.changeKey(a, key))
 		a.Key = key
 		w.refuse(0)
 		w.nextBatch()
-		if w.ok(a.Poll(w.ctx, o)); o.Status == statusValid || o.Receipt != nil {
-			w.t.Errorf("after its batch the order is %s, with the receipt %v", o.Status, o.Receipt)
+		if w.ok(a.Poll(w.ctx, o)); o.Status == statusValid || w.validators(o.Request) != 0 {
+			w.t.Errorf("after its batch the order is %s, validated by %v", o.Status, w.validators(o.Request))
 		}
 	})
 }

@@ -12,9 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // catchUp publishes the batches that are overdue, with signatures that say when.
@@ -46,14 +44,14 @@ func TestRestoredDoorAsksTheLogAboutAnUnsentOrder(t *testing.T) {
 		a := w.owner()
 		o := w.ready(a, "a.test")
 		w.refuse(1 << 30)
-		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.unsealed(a.Finalize(w.ctx, o, newKey()))
 		old := w.backUp(1)
 		w.refuse(0)
 		time.Sleep(time.Minute)
 		w.nextBatch()
 		w.nextBatch()
 		w.restartFrom(1, old)
-		o.RetryAfter = time.Second
+		w.ok(a.Poll(w.ctx, o))
 		must(a.Collect(w.ctx, o))
 	})
 }
@@ -84,7 +82,7 @@ func TestOperatorThatCannotReadAnOutcomeEndsNoOrder(t *testing.T) {
 		w.nextBatch()
 		for _, err := range []error{api.ErrExpired, &api.RetryError{Reason: "catching up"}} {
 			w.unreadable.Store(&err)
-			if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing || o.RetryAfter > lastSignatures {
+			if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
 				t.Errorf("with %v the order is %s, with Retry-After %v", err, o.Status, o.RetryAfter)
 			}
 		}
@@ -151,7 +149,9 @@ func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
 			w.restartFrom(n, t.TempDir())
 			time.Sleep(2 * time.Minute)
 		}
+		w.unreadable.Store(&api.ErrUnknown)
 		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "no such order") // Operator 7 may be a liar.
+		w.unreadable.Store(nil)
 		w.nextBatch()
 		w.ok(a.Poll(w.ctx, o))
 		must(a.Collect(w.ctx, o))
@@ -159,16 +159,15 @@ func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
 }
 
 // An operator's log can be ahead of its parcels, as when only its peer links were cut.
-func TestAnOrderThatIsJudgedAfterItsBatchIsValid(t *testing.T) {
+func TestAnOrderThatIsSeenAfterItsBatchIsValid(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		o, r := w.finalizedWithout(w.owner(), 7)
-		batch, late := w.operator(7).server.published(), w.operator(7)
 		w.nextBatch()
-		late.Submit(validate.Job{ID: r.ID(w.policy), Request: r, Batch: batch, Done: func(request.Verdict) {}})
+		w.verdictOf(7, r)
 		time.Sleep(time.Minute)
-		stored := must(late.Orders.Store.Order(idOf(o)))
-		if issued, failure, err := late.server.outcome(w.ctx, stored); issued == nil {
-			t.Errorf("it is due in batch %d, and was issued in %d: %v, %v", stored.Due, batch, failure, err)
+		late := w.operator(7)
+		if known := late.server.outcome(w.ctx, must(late.Orders.Store.Order(idOf(o)))); known.issued == nil {
+			t.Errorf("it knows %+v", known)
 		}
 	})
 }

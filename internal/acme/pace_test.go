@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// slowest makes ten orders a second for a time, and returns the longest wait for a receipt.
+// slowest makes ten orders a second for a time, and returns the longest wait for an entry.
 func (w *world) slowest(during time.Duration) (longest time.Duration) {
 	var (
 		a      = w.owner()
@@ -31,47 +30,27 @@ func (w *world) slowest(during time.Duration) (longest time.Duration) {
 	return longest
 }
 
-func TestLateOperatorIsAwaitedOnlyWhileOthersWithhold(t *testing.T) {
+func TestLateOperatorIsAwaitedOnlyWhileOthersAreDoubted(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		healthy := w.slowest(time.Second)
 		w.sitesShow(operators(7), request.Verdict{}, 20*time.Second)
-		if first := w.slowest(5 * time.Second); first > 6*time.Second {
-			t.Errorf("the first orders to meet a slow operator waited %v", first)
-		}
-		if later := w.slowest(time.Second); later > healthy*3/2 {
-			t.Errorf("later ones waited %v, against %v with all healthy", later, healthy)
-		}
-
-		w.mu.Lock()
-		w.withholding = operators(5, 6)
-		w.mu.Unlock()
-		w.slowest(time.Second)
-		time.Sleep(6 * time.Second)
-		if got := w.slowest(time.Second); got < 20*time.Second {
-			t.Errorf("with two withholding, orders waited only %v", got)
+		for _, doubted := range []policy.Set{0, operators(6), operators(5, 6), 0} {
+			w.doubted.Store(uint64(doubted))
+			time.Sleep(time.Second)
+			if got := w.slowest(time.Second); doubted.Len() < 2 && got > healthy+passes.Grace+time.Second/2 || doubted.Len() == 2 && got < 20*time.Second {
+				t.Errorf("with %v doubted, orders waited %v, against %v with all healthy", doubted, got, healthy)
+			}
 		}
 	})
 }
 
-func TestVerdictsThatComeLateEndTheDoubt(t *testing.T) {
+func TestDoubtedPassesCountWhenNobodyElseCanAnswer(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		doubted := func() (set policy.Set) {
-			w.operator(1).Orders.Look(func(m *order.Machine) { _, set = m.Pace() })
-			return set
-		}
-		w.withholding = operators(5, 6)
-		o := w.finalized(w.owner(), "a.test")
-		if time.Sleep(7 * time.Second); doubted() != operators(5, 6) {
-			t.Errorf("it doubts %v", doubted())
-		}
-		w.mu.Lock()
-		w.statuses[o.Request].Verdicts = append(w.statuses[o.Request].Verdicts, api.Verdict{Operator: 5, Yes: true})
-		w.mu.Unlock()
-		for _, wait := range []time.Duration{6 * time.Second, 80 * time.Second} {
-			time.Sleep(wait)
-			if w.ready(w.owner(), "b.test"); doubted() != operators(6) {
-				t.Errorf("once 5 has given its verdict, it doubts %v", doubted())
-			}
+		w.stop(6)
+		w.stop(7)
+		w.doubted.Store(uint64(operators(5, 6, 7)))
+		if time.Sleep(3 * time.Second); w.slowest(time.Second) > 2*time.Second {
+			t.Error("orders waited for operators that are down")
 		}
 	})
 }

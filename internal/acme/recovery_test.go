@@ -47,12 +47,11 @@ func TestOperatorThatLostItsDiskKnowsItsOwnPass(t *testing.T) {
 	})
 }
 
-func TestFinalizeRepeatedElsewhereKeepsThePasses(t *testing.T) {
+func TestFinalizeRepeatedElsewhereShowsTheOrder(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
 		w.ok(a.Finalize(w.ctx, o, key))
-		w.validators(o.Request)
 		w.stop(1)
 		w.restartFrom(4, t.TempDir())
 		repeat := func(door int) error {
@@ -60,10 +59,8 @@ func TestFinalizeRepeatedElsewhereKeepsThePasses(t *testing.T) {
 			there.Finalize = strings.Replace(o.Finalize, doorURL(1), doorURL(door), 1)
 			return w.at(door, a).Finalize(w.ctx, there, key)
 		}
-		w.refused(repeat(4), 503, typeServerInternal, "at another")
-		if w.ok(repeat(2)); !w.validators(o.Request).Has(4) {
-			t.Errorf("the second copy was validated by %v", w.validators(o.Request))
-		}
+		w.ok(repeat(4))
+		w.ok(repeat(2))
 	})
 }
 
@@ -88,15 +85,16 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		a := w.owner()
 		late, never := w.finalized(a, "a.test"), w.finalized(a, "b.test")
 		w.nextBatch()
+		time.Sleep(time.Minute) // The cores have done.
 		signed := map[request.ID]*api.Status{}
 		for _, o := range []*acmeclient.Order{late, never} {
 			signed[o.Request] = w.statuses[o.Request]
-			w.statuses[o.Request] = &api.Status{State: api.Included, Batch: &o.Receipt.Batch, MissingSigners: operators(7)}
+			w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed[o.Request].Entries, MissingSigners: operators(7)}
 		}
 		time.Sleep(time.Minute)
 		w.ok(a.Poll(w.ctx, late))
 		w.nextBatch()
-		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing || late.RetryAfter > lastSignatures {
+		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing || late.RetryAfter > pollAgain {
 			t.Fatalf("just after its second batch, the order is %s, with Retry-After %v", late.Status, late.RetryAfter)
 		}
 		w.nextBatch()

@@ -3,15 +3,12 @@ package acme
 import (
 	"bytes"
 	"encoding/base64"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // A worker passes calls on to the world's operators, and says of each what it is set to.
@@ -125,21 +122,5 @@ func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
 		if took := time.Since(began); took != holdPoll-k.lost {
 			t.Errorf("the poll was held for %v", took)
 		}
-	})
-}
-
-// A balancer cannot move a call whose answer has begun.
-func TestKnownBugALateAnswerIsLostWithItsWorkersMachine(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o, poller := w.finalized(a, "a.test"), (&worker{world: w}).as(a)
-		w.room.Store(new(serve.Ample))
-		w.neverLate.Store(true)
-		w.ok(poller.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0"}), o))
-		var failure error
-		if late := time.Duration(w.late.Load()); late > 0 {
-			failure = fmt.Errorf("the client depends on that machine for %v", late)
-		}
-		knownbug.Shows(w.t, failure)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
@@ -144,8 +145,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
 	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
-	if rejected, ok := errors.AsType[*api.Problem](err); ok {
-		return s.whyNotRevoked(rejected)
+	if rejected, ok := errors.AsType[*native.RejectedError](err); ok {
+		return s.whyNotRevoked(rejected.Status)
 	}
 	if err != nil && ctx.Err() != nil {
 		return tryLater(s.pause(), "too few operators have said yes to the revocation so far, so it may not take effect")
@@ -160,14 +161,15 @@ func alreadyRevoked() *problem {
 	return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
 }
 
-func (s *Server) whyNotRevoked(rejected *api.Problem) *problem {
-	switch rejected.Type {
-	case typeAlreadyRevoked:
+func (s *Server) whyNotRevoked(rejected *api.Status) *problem {
+	noes := slices.DeleteFunc(slices.Clone(rejected.Verdicts), func(v api.Verdict) bool { return v.Yes || !v.Final })
+	switch needless := slices.DeleteFunc(slices.Clone(noes), func(v api.Verdict) bool { return v.Problem != typeAlreadyRevoked }); {
+	case len(needless) > s.Policy.Faults():
 		return alreadyRevoked()
-	case typeServerInternal:
-		return tryLater(s.pause(), rejected.Detail)
+	case len(noes) > s.Policy.Faults():
+		return unauthorized("the operators refuse to revoke %s", explainVerdicts(s.newest(), "the certificate", rejected.Verdicts).Detail)
 	}
-	return unauthorized("the operators refuse to revoke the certificate: %s", rejected.Detail)
+	return tryLater(s.pause(), rejected.Detail)
 }
 
 // showControl adds to a revocation whatever shows that the account controls its names:

@@ -23,34 +23,18 @@ import (
 type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
-	pending bool
 	unsure  error      // of when to renew
 	warrant request.ID // that the log has
 	tooOld  request.ID // to be a warrant
 	listed  []byte     // a compromised key
-	earlier policy.Set // operators that have yet to upgrade
 	// refusing are the operators whose verdict is a final no. If the first is among them, so is its screen.
 	refusing policy.Set
-	unbacked bool // a liar could still take back a yes, to any request
-}
-
-func (w *world) judgeRevocation(status *api.Status, up map[int]*operator) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for n := range up {
-		var verdict request.Verdict
-		if w.revoker.refusing.Has(n) {
-			verdict = request.Refusal(request.Unauthorized, 0, "it has not checked the name")
-		}
-		status.Verdicts = append(status.Verdicts, api.NewVerdict(n, verdict, nil))
-	}
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 	return &api.Origin{Indexes: []uint64{index}}, nil
 }
 func (r *revoker) Warrant(*request.Request, uint64) (request.ID, error) { return r.warrant, nil }
-func (r *revoker) IsPending(uint64) bool                                { return r.pending }
 func (r *revoker) Screen(req *request.Request) request.Verdict {
 	if id := req.Revocation.Warrant; id != (request.ID{}) && id != r.tooOld && !r.refusing.Has(1) {
 		return request.Verdict{}
@@ -117,9 +101,6 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 		w.refused(revoke(), 403, typeUnauthorized, "valid authorizations")
 
 		w.ready(heir, "b.test", "c.test")
-		w.revoker.earlier = policy.Set(0).With(5).With(6).With(7)
-		w.refused(revoke(), 503, typeServerInternal, "yet to upgrade")
-		w.revoker.earlier = policy.Set(0).With(6).With(7)
 		w.ok(revoke())
 		if len(w.requests) != 1 {
 			t.Fatalf("%d requests were submitted", len(w.requests))
@@ -133,21 +114,6 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 			if order.VerifyProof(w.policy, r) == nil {
 				t.Error("a liar can send the same request with other orders")
 			}
-		}
-	})
-}
-
-func TestClientIsAskedBackAfterTheCloseThatMayRevoke(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		o.RetryAfter = 0
-		leaf, encode := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0])), base64.RawURLEncoding.EncodeToString
-		w.revoker.pending = true
-		resp := must(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil))
-		if late := time.Now().Add(resp.RetryAfter()).Sub(w.policy.Close(w.policy.OpenBatch(time.Now()))); late <= 0 || late > 3*time.Minute {
-			t.Errorf("it comes back %v after the close", late)
 		}
 	})
 }
@@ -217,11 +183,7 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 	})
 }
 
-func (w *world) IsBacked(request.ID) bool { return !w.revoker.unbacked }
-
-func (w *world) TakeAuthorizations() policy.Set { return w.policy.Members() &^ w.revoker.earlier }
-
-func TestNoReceiptForARevocationWhileTooFewPassersAreUp(t *testing.T) {
+func TestNoRevocationWhileTooFewPassersAreUp(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, heir := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
@@ -292,7 +254,7 @@ func TestARevocationThatAHungWorkerSatOnHasTimeForItsYeses(t *testing.T) {
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
 		k.lost = 26 * time.Second
-		w.receiptTime.Store(int64(2 * time.Second))
+		w.sealTime.Store(int64(2 * time.Second))
 		w.ok(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, payload, nil)))
 	})
 }
@@ -345,7 +307,7 @@ func TestCAADoesNotKeepANamesOwnerFromRevoking(t *testing.T) {
 }
 
 func TestTheLargestStandaloneCertificateCanBeRevoked(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
+	inInstantWorld(t, func(w *world) {
 		var names []string
 		for i := range request.MaxNames {
 			names = append(names, fmt.Sprintf("%s%056d.test", strings.Repeat(strings.Repeat("a", 63)+".", 3), i))
@@ -353,13 +315,8 @@ func TestTheLargestStandaloneCertificateCanBeRevoked(t *testing.T) {
 		// No finalize call has room for such names, so it is a native request's.
 		a := w.owner()
 		r := &request.Request{Method: request.DNS01, Key: spki(newKey()), Names: names}
-		status := &api.Status{}
-		for n := range w.policy.Members().All() {
-			status.Verdicts = append(status.Verdicts, api.NewVerdict(n, request.Verdict{}, names))
-		}
-		w.requests[request.ID{1}], w.statuses[request.ID{1}] = r, status
-		w.nextBatch()
-		der := must(w.Latest().Standalone(w.policy, status.Certificate))
+		w.enter(request.ID{1}, r, w.policy.Members())
+		der := w.statusOf(request.ID{1}).Certificate
 		revoke := func(der []byte) error {
 			return errorOf(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(der)}, nil))
 		}

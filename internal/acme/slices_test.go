@@ -53,7 +53,6 @@ func TestAChainNamesTheIssuerAsItsLeafDoes(t *testing.T) {
 
 func TestAnOrderInFormat3HasBothFormsAndCanBeRenewedAndRevoked(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		w.ca.Format = window.Format3
 		a := w.owner()
 		for range 2 { // The second batch's subtrees reach back.
 			o := w.finalized(a, "a.test")

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -30,8 +30,8 @@ func TestOperatorThatMissedKeyChangesSaysYesToTheNewKey(t *testing.T) {
 				a.Key = key
 			}
 		})
-		if w.ok(a.Finalize(w.ctx, o, newKey())); w.validators(o.Request) != w.policy.Members() {
-			t.Errorf("validated by %v", w.validators(o.Request))
+		if w.ok(a.Finalize(w.ctx, o, newKey())); !w.verdictOf(7, w.requests[o.Request]).Yes() {
+			t.Error("it says no")
 		}
 	})
 }
@@ -135,12 +135,12 @@ func TestKeyChangeWaitsForAFinalizeAtItsDoor(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, finalized := w.owner(), make(chan error)
 		o := w.ready(a, "a.test")
-		w.receiptTime.Store(int64(2 * time.Second))
+		w.sealTime.Store(int64(2 * time.Second))
 		go func() { finalized <- a.Finalize(w.ctx, o, newKey()) }()
 		time.Sleep(time.Second)
 		w.ok(w.changeKey(a, newKey()))
-		if w.ok(<-finalized); o.Receipt == nil {
-			t.Error("the order has no receipt")
+		if w.ok(<-finalized); w.validators(o.Request) == 0 {
+			t.Error("the order has no entry")
 		}
 	})
 }
@@ -150,13 +150,13 @@ func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
 		a, key, subject := w.owner(), newKey(), newKey()
 		o := w.ready(a, "a.test")
 		w.refuse(1 << 30)
-		w.ok(a.Finalize(w.ctx, o, subject))
+		w.unsealed(a.Finalize(w.ctx, o, subject))
 		w.ok(w.changeKey(a, key))
 		a.Key = key
 		w.refuse(0)
 		time.Sleep(time.Minute)
-		if w.ok(a.Finalize(w.ctx, o, subject)); o.Receipt == nil {
-			t.Error("the order has no receipt")
+		if w.ok(a.Finalize(w.ctx, o, subject)); w.validators(o.Request) == 0 {
+			t.Error("the order has no entry")
 		}
 	})
 }
@@ -164,13 +164,11 @@ func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
 func TestKeyChangeDoesNotStopAYesFromBeingRenewed(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()
-		requests := []*request.Request{w.requests[w.finalized(a, "a.test").Request], {Method: request.HTTP01, Account: spki(a.Key)}}
+		r := w.requests[w.finalized(a, "a.test").Request]
 		renew := func(after string, want bool) {
-			for _, r := range requests {
-				verdict := make(chan request.Verdict, 1)
-				w.operator(1).Submit(validate.Job{ID: r.ID(w.policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict <- v }})
-				if v := <-verdict; v.Yes() != want {
-					t.Errorf("after %s, to a request by %v it says %+v", after, r.Method, v)
+			for _, n := range []int{1, 2} {
+				if v, _ := w.endorse(n, seal.Ref{Door: 1, Batch: r.Batch}, seal.Item{Request: r, Stamp: r.Batch}); v.Yes() != want {
+					t.Errorf("after %s, operator %d says %+v", after, n, v)
 				}
 			}
 		}

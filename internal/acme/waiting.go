@@ -99,7 +99,7 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		switch {
 		case out.retryAfter == 0:
 			return out, nil
-		case s.hasLeft(): // It may never learn how the order ends.
+		case !known.acknowledged && s.hasLeft(): // It may never learn how the order ends.
 			return response{}, errLeft()
 		case known.untilClose:
 			poll.news = s.room.join()

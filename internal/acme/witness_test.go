@@ -8,7 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -17,13 +17,15 @@ import (
 func (w *world) finalizedWithout(a *acmeclient.Account, missed ...int) (*acmeclient.Order, *request.Request) {
 	w.sitesShow(operators(6, 7), timedOut, 0)
 	o := w.ready(a, "a.test")
-	w.receiptTime.Store(int64(2 * time.Second))
+	w.sealTime.Store(int64(2 * time.Second))
 	time.AfterFunc(time.Second, func() { // while the request is on its way
 		for _, n := range missed {
 			w.stop(n)
 		}
 	})
-	w.ok(a.Finalize(w.ctx, o, newKey()))
+	_ = a.Finalize(w.ctx, o, newKey()) // It fails if a passer has missed it.
+	w.refuse(1 << 30)
+	time.Sleep(3 * time.Second)
 	for _, n := range missed {
 		w.start(n)
 	}
@@ -33,10 +35,16 @@ func (w *world) finalizedWithout(a *acmeclient.Account, missed ...int) (*acmecli
 	return o, slices.Collect(maps.Values(w.requests))[0]
 }
 
-func (w *world) verdictOf(n int, r *request.Request) request.Verdict {
-	verdict := make(chan request.Verdict, 1)
-	w.operator(n).Submit(validate.Job{ID: r.ID(w.policy), Request: r, Done: func(v request.Verdict) { verdict <- v }})
-	return <-verdict
+// verdictOf returns an operator's last word on an order that door 1 packs for two seconds.
+func (w *world) verdictOf(n int, r *request.Request) (v request.Verdict) {
+	it := seal.Item{Request: r, ID: r.ID(w.policy), Stamp: r.Batch}
+	for range 8 {
+		if v, _ = w.endorse(n, seal.Ref{Door: 1, Batch: order.NextBatch(w)}, it); v.Yes() || v.Final {
+			break
+		}
+		time.Sleep(time.Second / 4)
+	}
+	return v
 }
 
 func TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange(t *testing.T) {
@@ -98,7 +106,7 @@ func TestFormerKeyGetsNoYesWithoutFiveWitnesses(t *testing.T) {
 				r := test(w, w.owner())
 				time.Sleep(time.Second)
 				began := time.Now()
-				if v := w.verdictOf(5, r); v.Problem != request.Unauthorized || time.Since(began) > 3*time.Second {
+				if v := w.verdictOf(5, r); v.Yes() || v.Final == (name == "the fifth is down") || time.Since(began) > 3*time.Second {
 					w.t.Errorf("after %v it says %+v", time.Since(began), v)
 				}
 			})

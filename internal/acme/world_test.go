@@ -1,11 +1,9 @@
 package acme
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
@@ -15,7 +13,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -36,7 +33,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -46,7 +42,7 @@ import (
 )
 
 // A world is seven real servers and runners under an hourly policy, on fake time, with
-// stand-ins for the network, the sites and the issuer.
+// stand-ins for the network, the sites and the cores.
 type world struct {
 	t      testing.TB
 	ctx    context.Context
@@ -56,21 +52,18 @@ type world struct {
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
-	room    atomic.Pointer[serve.Room] // if it is set, calls come from a worker that has so much
-	late    atomic.Int64               // how late the last of those was to be answered
-	closing atomic.Int64               // how long GiveWay takes
-	// neverLate has late answers arrive at once, as they do when the kernel has no room for more.
-	neverLate atomic.Bool
+	room atomic.Pointer[serve.Room] // if it is set, calls come from a worker that has so much
 
 	slowLinks atomic.Pointer[slowLinks]
 	lost      atomic.Pointer[string] // packets that have it do not arrive
 
-	unreadable  atomic.Pointer[error] // if it is set, every status is that
-	full        atomic.Bool           // every disk, for orders
-	receiptTime atomic.Int64
-	revoker     revoker
-	desk        desk
-	till        till
+	unreadable                        atomic.Pointer[error] // if it is set, every status is that
+	full                              atomic.Bool           // every disk, for orders
+	evidenceTime, sealTime, sliceTime atomic.Int64
+	doubted                           atomic.Uint64 // a policy.Set
+	revoker                           revoker
+	desk                              desk
+	till                              till
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
@@ -81,18 +74,26 @@ type world struct {
 
 	ca       *policytest.CA
 	windows  []*window.Signed
-	entries  map[uint64][]byte
+	unsliced []policytest.Subject
 	changed  chan struct{}
-	refusals int // of the next calls to Submit
+	refusals int // of the next tries of a core
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
-	asked    int // calls to Status
+	unclosed []*api.Status
+	asked    int // calls to Logged
 }
 
 type operator struct {
 	*runner.Runner
 	server *Server
 	stop   func()
+}
+
+// inInstantWorld is inWorld under a policy that lets a slice make a certificate.
+func inInstantWorld(t *testing.T, test func(*world)) {
+	t.Helper()
+	t.Parallel()
+	under(t, policy.Policy{Instant: true}, Config{}, test)
 }
 
 func inWorld(t *testing.T, config Config, test func(*world)) {
@@ -103,8 +104,13 @@ func inWorld(t *testing.T, config Config, test func(*world)) {
 
 func onFakeTime(t *testing.T, config Config, test func(*world)) {
 	t.Helper()
+	under(t, policy.Policy{}, config, test)
+}
+
+func under(t *testing.T, template policy.Policy, config Config, test func(*world)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, config, synctest.Wait)
+		w := newWorld(t, template, config, synctest.Wait)
 		defer func() {
 			for n := range w.operators {
 				w.stop(n)
@@ -115,17 +121,17 @@ func onFakeTime(t *testing.T, config Config, test func(*world)) {
 	})
 }
 
-func newWorld(t testing.TB, config Config, settle func()) *world {
-	template := policy.Policy{Start: time.Now().Add(-2 * time.Hour).Truncate(time.Second)}
+func newWorld(t testing.TB, template policy.Policy, config Config, settle func()) *world {
+	template.Start = time.Now().Add(-2 * time.Hour).Truncate(time.Second)
 	for n := 1; n <= 7; n++ {
 		template.Operators = append(template.Operators, policy.Operator{URL: doorURL(n)})
 	}
 	w := &world{
 		t: t, settle: settle, ctx: t.Context(), config: config, ca: policytest.NewCA(template), changed: make(chan struct{}),
-		dirs: make(map[int]string), operators: make(map[int]*operator), entries: make(map[uint64][]byte),
+		dirs: make(map[int]string), operators: make(map[int]*operator),
 		requests: make(map[request.ID]*request.Request), statuses: make(map[request.ID]*api.Status),
 	}
-	w.policy, w.desk.stopped = w.ca.Policy, map[int]time.Time{}
+	w.policy, w.ca.Format, w.desk.stopped = w.ca.Policy, window.Format3, map[int]time.Time{}
 	w.sitesShow(0, request.Verdict{}, 0)
 	for n := 1; n <= 7; n++ {
 		w.dirs[n] = t.TempDir()
@@ -148,7 +154,8 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Upgraded: w.policy.Members, Status: w.audit, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Now: now, Logger: logger,
+		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {
 				return
@@ -158,12 +165,13 @@ func (w *world) start(n int) {
 			}
 		},
 	}))
-	s := must(NewServer(Options{
-		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
-		Accounts: run.Accounts, Orders: run.Orders, Issuer: w, Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
-	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
+	s := must(NewServer(Options{
+		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
+		Accounts: run.Accounts, Orders: run.Orders, Issuer: &core{world: w, door: n, life: ctx, running: &running},
+		Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
+	}))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	running.Go(func() { _ = run.Run(ctx) })
@@ -224,9 +232,6 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
 		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())), new(serve.Answer))
 		a := <-answers
-		if w.late.Store(int64(a.Delay)); !w.neverLate.Load() {
-			time.Sleep(a.Delay)
-		}
 		return &http.Response{StatusCode: a.Status(), Header: a.Header(), Body: io.NopCloser(a)}, nil
 	}
 	o.server.ServeHTTP(recorder, r)
@@ -264,6 +269,9 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 	if left := time.Until(c.Deadline); delay > left && delay <= 2*siteTimeout { // no site is slower than that
 		verdict, delay = request.Verdict{Problem: request.ServerInternal, Detail: "could not tell"}, left
 	}
+	if verdict.Yes() {
+		verdict.Checked = time.Now().Unix()
+	}
 	// Timers that fire at once crash the race detector on fake time (go.dev/issue/78156).
 	time.AfterFunc(max(delay, time.Millisecond), func() { c.Done(verdict) })
 }
@@ -279,34 +287,25 @@ func (eyes) Submit(job validate.Job) {
 	time.AfterFunc(nativeTime, func() { job.Done(request.Verdict{}) })
 }
 
-func (eyes) Vouch(job validate.Job, _ mtc.Hash, _ int64) { job.Done(request.Verdict{}) }
+func (e eyes) Vouch(job validate.Job, _ mtc.Hash, _ int64) {
+	time.AfterFunc(time.Millisecond+time.Duration(e.evidenceTime.Load()), func() { job.Done(request.Verdict{}) })
+}
 
-func (eyes) RecheckCAA(job validate.Job, _ mtc.Hash, _ []request.Method) { job.Done(request.Verdict{}) }
+func (eyes) CheckKey([]byte) error { return nil }
 
-func (w *world) Signers(uint64) policy.Set       { return w.policy.Members() }
 func (w *world) WindowSigners(uint64) policy.Set { return w.policy.Members() }
 
-func (w *world) Prove(_, index uint64) ([]byte, mtc.Subtree, []mtc.Hash, error) {
+func (w *world) Entry(index uint64) (*mtc.Entry, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.entries[index], mtc.Subtree{}, nil, nil
+	return mtc.ParseEntry(w.ca.Entry(index))
 }
 
 func (w *world) ProveIn(index, size uint64) ([]byte, []mtc.Hash, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	path, err := w.ca.Nodes().Path(index, 0, size)
-	return w.entries[index], path, err
-}
-
-// audit is Status for the runners.
-func (w *world) audit(_ context.Context, ids ...request.ID) (statuses []*api.Status, _ []error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, id := range ids {
-		statuses = append(statuses, new(*cmp.Or(w.statuses[id], new(api.Status))))
-	}
-	return statuses, nil
+	return w.ca.Entry(index), path, err
 }
 
 func (w *world) Latest() *window.Signed {
@@ -335,76 +334,12 @@ func (w *world) Changed() <-chan struct{} {
 
 func (w *world) Closed() error { return with(&w.desk, func() error { return w.desk.closed }) }
 
-func (w *world) GiveWay() { time.Sleep(time.Duration(w.closing.Load())) }
-
-func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.asked++
-	if err := w.unreadable.Load(); err != nil {
-		return []*api.Status{nil}, []error{*err}
-	}
-	if status := w.statuses[ids[0]]; status != nil {
-		return []*api.Status{new(*status)}, []error{nil}
-	}
-	return []*api.Status{nil}, []error{api.ErrUnknown}
-}
-
-// Submit checks the proof and asks for verdicts, as the operators do.
-func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.HeldReceipt, error) {
-	time.Sleep(time.Duration(w.receiptTime.Load()))
-	r := must(request.Parse(reqs[0].Append(nil)))
-	if err := order.VerifyProof(w.policy, r); err != nil {
-		return nil, err
-	}
-	w.mu.Lock()
-	if w.refusals > 0 {
-		defer w.mu.Unlock()
-		w.refusals--
-		return nil, &api.RetryError{Reason: "the batch is closing", After: time.Second}
-	}
-	id := r.ID(w.policy)
-	status, up, batch := &api.Status{ID: id, State: api.Pending}, maps.Clone(w.operators), uint64(len(w.windows))
-	w.requests[id], w.statuses[id] = r, status
-	w.mu.Unlock()
-	if r.Revocation != nil {
-		w.judgeRevocation(status, up)
-		clear(up) // Its verdicts are not the runner's.
-	}
-	for n, o := range up {
-		o.Submit(validate.Job{ID: id, Request: r, Batch: batch, Done: func(v request.Verdict) {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			if !w.withholding.Has(n) {
-				status.Verdicts = append(status.Verdicts, api.NewVerdict(n, v, r.Names))
-			}
-		}})
-	}
-	receipt := &request.HeldReceipt{Batch: batch, Count: 1}
-	for _, n := range slices.Sorted(maps.Keys(up)) {
-		if len(receipt.Holds) < w.policy.Quorum {
-			receipt.Holds = append(receipt.Holds, request.Hold{Operator: n, Batch: batch, Parcels: []mtc.Hash{{}}, Signature: make([]byte, ed25519.SignatureSize)})
-		}
-	}
-	return []*request.HeldReceipt{receipt}, nil
-}
-
-// validators returns the operators that have said yes to a request.
+// validators returns those of a request's entry, if it has one.
 func (w *world) validators(id request.ID) policy.Set {
-	time.Sleep(time.Second)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.yeses(id)
-}
-
-// yeses needs mu.
-func (w *world) yeses(id request.ID) (yes policy.Set) {
-	for _, v := range w.statuses[id].Verdicts {
-		if v.Yes {
-			yes = yes.With(v.Operator)
-		}
+	if status := w.statusOf(id); status != nil {
+		return status.Entries[0].Validators
 	}
-	return yes
+	return 0
 }
 
 // nextBatch waits for the close, and publishes.
@@ -420,23 +355,7 @@ func (w *world) publishSignedAt(at time.Time) {
 	w.settle()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var (
-		subjects []policytest.Subject
-		included []*api.Status
-	)
-	for id, r := range w.requests {
-		if yes := w.yeses(id); yes.Len() >= w.policy.Quorum && r.Revocation == nil {
-			subjects = append(subjects, policytest.Subject{Key: r.Key, Names: r.Names, Validators: yes})
-			included = append(included, w.statuses[id])
-		}
-		w.statuses[id].State = api.Rejected
-	}
-	for i, der := range w.ca.Issue(subjects...) {
-		included[i].State, included[i].Certificate = api.Included, der
-		cert := must(mtc.ParseCertificate(der))
-		included[i].Entries = []api.Entry{{Batch: uint64(len(w.windows)), Index: cert.Index, Validators: subjects[i].Validators}}
-		w.entries[cert.Index] = cert.AppendEntry(nil)
-	}
+	w.closed(w.ca.Issue(w.unsliced...))
 	clear(w.requests)
 	signed := w.ca.Sign(1, 2, 3, 4, 5, 6, 7)
 	for _, s := range signed.Signatures {
@@ -484,6 +403,12 @@ func (w *world) finalized(a *acmeclient.Account, names ...string) *acmeclient.Or
 	o := w.ready(a, names...)
 	w.ok(a.Finalize(w.ctx, o, newKey()))
 	return o
+}
+
+// unsealed checks that a finalize has been answered with no promise.
+func (w *world) unsealed(err error) {
+	w.t.Helper()
+	w.refused(err, 503, typeServerInternal, "yet to endorse")
 }
 
 func (w *world) ok(err error) {

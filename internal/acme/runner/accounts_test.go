@@ -93,7 +93,7 @@ func TestVerdictsWaitForNoCopy(t *testing.T) {
 			want string
 		}{{second, first.Thumbprint}, {first, account.ErrReplaced.Error()}, {closed, account.ErrDeactivated.Error()}} {
 			answer := make(chan string, 1)
-			k.at[1].ifAllowed(c.key.SPKI, false, func(v request.Verdict) { answer <- v.Detail }, func(id string) { answer <- id })
+			k.at[1].ifAllowed(c.key.SPKI, func(v request.Verdict) { answer <- v.Detail }, func(id string) { answer <- id })
 			select {
 			case got := <-answer:
 				if got != c.want {

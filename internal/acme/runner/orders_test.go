@@ -24,20 +24,20 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 	defer store.Close()
 	s := &Orders{
 		Options: &Options{Policy: p, Now: time.Now}, Store: store,
-		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Upgraded: p.Members, Busy: func() bool { return false }}),
+		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false }}),
 	}
 	s.posted.drained = s.flush
 	s.clients.busy = true // so that every client waits
 
 	sent := make(chan int, 1)
 	go func() {
-		s.receive(2, []order.Message{order.Ping{}})
+		s.receive(2, []order.Message{order.Mark{}})
 		s.post(mtc.Hash{}, func(m *order.Machine) { sent <- len(m.Ready().Send) })
 	}()
 	select {
 	case answers := <-sent:
 		if answers != 1 {
-			t.Errorf("the ping got %d answers", answers)
+			t.Errorf("the mark got %d answers", answers)
 		}
 	case <-time.After(time.Minute):
 		t.Error("they wait for the clients")
@@ -49,7 +49,7 @@ func TestAPollIsWokenOnlyByItsOwnName(t *testing.T) {
 	first, second := s.watch(order.AuthzID{Name: 0}), s.watch(order.AuthzID{Name: 1})
 	isOver := func(watch context.Context) bool { return watch.Err() != nil }
 	for _, states := range [][2]order.State{{order.Processing, order.Processing}, {order.Processing, order.Valid}, {order.Deactivated, order.Valid}} {
-		s.settle(&order.Ready{Orders: []*order.Order{{Authzs: []order.Authz{{State: states[0]}, {State: states[1]}}}}})
+		s.endWaits(&order.Ready{Orders: []*order.Order{{Authzs: []order.Authz{{State: states[0]}, {State: states[1]}}}}})
 		if isOver(first) != (states[0] != order.Processing) || isOver(second) != (states[1] != order.Processing) {
 			t.Errorf("with the names %v, the polls are over: %v, %v", states, isOver(first), isOver(second))
 		}
@@ -73,7 +73,7 @@ func TestPeersStreamDoesNotWaitForTheOrders(t *testing.T) {
 	r.Orders.mu.Lock()
 	defer r.Orders.mu.Unlock()
 	packet, read := wire.Writer{forOrders}, make(chan struct{})
-	order.Pong{}.Write(&packet)
+	order.Marked{}.Write(&packet)
 	go func() {
 		r.Receive(2, packet)
 		close(read)

@@ -18,7 +18,6 @@ func (n logAt) Latest() *window.Signed {
 	return &window.Signed{Window: &window.Window{Number: uint64(n)}}
 }
 func (logAt) Window(uint64) (*window.Signed, error) { return nil, errors.ErrUnsupported }
-func (logAt) Signers(uint64) policy.Set             { return 0 }
 
 // only is a storage with one order.
 type only struct{ order *Order }
@@ -55,7 +54,7 @@ func TestPassersMustBeInForceForTheFirstChance(t *testing.T) {
 		}
 		m := New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(c.published)})
 		m.Tick(p.Opening(c.open), reviewEvery)
-		if err := m.Reserve(o.ID, o.Request([]byte{1}, nil)); !errors.Is(err, c.want) {
+		if err := m.Finalize(o.ID, o.Request([]byte{1}, nil)); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}

@@ -34,12 +34,11 @@ func (c *cast) startAt(o *order.Order, from, to int, lose policy.Set) (inFull [5
 	return inFull
 }
 
-func TestTermsGoOnceToEachPeerThatReadsBriefAsks(t *testing.T) {
+func TestTermsGoOnceToEachPeer(t *testing.T) {
 	c := newCast()
 	o, door := c.longOrder(0, 100), c.operators[1].machine
-	door.Upgraded = func() policy.Set { return policy.Set(0).With(2).With(3) }
 	door.Place(o)
-	if inFull := c.startAt(o, 0, 60, 0); inFull != [5]int{2: 1, 3: 1, 4: 60} {
+	if inFull := c.startAt(o, 0, 60, 0); inFull != [5]int{2: 1, 3: 1, 4: 1} {
 		t.Errorf("asks with terms: %v", inFull)
 	}
 	for _, p := range c.operators[1:] {
@@ -51,7 +50,7 @@ func TestTermsGoOnceToEachPeerThatReadsBriefAsks(t *testing.T) {
 		c.now += c.policy.Period / 100
 		c.settle()
 	}
-	if inFull := c.startAt(o, 60, 100, 0); inFull != [5]int{4: 40} {
+	if inFull := c.startAt(o, 60, 100, 0); inFull != [5]int{} {
 		t.Errorf("later asks with terms: %v", inFull)
 	}
 	for _, p := range c.operators[1:] {

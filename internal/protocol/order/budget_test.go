@@ -31,7 +31,7 @@ func (c *cast) longOrder(serial, names int) *order.Order {
 	for i := range list {
 		list[i] = fmt.Sprintf("%03d.%06d.%s", i, serial, strings.Repeat("a", request.MaxNameSize-11))
 	}
-	return c.operators[1].machine.Draft(&account.Account{Key: c.key.SPKI}, list, "", order.Random{})
+	return c.operators[1].machine.Draft(&account.Account{Key: c.key.SPKI}, list, order.Wishes{}, order.Random{})
 }
 
 // A lying door makes up orders whose names all fail at once, with the longest details.
@@ -69,7 +69,7 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 		if stored < credit/2 || stored > credit*11/10 {
 			t.Errorf("%+v: %d bytes were stored on a credit of %d", shape, stored, credit)
 		}
-		if !try(3, c.operators[3].machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{}).Terms, 0) {
+		if !try(3, c.operators[3].machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, order.Wishes{}, order.Random{}).Terms, 0) {
 			t.Errorf("%+v: another door's challenge is not tried", shape)
 		}
 		if m.Tick(c.policy.Start, c.now+c.policy.Period/10); !try(1, c.draft(c.key, 0), 0) {
@@ -109,7 +109,7 @@ func TestDoorHasABoundOnItsChallengesInFlight(t *testing.T) {
 		c := castWithCapacity(capacity)
 		m, owner := c.operators[2].machine, &account.Account{Key: c.key.SPKI}
 		for i := range want + 1000 {
-			terms := c.operators[1].machine.Draft(owner, []string{"a.test"}, "", order.Random{byte(i), byte(i >> 8), byte(i >> 16)}).Terms
+			terms := c.operators[1].machine.Draft(owner, []string{"a.test"}, order.Wishes{}, order.Random{byte(i), byte(i >> 8), byte(i >> 16)}).Terms
 			m.Receive(1, order.Ask{Terms: terms, Method: request.DNS01})
 		}
 		checks := m.Ready().Checks

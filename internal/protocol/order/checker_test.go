@@ -18,7 +18,7 @@ import (
 
 // draft returns the terms of an order that operator 1 makes up.
 func (c *cast) draft(key *ordertest.Key, random byte) order.Terms {
-	return c.operators[1].machine.Draft(&account.Account{Key: key.SPKI}, []string{"a.test", "b.test"}, "", order.Random{random}).Terms
+	return c.operators[1].machine.Draft(&account.Account{Key: key.SPKI}, []string{"a.test", "b.test"}, order.Wishes{}, order.Random{random}).Terms
 }
 
 // ask returns what an operator does when another asks it for a challenge.
@@ -26,13 +26,6 @@ func (c *cast) ask(door, checker int, terms order.Terms, name int) order.Ready {
 	m := c.operators[checker].machine
 	m.Receive(door, order.Ask{Terms: terms, Name: name, Method: request.DNS01})
 	return m.Ready()
-}
-
-// verdicts returns those that an operator gives within two seconds, if nobody answers it.
-func (c *cast) verdicts(p *player) []order.Verdict {
-	c.now += 2 * time.Second
-	p.machine.Tick(c.policy.Start.Add(c.now), c.now-p.started)
-	return p.machine.Ready().Verdicts
 }
 
 func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
@@ -57,7 +50,7 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 		"no recent window":     with(func(t *order.Terms) { t.Salt = old.Salt }),
 		"names no recent":      with(func(t *order.Terms) { t.Salt = nil }),
 		"never published":      with(func(t *order.Terms) { t.Salt[20] ^= 1 }),
-		"another front door's": with(func(t *order.Terms) { t.Salt[len(t.Salt)-1] = 3 }),
+		"another front door's": with(func(t *order.Terms) { t.Salt[len(t.Salt)-2] = 3 }),
 		"deactivated":          c.draft(closed, 0),
 	} {
 		ready := c.ask(1, 2, terms, 0)
@@ -68,7 +61,7 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	if ready := c.ask(1, 2, with(func(t *order.Terms) { t.Salt[7] += 100 }), 0); len(ready.Checks) > 0 || ready.Send[0].Message.(order.Answer).Tried {
 		t.Errorf("for a window that it may lack: %+v", ready)
 	}
-	if released := with(func(t *order.Terms) { t.Salt = t.Salt[:len(t.Salt)-1] }); len(c.ask(1, 2, released, 0).Checks) != 1 {
+	if released := with(func(t *order.Terms) { t.Salt = t.Salt[:len(t.Salt)-2] }); len(c.ask(1, 2, released, 0).Checks) != 1 {
 		t.Error("an order of the first release is not tried")
 	}
 
@@ -80,18 +73,43 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	}
 }
 
-// A close waits for verdicts that are owed, and a lying door could ask for one silent name after another.
-func TestDoorCannotKeepAVerdictWaiting(t *testing.T) {
+func TestANameThatIsBeingTriedOrWasNeverAskedForIsNotYet(t *testing.T) {
 	c := newCast()
 	terms, m := c.draft(c.key, 0), c.operators[2].machine
-	first := c.ask(1, 2, terms, 0).Checks[0]
-	m.Judge(order.NewCase(c.policy, terms.Request(ordertest.NewKey("subject").SPKI, order.Proof{}.Marshal(c.policy))))
-	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts) > 0 {
-		t.Errorf("it does not wait for the name that it is trying: %+v", ready.Verdicts)
+	finalized := order.NewCase(c.policy, terms.Request(ordertest.NewKey("subject").SPKI, order.Proof{}.Marshal(c.policy)))
+	for name, checked := range []int64{200, 100} {
+		check := c.ask(1, 2, terms, name).Checks[0]
+		if pass := m.Facts(finalized, 0).Pass; pass.Known {
+			t.Errorf("while it tries name %d: %+v", name, pass)
+		}
+		m.Checked(check.Authz, request.Verdict{Checked: checked})
+		if pass := m.Facts(finalized, 0).Pass; pass.Verdict.Final || pass.Holds() != (name == 1) || pass.Holds() && pass.Verdict.Checked != 100 {
+			t.Errorf("after name %d: %+v", name, pass)
+		}
 	}
-	m.Checked(first.Authz, request.Verdict{})
-	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts)+len(c.verdicts(c.operators[2])) != 1 {
-		t.Error("the verdict waits for a name that was asked for after the finalize")
+}
+
+func TestAnOrderThatADoorMakesUpIsNotStored(t *testing.T) {
+	c := newCast()
+	terms, m := c.draft(c.key, 0), c.operators[2].machine
+	m.Facts(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)), 0)
+	if stored := m.Ready().Orders; len(stored) > 0 {
+		t.Errorf("it stores %+v", stored)
+	}
+}
+
+func TestAStampIsBelievedOnlyFromEnoughPeers(t *testing.T) {
+	c := newCast()
+	m, terms := c.operators[2].machine, c.draft(c.key, 0)
+	id := terms.Hash(c.policy)
+	for _, stamps := range [][3]uint64{{5, 6, 7}, {5, 6, 6}} {
+		m.Seek(id)
+		for i, from := range []int{1, 3, 4} {
+			m.Receive(from, order.Found{Order: id, Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamp: stamps[i], Stamped: true}})
+		}
+		if o := m.Ready().Orders[0]; !o.IsFinalized() || o.Stamped != (stamps[2] == 6) || o.Stamped && o.Stamp != 6 {
+			t.Errorf("told %v, it has %+v", stamps, o)
+		}
 	}
 }
 
@@ -123,8 +141,8 @@ func TestPassServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
 		c.now += time.Second
 		c.start(p)
 		c.settle()
-		p.machine.Judge(order.NewCase(c.policy, terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy))))
-		if v := c.verdicts(p)[0]; v.Yes() != (what == "its own") {
+		finalized := order.NewCase(c.policy, terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy)))
+		if v := p.machine.Facts(finalized, 0).Pass; v.Holds() != (what == "its own") {
 			t.Errorf("with %s passes: %+v", what, v)
 		}
 	}
@@ -169,20 +187,10 @@ func TestFloodOfQuestionsGetsFewAnswers(t *testing.T) {
 	m := newCast().operators[1].machine
 	for range 10_000 {
 		m.Receive(2, order.Seek{})
-		m.Receive(2, order.Ping{})
 	}
-	m.Receive(3, order.Ping{})
+	m.Receive(3, order.Seek{})
 	if sent := m.Ready().Send; len(sent) > 500 || sent[len(sent)-1].To != 3 {
 		t.Errorf("%d answers, the last to %d", len(sent), sent[len(sent)-1].To)
-	}
-}
-
-func TestAnOperatorThatCanGiveNoVerdictAnswersNoPing(t *testing.T) {
-	m := newCast().operators[1].machine
-	m.Up = func() policy.Set { return m.Policy.Members() &^ policy.Set(0).With(1) }
-	m.Receive(2, order.Ping{})
-	if sent := m.Ready().Send; len(sent) > 0 {
-		t.Errorf("it sends %v", sent)
 	}
 }
 
@@ -201,13 +209,13 @@ func TestWaitingForAnOperatorReadsNothing(t *testing.T) {
 	c := newCast()
 	p, store := c.operators[1], &countedReads{Orders: c.operators[1].orders}
 	p.machine.Storage = store
-	o := p.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{})
+	o := p.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, order.Wishes{}, order.Random{})
 	id := order.AuthzID{Order: o.ID}
 	p.machine.Place(o)
 	_ = p.machine.Start(id, request.DNS01)
 	p.machine.Turn(o.ID, "")
 	c.settle()
-	for _, p := range c.operators[1:4] {
+	for _, p := range c.operators[1:3] {
 		p.machine.Checked(id, request.Verdict{})
 	}
 	c.settle()
@@ -222,7 +230,7 @@ func TestWaitingForAnOperatorReadsNothing(t *testing.T) {
 func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
 	c := newCast()
 	door := c.operators[1]
-	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test", "b.test"}, "", order.Random{})
+	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test", "b.test"}, order.Wishes{}, order.Random{})
 	door.machine.Place(o)
 	for name, refusing := range []int{4, 3} {
 		id := order.AuthzID{Order: o.ID, Name: name}
@@ -248,7 +256,7 @@ func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
 func TestOrderThatIsClearedDuringItsChallengeIsForgotten(t *testing.T) {
 	c := newCast()
 	door := c.operators[1]
-	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{})
+	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, order.Wishes{}, order.Random{})
 	id := order.AuthzID{Order: o.ID}
 	door.machine.Place(o)
 	_ = door.machine.Start(id, request.DNS01)
@@ -271,7 +279,7 @@ func TestOnlyOperatorsInForceAreHeard(t *testing.T) {
 	m, terms := c.operators[2].machine, c.draft(c.key, 0)
 	m.Seek(terms.Hash(c.policy))
 	for _, from := range []int{3, 9} {
-		m.Receive(from, order.Found{Order: terms.Hash(c.policy), Terms: terms, KeyHash: mtc.Hash{1}})
+		m.Receive(from, order.Found{Order: terms.Hash(c.policy), Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamped: true}})
 	}
 	if ready := m.Ready(); len(ready.Orders) > 0 {
 		t.Error("one that has left helped to give an order its key")

@@ -28,9 +28,9 @@ func TestPeerThatKeepsComingBackIsNotAskedEachTime(t *testing.T) {
 			c.operators[1].orders[o.ID] = o
 		}
 		for _, out := range ready.Send {
-			if ask, ok := out.Message.(order.Ask); ok && ask.Order != o.ID { // a mark
-				m.Receive(out.To, order.Answer{Authz: order.AuthzID{Order: ask.Order}})
-			} else if ok && out.To == liar {
+			if mark, ok := out.Message.(order.Mark); ok {
+				m.Receive(out.To, order.Marked(mark))
+			} else if out.To == liar {
 				asks++
 			}
 		}

@@ -13,7 +13,7 @@ func TestAnOrderIsTakenInAHandoverWithOneOperatorDown(t *testing.T) {
 	p, _ = p.Amend(policytest.Amendment(p, policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9)), 10)
 	reserve := func(published uint64) error {
 		o := &Order{Authzs: []Authz{{State: Valid}}, Passes: make(Passes, passesSize(p)), Missed: policy.Set(0).With(1)}
-		return New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(published)}).Reserve(o.ID, o.Request([]byte{1}, nil))
+		return New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(published)}).Finalize(o.ID, o.Request([]byte{1}, nil))
 	}
 	if err := reserve(9); err != nil {
 		t.Fatalf("before the handover: %v", err)

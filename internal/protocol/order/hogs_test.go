@@ -17,7 +17,7 @@ import (
 // try has operator 1 place an order and begin all of its challenges. Some operators give the same result for each.
 func (c *cast) try(names []string, result request.Verdict, by ...int) {
 	m := c.operators[1].machine
-	o := m.Draft(&account.Account{Key: c.key.SPKI}, names, "", order.Random{})
+	o := m.Draft(&account.Account{Key: c.key.SPKI}, names, order.Wishes{}, order.Random{})
 	m.Place(o)
 	for name := range names {
 		_ = m.Start(order.AuthzID{Order: o.ID, Name: name}, request.HTTP01)
@@ -67,7 +67,7 @@ func TestLongFailuresCannotUseUpAnHonestDoorsCredit(t *testing.T) {
 		for left := 500; left > 0; serial++ {
 			left -= 4 * door.Scarcity()
 			c.try(strings.Fields(fmt.Sprintf("a.%[1]d.test b.%[1]d.test c.%[1]d.test d.%[1]d.test", serial)), failure, 1, 2, 3, 4)
-			probe := door.Draft(&account.Account{Key: c.key.SPKI}, []string{fmt.Sprint(serial, ".test")}, "", order.Random{})
+			probe := door.Draft(&account.Account{Key: c.key.SPKI}, []string{fmt.Sprint(serial, ".test")}, order.Wishes{}, order.Random{})
 			if left <= 0 && len(c.ask(1, 2, probe.Terms, 0).Checks) != 1 {
 				t.Fatalf("after %d tenths of a period, another owner's challenge is not tried", step)
 			}
@@ -95,14 +95,12 @@ func (known knownKeys) Record(id string) (account.Record, error) {
 func TestAccountThatIsNotKnownYetHoldsUpNoOtherVerdict(t *testing.T) {
 	c, known := newCast(), knownKeys{}
 	m := c.operators[2].machine
-	m.Accounts, m.Up = known, func() policy.Set { return c.policy.Members() &^ policy.Set(0).With(1) } // so no verdict waits for the door
-	for i := range 200 {
+	m.Accounts = known
+	for i := range 4 {
 		terms := c.draft(ordertest.NewKey(i), 0)
-		m.Judge(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)))
 		known[ordertest.NewKey(i).Thumbprint] = i%2 == 1
-	}
-	m.Tick(c.policy.Start, c.now+time.Second)
-	if verdicts := m.Ready().Verdicts; len(verdicts) != 100 {
-		t.Errorf("%d verdicts, of the 100 that can be given", len(verdicts))
+		if fact := m.Facts(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)), 0).Account; fact.Known != (i%2 == 1) {
+			t.Errorf("of account %d it has %+v", i, fact)
+		}
 	}
 }

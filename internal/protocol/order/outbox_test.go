@@ -33,7 +33,7 @@ func newBurst(orders int, draft func(*cast, int) *order.Order) burst {
 }
 
 // pass lets time pass, and returns the questions and the last mark. None reaches operator 2.
-func (b burst) pass(d time.Duration) (asks []order.Ask, mark order.Ask) {
+func (b burst) pass(d time.Duration) (asks []order.Ask, mark order.Mark) {
 	door := b.operators[1]
 	for end := b.now + d; b.now < end; b.now += 250 * time.Millisecond {
 		door.machine.Tick(b.policy.Start.Add(b.now), b.now)
@@ -44,8 +44,8 @@ func (b burst) pass(d time.Duration) (asks []order.Ask, mark order.Ask) {
 		for _, m := range ready.Send {
 			if ask, ok := m.Message.(order.Ask); ok && m.To == 2 && b.orders[ask.Order] {
 				asks = append(asks, ask)
-			} else if ok && m.To == 2 {
-				mark = ask
+			} else if sent, ok := m.Message.(order.Mark); ok && m.To == 2 {
+				mark = sent
 			}
 		}
 	}
@@ -53,7 +53,7 @@ func (b burst) pass(d time.Duration) (asks []order.Ask, mark order.Ask) {
 }
 
 // answer has operator 2 read a mark, and operator 1 its answer.
-func (b burst) answer(mark order.Ask) {
+func (b burst) answer(mark order.Mark) {
 	peer := b.operators[2].machine
 	peer.Receive(1, mark)
 	b.operators[1].machine.Receive(2, peer.Ready().Send[0].Message)
@@ -75,7 +75,7 @@ func TestUnreadQuestionsAreBoundedAndTheRestFollow(t *testing.T) {
 	for shape, draft := range map[string]func(*cast, int) *order.Order{
 		"long": func(c *cast, i int) *order.Order { return c.longOrder(i, names) },
 		"short": func(c *cast, i int) *order.Order {
-			return c.operators[1].machine.Draft(&account.Account{Key: c.key.SPKI}, make([]string, names), "", order.Random{byte(i)})
+			return c.operators[1].machine.Draft(&account.Account{Key: c.key.SPKI}, make([]string, names), order.Wishes{}, order.Random{byte(i)})
 		},
 	} {
 		b, asked := newBurst(200, draft), map[order.AuthzID]bool{}

@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -34,7 +35,7 @@ import (
 //	wait for=DURATION
 //
 // After each, the operators act until nothing is left to do. With quiet nothing is
-// shown. Pings, and copying that brings nothing new, never are.
+// shown. Copying that brings nothing new never is.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := newCast()
@@ -75,6 +76,7 @@ type player struct {
 	started   time.Duration
 	recovered bool
 	checks    []order.Check
+	verdicts  []request.Verdict // that wait for a sync
 }
 
 func (*player) Asked(_, _ string) bool { return true }
@@ -89,7 +91,7 @@ func (p *player) Record(id string) (account.Record, error) {
 func newCast() *cast {
 	c := &cast{first: ordertest.NewKey("first"), nicknames: map[string]string{}}
 	c.policy, _ = policytest.New(policy.Policy{}, 4)
-	c.key, c.log.Signing = c.first, c.policy.Members()
+	c.key = c.first
 	for n := range c.policy.Members().All() {
 		c.operators[n] = &player{number: n, orders: ordertest.Orders{}, accounts: new(ordertest.Accounts)}
 		c.start(c.operators[n])
@@ -101,7 +103,7 @@ func newCast() *cast {
 func (c *cast) start(p *player) {
 	p.machine = order.New(order.Config{
 		Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Timeout: 30 * time.Second,
-		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Upgraded: c.policy.Members, Busy: func() bool { return false },
+		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false },
 	})
 	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
 	p.started, p.recovered = c.now, false
@@ -146,7 +148,7 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 		names, _ := d.Arg("names")
 		c.door = c.players(d, "door")[0]
 		owner, _ := account.ByID(c.door, id)
-		c.order = c.door.machine.Draft(&owner, names.Vals, "", order.Random{})
+		c.order = c.door.machine.Draft(&owner, names.Vals, order.Wishes{}, order.Random{})
 		c.door.machine.Place(c.order)
 	case "challenge":
 		name, _ := strconv.Atoi(value(d, "name"))
@@ -197,17 +199,21 @@ func (c *cast) finalize(name string, to []*player) error {
 	if err := order.VerifyProof(c.policy, r); err != nil {
 		return err
 	}
+	finalized := order.NewCase(c.policy, r)
 	if to == nil {
-		if err := c.door.machine.Reserve(o.ID, r); err != nil {
+		if err := c.door.machine.Finalize(o.ID, r); err != nil {
+			return err
+		}
+		if _, err := c.door.machine.Stamp(finalized, 0); err != nil {
 			return err
 		}
 		c.settle()
 		to = c.operators[1:]
 	}
-	c.say("%d submits the order with key %s, and each holder checks the client's signature", c.door.number, name)
+	c.say("%d packs the order with key %s, and each endorser checks the client's signature", c.door.number, name)
 	for _, p := range to {
 		if p.machine != nil {
-			p.machine.Judge(order.NewCase(c.policy, r))
+			p.verdicts = append(p.verdicts, ordertest.Endorse(p.machine, c.policy.Start, seal.Ref{Door: c.door.number}, seal.Item{Request: r}))
 		}
 	}
 	return nil
@@ -325,13 +331,14 @@ func (c *cast) stepOrders(p *player) (busy bool) {
 		c.say("%d sets out for %s", p.number, check.Name)
 		p.checks = append(p.checks, check)
 	}
-	for _, v := range ready.Verdicts {
+	for _, v := range p.verdicts {
 		if v.Yes() {
 			c.say("%d says yes", p.number)
 		} else {
 			c.say("%d says no: %s", p.number, v.Detail)
 		}
 	}
+	p.verdicts = nil
 	for _, s := range ready.Sought {
 		c.say("%d ends its search: %v", p.number, cmp.Or[any](s.Err, "found"))
 	}

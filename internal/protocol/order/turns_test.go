@@ -42,7 +42,7 @@ func TestLaterNamesLeaveRoomForOthersChallenges(t *testing.T) {
 		for i := range names {
 			names[i] = fmt.Sprintf("n%02d.%s", i, domain)
 		}
-		o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, names, "", order.Random{})
+		o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, names, order.Wishes{}, order.Random{})
 		door.machine.Place(o)
 		for name := range names {
 			_ = door.machine.Start(order.AuthzID{Order: o.ID, Name: name}, request.HTTP01)

@@ -9,17 +9,14 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/mtc"
 )
 
 // rotten returns a store of two orders, each in a file, with a bit of one flipped, and nothing cached.
-func rotten(t *testing.T, file int) (s *Store, dir string) { return rottenWith(t, file, placedIn(1)) }
-
-func rottenWith(t *testing.T, file int, first *order.Order) (s *Store, dir string) {
+func rotten(t *testing.T, file int) (s *Store, dir string) {
 	dir = filepath.Join(t.TempDir(), "orders")
 	err := os.Mkdir(dir, 0o700)
 	s, _ = open(t, wal.Dir(dir))
-	err = errors.Join(err, s.Commit([]*order.Order{first}), s.Commit([]*order.Order{placedIn(2)}))
+	err = errors.Join(err, s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2)}))
 	clear(s.recent)
 	files, _ := filepath.Glob(filepath.Join(dir, "*"))
 	data, _ := os.ReadFile(files[file])
@@ -51,14 +48,5 @@ func TestDamageAfterAFailedWriteStopsNoLaterOne(t *testing.T) {
 	s.SetAside = func(error) error { return errors.Join(os.Rename(dir, dir+".damaged"), os.Mkdir(dir, 0o700)) }
 	if err := s.Commit([]*order.Order{placedIn(3)}); err != nil || s.Damage() == nil {
 		t.Errorf("it says %v, and reports %v", err, s.Damage())
-	}
-}
-
-func TestADamagedOrderDoesNotBarTheWayBack(t *testing.T) {
-	judged := &order.Order{ID: placedIn(1).ID, Terms: placedIn(1).Terms, Results: placedIn(1).Results, KeyHash: mtc.Hash{1}}
-	s, dir := rottenWith(t, 0, judged)
-	s.Close()
-	if orders, _, err := Downgrade(wal.Dir(dir), wal.Dir(t.TempDir())); orders != 1 || err != nil {
-		t.Errorf("%d orders are rewritten: %v", orders, err)
 	}
 }

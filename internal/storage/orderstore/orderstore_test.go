@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -58,16 +59,16 @@ func TestCommittedMeansItSurvivesAPowerFailure(t *testing.T) {
 		d := simdisk.New(rand.New(rand.NewPCG(2, uint64(after))))
 		s, _ := open(t, d)
 		d.Fail(after, 1)
-		var durable uint64
-		for o := placedIn(1); ; durable = o.Due {
+		var durable policy.Set
+		for o := placedIn(1); ; durable = o.Missed {
 			o = new(*o)
-			if o.Due++; s.Commit([]*order.Order{o}) != nil {
+			if o.Missed++; s.Commit([]*order.Order{o}) != nil {
 				break
 			}
 		}
 		d.Crash()
 		s, _ = open(t, d)
-		if o, err := s.Order(placedIn(1).ID); durable > 0 && (err != nil || o.Due < durable) {
+		if o, err := s.Order(placedIn(1).ID); durable > 0 && (err != nil || o.Missed < durable) {
 			t.Errorf("failing after %d steps: version %d was durable, and now there is %+v, %v", after, durable, o, err)
 		}
 		if files, _ := d.List(); len(files) > 1 {
@@ -103,7 +104,7 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		t.Fatalf("the account has %d orders, and %d are not finalized", len(ids), len(unfinalized))
 	}
 	for i, is := range []func(*order.Order) bool{
-		func(o *order.Order) bool { return o.IsFinalized() && o.Receipt != nil && o.Results[1].Passed() },
+		func(o *order.Order) bool { return o.IsFinalized() && o.Results[1].Passed() },
 		func(o *order.Order) bool { return o.IsReady() && len(o.Passes) == 7*len(order.Pass{}) },
 		func(o *order.Order) bool {
 			return bytes.Contains(o.Authzs[0].Problem, []byte("timed out")) && o.Results[0].Failed()
@@ -123,33 +124,35 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 	}
 }
 
-// full has something in each field that the second release stored. That wrote it to testdata/second.
+// full has something in each field that the second release stored. That wrote it to testdata/second,
+// and the fourth to testdata/fourth, both with a receipt.
 func full() *order.Order {
 	no := request.Refusal(request.DNS, 1, "no such name")
 	return &order.Order{
 		ID: mtc.Hash{1}, Terms: order.Terms{Batch: 3, Account: []byte("key"), Salt: []byte("salt"), Names: []string{"a.test", "b.test"}},
 		Results: []order.Result{{Tried: true, Method: request.DNS01, Verdict: request.Verdict{Checked: 1000}}, {Tried: true, Verdict: no}},
-		KeyHash: mtc.Hash{2}, Due: 4, Owner: "owner", Replaces: "old",
+		KeyHash: mtc.Hash{2}, Owner: "owner", Replaces: "old",
 		Authzs: []order.Authz{
 			{State: order.Valid, Method: request.DNS01, At: 1001, Problem: []byte{}},
 			{State: order.Valid, Method: request.HTTP01, At: 1002, Problem: []byte{}, Results: []order.OperatorResult{{Operator: 1, Verdict: no}}},
 		},
 		Passes: []byte("passes"), Failed: 2, Missed: 8, Reserved: mtc.Hash{2},
-		Receipt: &request.HeldReceipt{
-			Batch: 4, Digest: mtc.Hash{5}, Count: 2, Index: 1, Path: []mtc.Hash{{6}},
-			Holds: []request.Hold{{Operator: 2, Batch: 4, Parcels: []mtc.Hash{{7}}, Signature: make([]byte, 64)}},
-		},
 	}
 }
 
-func TestSecondReleasesOrderIsRead(t *testing.T) {
-	dir := t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS("testdata/second")); err != nil {
-		t.Fatal(err)
-	}
-	s, _ := open(t, wal.Dir(dir))
-	if o, err := s.Order(full().ID); err != nil || !reflect.DeepEqual(o, full()) {
-		t.Errorf("got %+v, %v", o, err)
+func TestLaterReleasesOrdersAreRead(t *testing.T) {
+	for release, unsent := range map[string]int{"second": 0, "fourth": 1} {
+		dir := t.TempDir()
+		if err := os.CopyFS(dir, os.DirFS("testdata/"+release)); err != nil {
+			t.Fatal(err)
+		}
+		s, left := open(t, wal.Dir(dir))
+		if o, err := s.Order(full().ID); err != nil || !reflect.DeepEqual(o, full()) {
+			t.Errorf("%s: got %+v, %v", release, o, err)
+		}
+		if len(left) != unsent || unsent > 0 && string(left[0].Unsent) != "a request" {
+			t.Errorf("%s: under way are %+v", release, left)
+		}
 	}
 }
 
@@ -171,9 +174,9 @@ func TestEveryChangeIsStored(t *testing.T) {
 		func() { o.Unsent = []byte("a request") },
 		func() { o.Unsent = []byte{} },
 		func() { o.KeyHash = want.KeyHash },
-		func() { o.Due = want.Due },
+		func() { o.Stamp, o.Stamped = 4, true },
+		func() { o.Refusals = want.Authzs[1].Results },
 		func() { o.Abandoned = "a reason" },
-		func() { o.Receipt, o.Unsent = want.Receipt, nil },
 	} {
 		o = new(*o)
 		change()
@@ -197,52 +200,6 @@ func sizeOf(t *testing.T, dir string) (size int) {
 	return size
 }
 
-func TestOrdersOfAParcelShareTheirHolds(t *testing.T) {
-	dir, holds := t.TempDir(), full().Receipt.Holds
-	s, _ := open(t, wal.Dir(dir))
-	holds[0].Parcels = make([]mtc.Hash, 100)
-	var orders []*order.Order
-	for i := range 50 {
-		o := full()
-		if o.ID[1], o.Receipt.Index = byte(i), i; i != 7 {
-			o.Receipt.Holds = holds
-		}
-		orders = append(orders, o)
-	}
-	if err := s.Commit(orders); err != nil || sizeOf(t, dir) > 50*600 {
-		t.Fatalf("they took %d bytes, %v", sizeOf(t, dir), err)
-	}
-	s, _ = open(t, wal.Dir(dir))
-	for _, want := range orders {
-		if got, err := s.Order(want.ID); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("got %+v, %v", got, err)
-		}
-	}
-	if _, err := s.Order(s.draft.addHolds(0, holds)); !errors.Is(err, order.ErrUnknown) {
-		t.Errorf("holds are taken for an order: %v", err)
-	}
-}
-
-func TestEachReceiptKeepsItsOwnHolds(t *testing.T) {
-	s, _ := open(t, wal.Dir(t.TempDir()))
-	var first, later []*order.Order
-	for i := range len(s.holds) + 1 { // so that two share a place in memory
-		o := full()
-		o.ID[1], o.ID[2], o.Receipt.Holds[0].Batch = byte(i), byte(i>>8), uint64(i)
-		ofParcel := new(*o)
-		ofParcel.ID[0], ofParcel.Batch = 2, o.Batch+1
-		first, later = append(first, o), append(later, ofParcel)
-	}
-	if err := errors.Join(s.Commit(first), s.Commit(later), s.Prune(later[0].Batch)); err != nil {
-		t.Fatal(err)
-	}
-	for _, want := range later {
-		if got, err := s.read(want.ID); err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %+v, %v", got, err)
-		}
-	}
-}
-
 // A commit that has failed is repeated, though it may have reached the disk.
 func TestOrderThatWasPlacedTwiceOpensWithoutItsFirstEntry(t *testing.T) {
 	fs := wal.Dir(t.TempDir())
@@ -257,7 +214,6 @@ func TestOrderThatWasPlacedTwiceOpensWithoutItsFirstEntry(t *testing.T) {
 
 func TestChangeThatDoesNotFitItsOrderIsAnError(t *testing.T) {
 	long := full()
-	long.Receipt = nil
 	before := new(*long)
 	before.Results = make([]order.Result, 2)
 	if _, err := order.Unmarshal(long.ID, placedIn(1).Append(nil, nil), long.Append(nil, before)); err == nil {

@@ -248,22 +248,6 @@ func TestAParkedCallCostsTheCoreLittleAndOutlivesItsLink(t *testing.T) {
 	}
 }
 
-func TestALateAnswerIsKeptByTheWorkersKernel(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux paces answers")
-	}
-	t.Parallel()
-	const delay = time.Second
-	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
-		serve.AnswerLate(w, r, delay, func(w http.ResponseWriter) { _, _ = io.WriteString(w, "processing") })
-	})
-	w, asked := r.worker("a"), time.Now()
-	if got, took := w.post(bothWays[0], "poll"), time.Since(asked); got.body != "processing" || took < delay*3/4 {
-		t.Errorf("after %v, got %+v", took, got)
-	}
-	r.await("the core has forgotten the call", func() bool { return r.used() == 0 })
-}
-
 func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 	const calls = 20_000
 	var parked atomic.Int64

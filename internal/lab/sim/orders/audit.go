@@ -2,11 +2,14 @@ package orders
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/passes"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 )
 
 // auditCheck: an operator tries only orders that are in date, and are as old as they say.
@@ -22,22 +25,32 @@ func (r *run) auditCheck(n int, c order.Check) {
 	r.require(r.now < time.Duration(c.Batch+r.policy.Lifetime-1)*period+time.Second, "revived", "%d tries an order that has expired", n)
 }
 
-// auditDoor: a front door that keeps its disk submits one key for an order.
+// auditDoor: a front door that keeps its disk packs one key and one stamp for an order.
 func (r *run) auditDoor(n int, s *submission) {
+	r.require(slices.Min(s.stamps) == slices.Max(s.stamps) || r.forgetful.Has(n), "one-stamp", "%d packs order %v with the stamps %v", n, s.order, s.stamps)
 	for _, other := range r.submitted {
 		r.require(other.order != s.order || other.id == s.id || r.forgetful.Has(n), "one-request", "%d submits two keys for order %v", n, s.order)
 	}
 }
 
 // auditYes: a yes rests on the operator's own eyes and the owner's own signature. No order
-// is issued twice, or to a key whose end had been confirmed.
-func (r *run) auditYes(n int, s *submission) {
+// is issued with two keys or two stamps, or after its end, or to a key whose end had been confirmed.
+func (r *run) auditYes(n int, p *parcel) {
+	s := p.submission
 	for name := range s.Names {
 		r.require(r.passed[order.AuthzID{Order: s.order, Name: name}].Has(n), "own-eyes", "%d says yes to %s, which it never passed", n, s.Names[name])
 	}
 	r.require(s.signer != nil, "signed", "%d says yes to a request that the owner never signed", n)
-	if !r.isIssued(s) {
+	if p.yes.Len() < r.policy.Quorum || p.ref.Batch != order.NextBatch(&r.log) {
 		return
+	}
+	r.require(!s.sealed || s.stamp == p.it.Stamp, "two-stamps", "order %v is sealed with two stamps", s.order)
+	s.sealed, s.stamp = true, p.it.Stamp
+	for n := range r.honest.All() {
+		if op := r.operators[n]; op.process != nil && r.honest.Has(s.door) && !r.forgetful.Has(s.door) {
+			known, err := op.store.Order(s.order)
+			r.require(err != nil || !known.IsOver(r.policy, p.ref.Batch), "ended-order", "order %v is issued, and %d has called it invalid", s.order, n)
+		}
 	}
 	o := s.owner
 	successor := len(o.keys) > 1 && s.signer == o.keys[1]
@@ -82,11 +95,24 @@ func (r *run) auditCalm() {
 				continue
 			}
 			if len(w.subjects) == 1 || !r.forgetful.Has(w.door.number) {
-				r.require(w.passers&^w.request.yes == 0, "passer", "%v passed order %v, and only %v said yes", w.passers, w.order.ID, w.request.yes)
 				r.auditDoors(w.request)
+				r.auditPassers(w)
 			}
 		}
 	}
+}
+
+// auditPassers packs an order again as in its own batch, twice, as a door does whose entry is short.
+func (r *run) auditPassers(w *wish) {
+	s := w.request
+	p := &parcel{submission: s, ref: seal.Ref{Door: s.door, Batch: s.stamp}, it: seal.Item{Request: s.Request, Stamp: s.stamp}}
+	for n := range w.passers.All() {
+		r.operators[n].endorse(p)
+		r.after(time.Second/2, func() { r.operators[n].endorse(p) })
+	}
+	r.after(time.Second*3/4, func() {
+		r.require(p.yes == w.passers, "passer", "%v passed order %v, and only %v said yes", w.passers, s.order, p.yes)
+	})
 }
 
 func (r *run) auditDoors(s *submission) {
@@ -94,9 +120,9 @@ func (r *run) auditDoors(s *submission) {
 		door := r.operators[n]
 		has := func(err error) {
 			o, _ := door.store.Order(s.order)
-			r.require(err == nil && o.RequestID(r.policy) == s.id, "any-door", "%d does not find order %v: %v", n, s.order, err)
+			r.require(err == nil && o.RequestID(r.policy) == s.id && (o.Stamped && o.Stamp == s.stamp || r.forgetful.Has(s.door)), "any-door", "%d does not find order %v: %v", n, s.order, err)
 		}
-		if o, err := door.store.Order(s.order); err == nil && o.IsFinalized() {
+		if o, err := door.store.Order(s.order); err == nil && o.Stamped {
 			has(nil)
 		} else {
 			r.count("orders sought")
@@ -125,17 +151,15 @@ func (r *run) auditEnd() {
 }
 
 // auditPace has the promises of the plans other than chaos. A front door needs a few
-// orders to see who is late, and a few seconds more to see who withholds.
+// seconds to see who withholds.
 func (r *run) auditPace(w *wish) {
 	issued, since := r.isIssued(w.request), w.began-begin
 	switch r.plan {
 	case withholders:
 		r.require(issued, "lost-order", "an order is lost, with five honest operators that are usually prompt")
-	case laggard:
+	case laggard, laggards:
 		r.require(issued, "lost-order", "an order is lost, with no liar")
-		r.require(since < 12*time.Second || w.validAt-w.answeredAt < time.Second, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
-	case spare:
-		r.require(issued && w.passers.Len() > r.policy.Quorum, "spare", "an order has only the passers %v", w.passers)
+		r.require(w.validAt-w.answeredAt < passes.Grace+time.Second, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
 	case both:
 		r.require(issued || since < 18*time.Second, "lost-order", "an order is lost %v after the withholding began", since)
 		if !issued {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -21,60 +22,93 @@ type submission struct {
 	owner  *owner
 	signer *ordertest.Key
 
-	holders, judged, yes policy.Set
+	stamps []uint64 // with which it was packed
+	// sealed says that a quorum has said yes to it in one parcel, with that stamp.
+	sealed bool
+	stamp  uint64
 }
 
-// submit offers a request to some operators. Those that it reaches hold it, if its proof
-// is good, and if it gets a receipt the rest may fetch it later. Those that passed it do.
-func (r *run) submit(door int, to policy.Set, req *request.Request, of *owner, signer *ordertest.Key) *submission {
+// A parcel is one packing of a submission.
+type parcel struct {
+	*submission
+	ref seal.Ref
+	it  seal.Item
+	yes policy.Set
+}
+
+// submit is a liar's packing, which it repeats once for those that said "not yet".
+func (r *run) submit(door int, to policy.Set, req *request.Request, of *owner, signer *ordertest.Key) {
+	s, stamp := r.submissionOf(door, req, of, signer), order.NextBatch(&r.log)
+	r.pack(s, to, req, stamp)
+	r.after(r.between(time.Second, 3*time.Second), func() { r.pack(s, to, req, stamp) })
+}
+
+func (r *run) submissionOf(door int, req *request.Request, of *owner, signer *ordertest.Key) *submission {
 	s := r.requests[req.ID(r.policy)]
 	if s == nil {
 		s = &submission{Request: req, id: req.ID(r.policy), order: req.OrderID(r.policy), door: door, at: r.now, owner: of, signer: signer}
-		if req.Expired(r.policy, r.policy.OpenBatch(r.policy.Start.Add(r.now))) || order.VerifyProof(r.policy, req) != nil {
-			return s
-		}
-		r.logf("%d submits order %.6v", door, s.order)
-		r.requests[s.id], r.submitted = s, append(r.submitted, s)
-		if s.holders = r.liars; !r.withhold {
-			s.yes = r.liars
-		}
-	}
-	for n := range (to & r.honest).All() {
-		if r.operators[n].isReady() && r.reaches(door, n) {
-			r.hold(n, s)
-		}
-	}
-	if s.holders.Len() >= r.policy.Quorum {
-		for n := range r.honest.All() {
-			if r.passed[order.AuthzID{Order: s.order}].Has(n) || r.chance(0.3) {
-				r.after(r.between(time.Second, 3*time.Second), func() { r.hold(n, s) })
-			}
+		if order.VerifyProof(r.policy, req) == nil {
+			r.requests[s.id], r.submitted = s, append(r.submitted, s)
 		}
 	}
 	return s
 }
 
-func (r *run) hold(n int, s *submission) {
-	if s.holders.Has(n) {
+// pack offers a copy of a request to some operators, if its proof is good.
+func (r *run) pack(s *submission, to policy.Set, req *request.Request, stamp uint64) *parcel {
+	p := &parcel{submission: s, ref: seal.Ref{Door: s.door, Batch: order.NextBatch(&r.log)}, it: seal.Item{Request: req, ID: s.id, Stamp: stamp}}
+	if r.requests[s.id] != s {
+		return p
+	}
+	r.logf("%d packs order %.6v with stamp %d", s.door, s.order, stamp)
+	if s.stamps = append(s.stamps, stamp); !r.withhold {
+		p.yes = r.liars
+	}
+	for n := range (to & r.honest).All() {
+		if o := r.operators[n]; o.process != nil && r.reaches(s.door, n) {
+			o.whileAlive(r.now+r.between(0, 100*time.Millisecond), func() { o.endorse(p) })
+		}
+	}
+	return p
+}
+
+func (o *operator) endorse(p *parcel) {
+	o.wake()
+	v := ordertest.Endorse(o.orders, o.policy.Start.Add(o.now), p.ref, p.it)
+	o.stored = append(o.stored, func() {
+		if o.logf("%d decides order %.6v: %q", o.number, p.order, v.Detail); v.Yes() {
+			p.yes = p.yes.With(o.number)
+			o.auditYes(o.number, p)
+		}
+	})
+}
+
+// pursue is the core at an honest front door. It packs an order until that is sealed, or has ended.
+func (o *operator) pursue(s *submission) {
+	if o.pursued[s.id] {
 		return
 	}
-	s.holders = s.holders.With(n)
-	if o := r.operators[n]; o.process != nil {
-		o.whileAlive(r.now+r.between(0, 100*time.Millisecond), func() {
-			o.wake()
-			o.orders.Judge(order.NewCase(o.policy, s.Request))
-		})
-	}
+	o.pursued[s.id] = true
+	o.wake()
+	stamp, _ := o.orders.Stamp(order.NewCase(o.policy, s.Request), order.NextBatch(&o.log))
+	o.stored = append(o.stored, func() {
+		p := o.pack(s, o.honest, s.Request, stamp)
+		o.auditDoor(o.number, s)
+		o.whileAlive(o.now+time.Second, func() { o.review(p) })
+	})
 }
 
-func (r *run) takeVerdict(n int, v order.Verdict) {
-	s := r.requests[v.Request]
-	r.logf("%d judges order %.6v: %q", n, s.order, v.Detail)
-	s.judged = s.judged.With(n)
-	if v.Yes() {
-		s.yes = s.yes.With(n)
-		r.auditYes(n, s)
+func (o *operator) review(p *parcel) {
+	o.wake()
+	if withholding := o.orders.Passers(p.order) &^ p.yes; withholding.Len() <= o.policy.Faults() {
+		o.doubted = withholding | o.doubted&^p.yes
 	}
+	if delete(o.pursued, p.id); p.sealed || !p.it.CountsIn(o.policy, order.NextBatch(&o.log)) {
+		o.orders.Settle(p.order, nil)
+		return
+	}
+	o.count("orders packed again")
+	o.pursue(p.submission)
 }
 
-func (r *run) isIssued(s *submission) bool { return s != nil && s.yes.Len() >= r.policy.Quorum }
+func (r *run) isIssued(s *submission) bool { return s != nil && s.sealed }

@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -18,8 +19,8 @@ func (r *run) lie(liar, from int, orders []order.Message, accounts []account.Mes
 	reply := &out[from]
 	for _, m := range orders {
 		switch m := m.(type) {
-		case order.Ping:
-			order.Pong{}.Write(&reply.orders)
+		case order.Mark:
+			order.Marked(m).Write(&reply.orders)
 		case order.Ask:
 			m = m.Hashed(r.policy)
 			order.Answer{Authz: order.AuthzID{Order: m.Order, Name: m.Name}, Tried: true}.Write(&reply.orders)
@@ -50,11 +51,13 @@ func (r *run) lie(liar, from int, orders []order.Message, accounts []account.Mes
 	r.transmit(liar, &out)
 }
 
-// falseFinding denies an order, or gives it the key that both liars have agreed on.
+// falseFinding denies an order, or gives it the key or the stamp that both liars have agreed on.
 func (r *run) falseFinding(m order.Seek) order.Found {
 	for _, s := range r.submitted {
 		if s.order == m.Order && m.Order[0]%2 == 0 {
-			return order.Found{Order: m.Order, Terms: order.TermsOf(s.Request), KeyHash: [32]byte{1}}
+			return order.Found{Order: m.Order, Terms: order.TermsOf(s.Request), Binding: order.Binding{KeyHash: [32]byte{1}, Stamped: true}, Witnessed: true}
+		} else if s.order == m.Order && m.Order[1]%2 == 0 {
+			return order.Found{Order: m.Order, Terms: order.TermsOf(s.Request), Binding: order.Binding{KeyHash: sha256.Sum256(s.Key), Stamped: true}, Witnessed: true}
 		}
 	}
 	return order.Found{Order: m.Order}
@@ -135,7 +138,7 @@ func (r *run) planPlots() {
 func (r *run) hatch(p plot, subject, rival *ordertest.Key) {
 	all, key := r.policy.Members(), p.keys[0]
 	later := func(happen func()) { r.after(r.between(time.Second, 3*time.Second), happen) }
-	kind := []string{"two keys", "a name not tried", "another key", "another order", "dated ahead", "revived"}[r.rand.IntN(6)]
+	kind := []string{"two keys", "two stamps", "a name not tried", "another key", "another order", "dated ahead", "revived"}[r.rand.IntN(7)]
 	r.count("plots: " + kind)
 	switch kind {
 	case "two keys":
@@ -144,6 +147,10 @@ func (r *run) hatch(p plot, subject, rival *ordertest.Key) {
 			r.submit(p.liar, policy.Set(r.rand.Uint64()), p.request(key, subject), p.owner, key)
 			r.submit(p.liar, all, p.request(key, rival), p.owner, key)
 		})
+	case "two stamps":
+		p.validate(2)
+		later(func() { r.submit(p.liar, all, p.request(key, subject), p.owner, key) })
+		r.after(period, func() { r.submit(p.liar, all, p.request(key, subject), p.owner, key) })
 	case "a name not tried":
 		p.validate(r.rand.IntN(2))
 		later(func() { r.submit(p.liar, all, p.request(key, subject), p.owner, key) })

@@ -42,6 +42,8 @@ type process struct {
 	// doubtful are the orders that were not finalized on the disk that it started from.
 	doubtful map[mtc.Hash]bool
 	asked    map[string]bool // by key and signer: whether a quorum has answered
+	pursued  map[request.ID]bool
+	doubted  policy.Set
 }
 
 func (r *run) newOperator(number int) *operator {
@@ -93,21 +95,18 @@ func (o *operator) start() {
 		life: life, started: o.now, store: store,
 		orders: order.New(order.Config{
 			Policy: o.policy, Self: o.number, Secret: [32]byte{byte(o.number)}, Storage: store, Log: &o.log, Accounts: o,
-			Timeout: period / 2, Up: o.up, Upgraded: func() policy.Set { return policy.Set(life>>8 | life>>16) }, Busy: func() bool { return life%2 == 0 },
+			Timeout: period / 2, Up: o.up, Doubted: func() policy.Set { return o.doubted }, Busy: func() bool { return life%2 == 0 },
 		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
 		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){}, doubtful: map[mtc.Hash]bool{},
-		asked: map[string]bool{},
+		asked: map[string]bool{}, pursued: map[request.ID]bool{},
 	}
 	for _, open := range unfinalized {
-		o.doubtful[open.ID] = true
-	}
-	o.wake()
-	for _, s := range o.submitted {
-		if s.holders.Has(o.number) && !s.judged.Has(o.number) {
-			o.orders.Judge(order.NewCase(o.policy, s.Request))
+		if o.doubtful[open.ID] = len(open.Unsent) == 0; len(open.Unsent) > 0 {
+			o.pursue(o.requests[open.RequestID(o.policy)])
 		}
 	}
+	o.wake()
 }
 
 func (o *operator) crash() {
@@ -116,7 +115,7 @@ func (o *operator) crash() {
 	o.disk.Crash()
 }
 
-// up is what the node's heartbeats would show.
+// up is what the core's pulses would show.
 func (o *operator) up() policy.Set {
 	up := o.liars
 	for n := range o.honest.All() {
@@ -198,18 +197,12 @@ func (o *operator) actOnOrders(ready order.Ready) {
 	for _, check := range ready.Checks {
 		o.visit(check)
 	}
-	for _, verdict := range ready.Verdicts {
-		o.takeVerdict(o.number, verdict)
-	}
 	for _, sought := range ready.Sought {
 		waiting := o.seeks[sought.Order]
 		delete(o.seeks, sought.Order)
 		for _, then := range waiting {
 			then(sought.Err)
 		}
-	}
-	for _, audit := range ready.Audits {
-		o.orders.Audited(audit, o.requests[audit.Request].yes)
 	}
 }
 

@@ -3,6 +3,7 @@ package orders
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -42,8 +43,9 @@ type wish struct {
 	subjects []*ordertest.Key
 	// answeredAt is when its last response went up, and validAt when it was ready.
 	answeredAt, validAt time.Duration
-	request             *submission // once it is acknowledged
-	passers             policy.Set  // those whose passes it carries
+	request             *submission // once it is sealed
+	made                []*submission
+	passers             policy.Set // those whose passes it carries
 }
 
 func (r *run) newOwner() *owner {
@@ -155,6 +157,10 @@ func (o *owner) want(door *operator, names, subjects int) {
 // poll takes the order a step further, and reports whether there may be more to do.
 func (w *wish) poll() bool {
 	door := w.door
+	if i := slices.IndexFunc(w.made, w.isIssued); i >= 0 {
+		w.count("orders acknowledged")
+		w.request = w.made[i]
+	}
 	if w.request != nil || w.now > w.began+30*time.Second {
 		return false
 	}
@@ -189,7 +195,7 @@ func (w *wish) place(a *account.Account) {
 		random[i] = byte(w.rand.Uint32())
 	}
 	w.door.wake()
-	w.order = w.door.orders.Draft(a, w.names, "", random)
+	w.order = w.door.orders.Draft(a, w.names, order.Wishes{}, random)
 	w.door.orders.Place(w.order)
 	w.madeAt[w.order.ID] = w.now
 	w.logf("order %.6v is placed at %d", w.order.ID, w.door.number)
@@ -227,6 +233,9 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 		door.seek(o.ID, func(err error) { door.doubtful[o.ID] = errors.Is(err, order.ErrUnsure) })
 		return
 	}
+	if len(o.Unsent) > 0 && len(w.made) > 0 && w.made[0].signer == w.key() {
+		return
+	}
 	door.wake()
 	for _, i := range w.rand.Perm(len(w.subjects)) {
 		subject := w.subjects[i]
@@ -234,20 +243,13 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 			Finalize: w.key().Finalize(o.ID, subject, o.Names), Passes: o.Passes, KeyChanges: a.ChangesSince(thumbprintOf(o.Account)),
 		}
 		signer, r := w.key(), o.Request(subject.SPKI, proof.Marshal(w.policy))
-		if door.orders.Reserve(o.ID, r) != nil {
+		if door.orders.Finalize(o.ID, r) != nil {
 			continue
 		}
-		door.stored = append(door.stored, func() {
-			s := w.submit(door.number, w.policy.Members(), r, w.owner, signer)
-			w.auditDoor(door.number, s)
-			if s.holders.Len() >= w.policy.Quorum && w.request == nil {
-				w.count("orders acknowledged")
-				w.request, w.passers = s, w.honest&^(o.Failed|o.Missed)
-				door.wake()
-				door.orders.PlanAudit(o, s.id)
-				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), new(request.HeldReceipt)) // the key is reserved
-			}
-		})
+		s := w.submissionOf(door.number, r, w.owner, signer)
+		s.Request, s.signer = r, signer
+		w.made, w.passers = append(w.made, s), w.honest&^(o.Failed|o.Missed)
+		door.pursue(s)
 	}
 }
 

@@ -1,9 +1,8 @@
 // Package orders runs the real rules for ACME orders and accounts from a seed, on a
 // fake clock, network and disk, among liars, and checks what they promise.
 //
-// The rest of an operator is an abstraction here, since package sim tests it: a
-// request that five operators hold is acknowledged, every holder judges it, and five
-// yeses issue it.
+// The core is an abstraction here, since package slicesim tests it: a front door packs an order
+// each second, and five yeses to one parcel issue it.
 package orders
 
 import (
@@ -43,17 +42,17 @@ const (
 	// withholders has five honest operators that are usually prompt, and two liars that
 	// pass at once and give no verdict. No order may be lost.
 	withholders
-	// laggard has one operator that is slow, or silent. Orders must not wait for it.
+	// laggard has one operator that is slow, or silent. Orders wait only two seconds for it.
 	laggard
 	// both has the liars and a slow operator. Orders may be lost only until the front
 	// door has had time to see the withholding.
 	both
-	// spare has two slow operators. Every order must have six passers.
-	spare
+	// laggards has two slow operators, and the promises of laggard.
+	laggards
 )
 
 func (p plan) String() string {
-	return [...]string{"chaos", "withholders", "laggard", "both", "spare"}[p]
+	return [...]string{"chaos", "withholders", "laggard", "both", "laggards"}[p]
 }
 
 // A run is one seed's world.
@@ -90,7 +89,7 @@ type run struct {
 func Run(seed uint64, trace io.Writer) seeded.Result {
 	p, _ := policytest.New(policy.Policy{Period: period}, 7)
 	r := &run{
-		rand: rand.New(rand.NewPCG(seed, 0xac3e)), policy: p, log: ordertest.Log{Signing: p.Members()},
+		rand: rand.New(rand.NewPCG(seed, 0xac3e)), policy: p,
 		responses: map[order.AuthzID]string{}, passed: map[order.AuthzID]policy.Set{},
 		madeAt: map[mtc.Hash]time.Duration{}, requests: map[request.ID]*submission{},
 		trace: trace, digest: crc32.NewIEEE(), result: seeded.Result{Seed: seed, Counts: map[string]int{}},
@@ -112,7 +111,7 @@ func Run(seed uint64, trace io.Writer) seeded.Result {
 
 // draw makes the plan, and returns the time of its end.
 func (r *run) draw() time.Duration {
-	r.plan = []plan{chaos, chaos, chaos, withholders, laggard, both, spare}[r.rand.IntN(7)]
+	r.plan = []plan{chaos, chaos, chaos, withholders, laggard, both, laggards}[r.rand.IntN(7)]
 	r.count("plans: " + r.plan.String())
 	r.honest = r.policy.Members()
 	liars := map[plan]int{chaos: r.rand.IntN(3), withholders: 2, both: 2}[r.plan]
@@ -121,7 +120,7 @@ func (r *run) draw() time.Duration {
 		r.honest &^= r.liars
 	}
 	r.withhold = r.plan != chaos
-	for range map[plan]int{laggard: 1, both: 1, spare: 2}[r.plan] {
+	for range map[plan]int{laggard: 1, both: 1, laggards: 2}[r.plan] {
 		r.slow = r.slow.With(r.pick(r.honest &^ r.slow))
 	}
 	r.logf("plan %v; liars %v; slow %v", r.plan, r.liars, r.slow)

@@ -10,14 +10,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
 // A Log is an [order.Log] of windows that have only a number and a predecessor.
 type Log struct {
 	// Signing are the operators that have signed every batch.
-	Signing policy.Set
+
 	windows []*window.Signed
 }
 
@@ -29,8 +28,6 @@ func (l *Log) Publish() {
 	}
 	l.windows = append(l.windows, &window.Signed{Window: w})
 }
-
-func (l *Log) Signers(uint64) policy.Set { return l.Signing }
 
 func (l *Log) Latest() *window.Signed {
 	w, _ := l.Window(uint64(len(l.windows) - 1))

@@ -1,0 +1,200 @@
+package acme
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A core stands in for one life of an operator's. It has the real desks decide by the real rules,
+// and enters what a quorum says yes to in the world's one log.
+type core struct {
+	*world
+	door    int
+	life    context.Context
+	running *sync.WaitGroup
+	passers sync.Map // an *atomic.Uint64, by request
+}
+
+func (c *core) Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) func() {
+	it := seal.Item{Request: must(request.Parse(r.Append(nil))), ID: r.ID(c.policy)}
+	ctx, withdraw := context.WithCancel(c.life)
+	c.Passed(it.ID, passers)
+	c.running.Go(func() { c.pursue(ctx, it, news) })
+	return withdraw
+}
+
+func (c *core) Passed(id request.ID, passers policy.Set) { c.passersOf(id).Or(uint64(passers)) }
+
+func (c *core) passersOf(id request.ID) *atomic.Uint64 {
+	set, _ := c.passers.LoadOrStore(id, new(atomic.Uint64))
+	return set.(*atomic.Uint64)
+}
+
+func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer)) {
+	var reasons []slicer.Reason
+	for rest := time.Millisecond; pace.For(ctx, rest); rest = min(max(2*rest, time.Second/8), 8*time.Second) {
+		self, batch := c.operator(c.door), order.NextBatch(c)
+		if self == nil || c.isRefusing() {
+			continue
+		}
+		if it.Stamp = self.Desk.Stamp(it.Request, batch); self.Desk.Sync() != nil {
+			return
+		}
+		if c.statusOf(it.ID) == nil && !it.CountsIn(c.policy, batch) {
+			news(slicer.Answer{Stage: slicer.Rejected, Reasons: reasons})
+			return
+		}
+		if c.statusOf(it.ID) == nil && (policy.Set(c.passersOf(it.ID).Load())&c.desk.Up()).Len() >= c.policy.Quorum {
+			reasons = c.pack(seal.Ref{Door: c.door, Batch: batch}, it, news)
+		}
+		if status := c.statusOf(it.ID); status != nil && status.Certificate != nil {
+			news(slicer.Answer{Stage: slicer.Complete})
+			return
+		} else if status != nil {
+			news(slicer.Answer{Stage: slicer.Included})
+		}
+	}
+}
+
+func (w *world) pack(ref seal.Ref, it seal.Item, news func(slicer.Answer)) (noes []slicer.Reason) {
+	var yeses policy.Set
+	w.locked(func() { w.requests[it.ID] = it.Request })
+	time.Sleep(time.Duration(w.sealTime.Load()))
+	for n := range w.policy.Members().All() {
+		if v, answered := w.endorse(n, ref, it); answered && v.Yes() {
+			yeses = yeses.With(n)
+		} else if answered {
+			noes = append(noes, slicer.Reason{Operator: n, Verdict: v})
+		}
+	}
+	if yeses.Len() >= w.policy.Quorum {
+		news(slicer.Answer{Stage: slicer.Sealed})
+		if time.Sleep(time.Duration(w.sliceTime.Load())); order.NextBatch(w) == ref.Batch {
+			w.enter(it.ID, it.Request, yeses)
+		}
+	}
+	return noes
+}
+
+func (w *world) endorse(n int, ref seal.Ref, it seal.Item) (_ request.Verdict, answered bool) {
+	var o *operator
+	if w.locked(func() { o, answered = w.operators[n], !w.withholding.Has(n) }); o == nil || !answered {
+		return request.Verdict{}, false
+	}
+	f := o.Desk.Facts(w.policy, it)
+	f.Now, f.Indexed, f.Rules = time.Now(), true, verdict.Of(request.Verdict{})
+	if order.VerifyProof(w.policy, it.Request) == nil {
+		f.Proof = f.Rules
+	}
+	v := verdict.Decide(w.policy, ref, it, f)
+	if v.Yes() {
+		v = o.Desk.Grant(ref, it, f.Order)
+	}
+	return v, o.Desk.Sync() == nil
+}
+
+// enter is a slice with one entry.
+func (w *world) enter(id request.ID, r *request.Request, validators policy.Set) {
+	defer w.notify()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	subject, index := policytest.Subject{Key: r.Key, Names: r.Names, Validators: validators}, w.ca.Frontier().Size()+uint64(len(w.unsliced))
+	status := &api.Status{ID: id, State: api.Included, Entries: []api.Entry{{Batch: uint64(len(w.windows)), Index: index, Validators: validators}}}
+	if w.policy.Instant {
+		status.Certificate = w.ca.Slice(subject)[0]
+	} else {
+		w.unsliced = append(w.unsliced, subject)
+	}
+	w.statuses[id], w.unclosed = status, append(w.unclosed, status)
+}
+
+// closed takes the certificates of the unsliced subjects. It needs mu.
+func (w *world) closed(certificates [][]byte) {
+	for i, status := range w.unclosed {
+		if w.policy.Instant {
+			status.Certificate = w.ca.Compact(status.Certificate)
+		} else {
+			status.Certificate = certificates[i]
+		}
+	}
+	w.unclosed, w.unsliced = nil, nil
+}
+
+func (w *world) locked(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+func (w *world) isRefusing() (refusing bool) {
+	w.locked(func() { refusing, w.refusals = w.refusals > 0, max(w.refusals-1, 0) })
+	return refusing
+}
+
+// refuse has the cores do nothing at so many of their next tries.
+func (w *world) refuse(tries int) { w.locked(func() { w.refusals = tries }) }
+
+func (w *world) statusOf(id request.ID) (status *api.Status) {
+	w.locked(func() {
+		if w.statuses[id] != nil {
+			status = new(*w.statuses[id])
+		}
+	})
+	return status
+}
+
+func (w *world) Logged(_ context.Context, id request.ID) (*api.Status, error) {
+	w.locked(func() { w.asked++ })
+	if err := w.unreadable.Load(); err != nil {
+		return nil, *err
+	}
+	if status := w.statusOf(id); status != nil {
+		return status, nil
+	}
+	return nil, api.ErrUnknown
+}
+
+// Submit takes a revocation.
+func (w *world) Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+	time.Sleep(time.Duration(w.sealTime.Load()))
+	r := must(request.Parse(reqs[0].Append(nil)))
+	if err := order.VerifyProof(w.policy, r); err != nil {
+		return nil, err
+	}
+	if w.isRefusing() {
+		return nil, &api.RetryError{Reason: "it is catching up", After: time.Second}
+	}
+	var up policy.Set
+	w.locked(func() { w.requests[r.ID(w.policy)], up = r, operators(slices.Collect(maps.Keys(w.operators))...) })
+	rejected := &api.Status{State: api.Rejected}
+	for n := range up.All() {
+		var v request.Verdict
+		if w.revoker.refusing.Has(n) {
+			v = request.Refusal(request.Unauthorized, 0, "it has not checked the name")
+		}
+		rejected.Verdicts = append(rejected.Verdicts, api.NewVerdict(n, v, nil))
+	}
+	switch {
+	case (up & w.revoker.refusing).Len() > w.policy.Faults():
+		return nil, &native.RejectedError{Status: rejected}
+	case (up &^ w.revoker.refusing).Len() < w.policy.Quorum:
+		<-ctx.Done()
+	}
+	return []*request.Receipt{{}}, ctx.Err()
+}
