@@ -159,7 +159,8 @@ func (r *run) auditPace(w *wish) {
 		r.require(issued, "lost-order", "an order is lost, with five honest operators that are usually prompt")
 	case laggard, laggards:
 		r.require(issued, "lost-order", "an order is lost, with no liar")
-		r.require(w.validAt-w.answeredAt < passes.Grace+time.Second, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
+		const review = time.Second / 4 // The door looks so often whether the grace is over.
+		r.require(w.validAt-w.answeredAt < time.Second+passes.Grace+review, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
 	case both:
 		r.require(issued || since < 18*time.Second, "lost-order", "an order is lost %v after the withholding began", since)
 		if !issued {
