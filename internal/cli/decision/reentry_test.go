@@ -2,6 +2,7 @@ package decision
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
 )
 
 func TestASecondEntryOfARequestIsNoRenewal(t *testing.T) {
@@ -32,6 +34,23 @@ func TestASecondEntryOfARequestIsNoRenewal(t *testing.T) {
 			t.Errorf("a draft leaves out the second entry: %v, and it notes %q", err, &notes)
 		}
 		script.Close()
+	}
+}
+
+func TestADraftHasTheSecondEntriesOfFormat2(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	script := originstest.New(t, p)
+	r := order(script, "a.test")
+	first, second := script.Earlier(window.Format2, r), script.Earlier(window.Format2, r)
+	script.Close()
+	var notes strings.Builder
+	draft := Draft{Data: script.Data, Indexes: []string{fmt.Sprint(first)}, Notes: &notes}
+	if d, err := draft.Make(p); err != nil || !d.List.HasIndex(second) || strings.Contains(notes.String(), "lacks") {
+		t.Errorf("a draft: %v, and it notes %q", err, &notes)
+	}
+	logtest.FlipBit(t, filepath.Join(script.Outcomes(), "0"), 10)
+	if _, err := draft.Make(p); err != nil || !strings.Contains(notes.String(), "lacks the outcomes") {
+		t.Errorf("a draft beside a damaged list: %v, and it notes %q", err, &notes)
 	}
 }
 

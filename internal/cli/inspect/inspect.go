@@ -139,7 +139,7 @@ func describePolicy(data []byte) (d Description, err error) {
 	d.add("Window", "%d batches", p.WindowLength)
 	d.add("Quorum", "%d of %d", p.Quorum, p.Seats())
 	d.add("Lifetime", "%d batches", p.Lifetime)
-	d.add("Patience", "%v", p.Patience)
+	d.add("Patience", "%v (it has no effect)", p.Patience)
 	d.add("Capacity", "%d requests", p.Capacity)
 	d.add("Tally version", "%d", p.TallyVersion)
 	d.add("Instant", "%t", p.Instant)

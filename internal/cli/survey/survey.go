@@ -40,6 +40,7 @@ const (
 	Failing          = State(api.Failing)
 	Recovering       = State(api.Recovering)
 	Isolated         = State(api.Isolated)
+	Stalled          = State(api.Stalled)
 	Behind           = State(api.Behind)
 	Impaired         = State(api.Impaired)
 	OK         State = "ok"

@@ -77,6 +77,12 @@ func (s *stage) accuse(by ...int) {
 	}
 }
 
+func (s *stage) stall(operators ...int) {
+	for _, n := range operators {
+		s.health[n].OldestSeal = api.StallAfter + time.Duration(n)*time.Second
+	}
+}
+
 // restart leaves every operator catching up, with some windows on its disk.
 func (s *stage) restart(published uint64) {
 	for n := range s.views {
@@ -113,9 +119,11 @@ func TestReports(t *testing.T) {
 			a, b := s.ca.Sign(1, 2, 3, 4, 5).Marshal(), s.fork.Sign(3, 4, 5, 6, 7).Marshal()
 			s.health[1].Evidence, s.proofs = 2, [][]byte{[]byte("forged"), evidence.New(message.Join(message.Window, a), message.Join(message.Window, b))}
 		}, false, 3, "operator 4 signed conflicting windows for batch 3"},
-		"slander":  {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
-		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
-		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
+		"stalled":         {0, func(s *stage) { s.stall(1, 2, 3) }, false, 3, "Problem: issuance has stalled: requests have waited 11s"},
+		"two say stalled": {0, func(s *stage) { s.stall(1, 2) }, true, 2, "operator 2 is stalled"},
+		"slander":         {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
+		"accused":         {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
+		"evidence":        {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
 		"too much evidence": {0, func(s *stage) {
 			s.health[5].Evidence, s.proofs = 1, [][]byte{make([]byte, 13<<20)}
 		}, true, 1, "operator 5 claims evidence of lying, which could not be fetched"},

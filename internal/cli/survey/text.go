@@ -38,13 +38,13 @@ func (r *Report) WriteText(out io.Writer) error {
 		}
 	}
 
-	fmt.Fprintln(w, "\nOPERATOR\tSTATE\tSERVES\tSIGNED\tPEERS\tBACKLOG\tCLOCK\tDISAGREES")
+	fmt.Fprintln(w, "\nOPERATOR\tSTATE\tSERVES\tSIGNED\tSLICE\tPEERS\tBACKLOG\tCLOCK\tDISAGREES")
 	releases, allowances := claims{}, claims{}
 	for _, o := range r.Operators {
-		own, clock, disagrees := "-\t-", "-", "-"
+		own, clock, disagrees := "-\t-\t-", "-", "-"
 		if h := o.Health; h != nil {
 			up := slices.DeleteFunc(slices.Clone(h.Peers), func(p api.Peer) bool { return !p.Up })
-			own = fmt.Sprintf("%d/%d\t%d", len(up), len(r.Operators)-1, h.Backlog)
+			own = fmt.Sprintf("%d\t%d/%d\t%d", h.Slice, len(up), len(r.Operators)-1, h.Backlog)
 			releases.add(o.Number, cmp.Or(h.Release, "unknown"))
 			allowances.add(o.Number, h.Allowances[:min(len(h.Allowances), maxAllowances)]...)
 		}

@@ -27,6 +27,9 @@ func (now *situation) headline() *headline {
 		h.Why = []string{"Either issuance has stopped, or this mirror cannot reach the operators.", "None has answered for " + now.age(now.since)}
 	case spare < 0:
 		h.state, h.Why = state{"bad", "Issuance has stopped"}, now.whyStopped()
+	case now.stall > 0:
+		h.state = state{"bad", "Issuance has stalled"}
+		h.Why = append([]string{fmt.Sprintf("Enough operators are up, and yet requests have waited %s to be signed.", about(now.stall))}, now.faults()...)
 	case api.Late(p, now.published, now.time):
 		h.state = state{"bad", fmt.Sprintf("Batch %d is late", now.published)}
 		h.Why = append([]string{fmt.Sprintf("It closed %s ago, and is not published.", about(waited))}, now.faults()...)
@@ -70,7 +73,7 @@ func (now *situation) whyStopped() []string {
 	if now.own != nil && now.heard == 1 && running <= 1 {
 		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
 	}
-	return append(why, "Certificates that are already issued stay valid. Clients that keep running get theirs once it resumes.")
+	return append(why, "Certificates that are already issued stay valid.", needsReceipt)
 }
 
 // age ends a sentence on how long something has lasted.

@@ -23,7 +23,7 @@ const (
 	askTimeout = 6 * time.Second
 )
 
-const keepRunning = "Nothing is promised until the request is in the log. Keep your client running, or send the request again."
+const needsReceipt = "A request with no receipt may be forgotten. Keep your client running until it has one, or send the request again."
 
 // An account is one operator's word on a request.
 type account struct {
@@ -38,16 +38,17 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 	switch {
 	case errors.Is(a.err, api.ErrUnknown):
 		r = failure(http.StatusNotFound, "No such request is known",
-			"It is not in the log. Only the operator that it was sent to knows a request that is pending or was rejected, and only for a while. The reason is also in your client's output or log: fix the cause, and send it again.",
+			"If it was refused, the reason is in your client's output or log. Fix the cause, and send it again.",
+			"Only the operator that it was sent to knows a request that is pending or was rejected, and only until it expires.",
 			"A key that is listed as compromised is refused every time: make a new one.", "If it has a receipt, check the ID.")
 		if l.Operator != nil {
 			r.Elsewhere = l.now.elsewhere(l.query.link())
 		}
 	case errors.Is(a.err, api.ErrExpired):
-		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
+		r = failure(http.StatusGone, "That request is too old", "Once it has expired, a request is known only for as long as it has a certificate that has not. Look up its name to find any entry.")
 	case a.err != nil:
 		r = &result{code: http.StatusServiceUnavailable, State: state{"wait", "No operator can answer just now"}, Elsewhere: l.now.elsewhere(l.query.link())}
-		r.Next = []string{"Only operators know requests. This page will ask again.", keepRunning}
+		r.Next = []string{"Only operators know requests. This page will ask again.", needsReceipt}
 		if l.Operator != nil {
 			r.State.Text, r.Next[0] = "This operator cannot answer just now", "Why: "+api.NewProblem(a.err).Detail+". This page will ask again."
 		}
@@ -77,7 +78,7 @@ func (l *lookUp) outcome(a account) *result {
 	default:
 		r.State, r.Next = state{"wait", "Pending"}, l.nextForPending(status)
 		if l.now.stopped() {
-			r.Next = append(r.Next, keepRunning)
+			r.Next = append(r.Next, needsReceipt)
 		}
 	}
 	if r.Proof == nil {
@@ -102,7 +103,7 @@ func (l *lookUp) nextForPending(status *api.Status) []string {
 		}
 	}
 	when, batch := "within seconds", p.OpenBatch(l.now.time)
-	if l.now.stopped() {
+	if l.now.stopped() || l.now.stall > 0 {
 		when = "once issuance resumes"
 	} else if !p.Instant && !status.Revokes {
 		when = fmt.Sprintf("when batch %d is published, just after it closes at %s (in %s)", batch, utc(p.Close(batch)), about(p.Close(batch).Sub(l.now.time)))

@@ -49,6 +49,7 @@ type situation struct {
 	answered policy.Set
 	// since is from when this server has found issuance stopped, or no operator answering.
 	since time.Time
+	stall time.Duration // see [api.Stall]
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
@@ -119,6 +120,7 @@ func (s *Page) askHealth() poll {
 // weigh believes an operator about itself, and most of them about anything else.
 func (now *situation) weigh(reports map[int]*api.Health) {
 	now.heard, now.conditions, now.reasons = len(reports), map[int]condition{}, map[int]string{}
+	now.stall = api.Stall(now.policy, slices.Collect(maps.Values(reports)))
 	var counts []uint64
 	for _, h := range reports {
 		if !h.Recovering { // It may have an old disk.
@@ -138,8 +140,8 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 	}
 }
 
-// diagnose puts an operator's faults as the page does. A batch that most of them lack
-// is left to the headline.
+// diagnose puts an operator's faults as the page does. A batch that most of them lack, or a stall
+// that they share, is left to the headline.
 func (now *situation) diagnose(h *api.Health) (c condition, reason string) {
 	faults := h.Diagnose(now.policy, now.time)
 	first := func(kind api.FaultKind) int {
@@ -154,6 +156,8 @@ func (now *situation) diagnose(h *api.Health) (c condition, reason string) {
 		return recovering, ""
 	case first(api.Behind) >= 0 && h.Published < now.published:
 		return failing, faults[first(api.Behind)].Why
+	case first(api.Stalled) >= 0 && now.stall == 0:
+		return impaired, faults[first(api.Stalled)].Why
 	case first(api.Impaired) >= 0:
 		return impaired, faults[first(api.Impaired)].Why
 	}

@@ -212,7 +212,7 @@ func (s *Page) resultPage(ctx context.Context, q query) *document {
 	if link := q.link(); len(link) > maxLinkSize {
 		p.Form = link[len("?"):]
 	}
-	if now.stopped() || now.forked {
+	if now.stopped() || now.stall > 0 || now.forked {
 		p.Headline = now.headline()
 	}
 	return p

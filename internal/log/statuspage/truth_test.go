@@ -86,10 +86,19 @@ func TestAdviceFollowsTheReason(t *testing.T) {
 	}
 }
 
-func TestReceiptsAreNotCalledSafeWhileBatchesRejectThem(t *testing.T) {
+func TestNoRequestIsCalledSafeWhileIssuanceHasStopped(t *testing.T) {
 	f := newFixture(t, policy.Policy{})
 	page := (&consortium{Issuer: f.Issuer, failing: issuertest.Set(5, 6, 7)}).page(f.Store, 1)
-	wantText(t, submit(page, nil), 200, "reject requests with a receipt", "!are kept")
+	wantText(t, submit(page, nil), 200, "Issuance has stopped", "may be forgotten", "!are kept")
+}
+
+func TestAStallShowsThoughEveryOperatorIsUp(t *testing.T) {
+	f := newFixture(t, policy.Policy{})
+	page := (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(5, 6, 7)}).page(f.Store, 0)
+	wantText(t, submit(page, nil), 200, "Issuance has stalled", "waited 11 seconds")
+	wantText(t, submit(page, asking(f.pending.ID(f.Policy).String())), 200, "Issuance has stalled", "!within seconds")
+	page = (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(6, 7)}).page(f.Store, 0)
+	wantText(t, submit(page, nil), 200, "!Issuance has stalled", "Operator 6 says: requests have waited 11s")
 }
 
 func TestAnExpiredEntryIsMarkedWhileTheLogStands(t *testing.T) {

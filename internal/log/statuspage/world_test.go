@@ -30,6 +30,7 @@ type consortium struct {
 	down     policy.Set
 	apart    policy.Set // these reach each other and no other operator
 	failing  policy.Set
+	waiting  policy.Set // for a slice
 	short    policy.Set // of disk
 	hung     policy.Set // these answer for their health, and never for a request
 	liars    policy.Set // these deny every request, and claim many batches
@@ -55,6 +56,9 @@ func (m member) Health() api.Health {
 	h := api.Health{Operator: m.number, Policy: m.Policy.Hash(), Published: m.Store.Count()}
 	if m.failing.Has(m.number) {
 		h.Failing = "disk"
+	}
+	if m.waiting.Has(m.number) {
+		h.OldestSeal = api.StallAfter + time.Second
 	}
 	if m.short.Has(m.number) {
 		h.Problems = []string{"short of disk"}

@@ -25,17 +25,16 @@ type Script struct {
 	Data   string
 	Store  *logstore.Store
 	Slices *origins.Origins
-	// State and Entries are a test's to set if it begins the log in an earlier format.
-	State   *apply.State
-	Entries map[request.ID]*revocation.List
+	State  *apply.State
 
-	t    testing.TB
-	open *logstore.Log
+	entries map[request.ID]*revocation.List
+	t       testing.TB
+	open    *logstore.Log
 }
 
 // New founds a log in a temporary directory.
 func New(t testing.TB, p *policy.Policy) *Script {
-	s := &Script{Policy: p, Data: t.TempDir(), State: apply.Found(p), Entries: map[request.ID]*revocation.List{}, t: t}
+	s := &Script{Policy: p, Data: t.TempDir(), State: apply.Found(p), entries: map[request.ID]*revocation.List{}, t: t}
 	dir := datadir.Layout(s.Data)
 	for _, folder := range []string{dir.Log, dir.Recent, dir.Requests} {
 		s.must(os.MkdirAll(folder, 0o700))
@@ -54,9 +53,13 @@ func New(t testing.TB, p *policy.Policy) *Script {
 // Enter publishes a slice with an entry for a request, and returns its index.
 func (s *Script) Enter(r *request.Request) uint64 {
 	id, index := r.ID(s.Policy), s.State.Size()
-	s.slice(apply.Record{Request: r, ID: id, Index: index, Related: s.Entries[id]})
-	s.Entries[id] = revocation.Merge(s.Entries[id], revocation.New([]revocation.Range{revocation.One(index)}, nil))
+	s.slice(apply.Record{Request: r, ID: id, Index: index, Related: s.entries[id]})
+	s.note(id, index)
 	return index
+}
+
+func (s *Script) note(id request.ID, index uint64) {
+	s.entries[id] = revocation.Merge(s.entries[id], revocation.New([]revocation.Range{revocation.One(index)}, nil))
 }
 
 // Grant publishes a slice that revokes what a request names, and nothing else.

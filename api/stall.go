@@ -1,0 +1,24 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Stall takes one report from each of some operators. It returns for how long more of them
+// than may be lying have been [Stalled], or zero.
+func Stall(p *policy.Policy, reports []*Health) time.Duration {
+	var waits []time.Duration
+	for _, h := range reports {
+		if h.OldestSeal > StallAfter {
+			waits = append(waits, h.OldestSeal)
+		}
+	}
+	if len(waits) <= p.Faults() {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(waits)-1-p.Faults()]
+}
