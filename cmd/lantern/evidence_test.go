@@ -25,6 +25,6 @@ func TestEvidenceGoesByTheKeysOfItsBatch(t *testing.T) {
 		saveFiles(t, map[string][]byte{file: evidence.New(votes[0], votes[1])})
 	}
 	expectRun(t, "evidence --policy policy.toml current", true, "operator 4 signed conflicting votes")
-	expectRun(t, "evidence --policy policy.toml retired", false, "bad signature")
+	expectRun(t, "evidence --policy policy.toml retired", false, "operator 4 has not signed its vote")
 	expectRun(t, "evidence --policy policy.toml --offline retired", true, "after 0 amendments")
 }

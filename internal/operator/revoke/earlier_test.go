@@ -29,7 +29,7 @@ func (w *world) upgrade() {
 type noLists struct{}
 
 func (noLists) RoundTrip(*http.Request) (*http.Response, error) {
-	return &http.Response{StatusCode: http.StatusGone, Body: http.NoBody}, nil
+	return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 }
 
 func TestACertificateOfFormat1IsRevokedByItsKey(t *testing.T) {
