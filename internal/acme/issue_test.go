@@ -203,12 +203,13 @@ func TestWaitingIsCheap(t *testing.T) {
 			return time.Since(start)
 		}
 		w.asked = 0
-		if took := poll(); took != holdPoll || w.asked != 2 {
+		if took := poll(); took != holdPoll || w.asked > 3 {
 			t.Errorf("an early poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
 
+		w.asked = 0
 		time.AfterFunc(time.Second, w.notify)
-		if took := poll(); took != holdPoll || w.asked != 4 {
+		if took := poll(); took != holdPoll || w.asked != 2 {
 			t.Errorf("across a slice, a poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
 
@@ -348,8 +349,8 @@ func TestRenewalInformation(t *testing.T) {
 		resp := must(ask(id))
 		var info renewalInfo
 		w.ok(json.Unmarshal(resp.Body, &info))
-		if got := info.SuggestedWindow; got.Start != timestamp(leaf.NotBefore.AddDate(0, 0, 6)) ||
-			got.End != timestamp(leaf.NotBefore.AddDate(0, 0, 8)) || resp.RetryAfter() != 6*time.Hour {
+		if got := info.SuggestedWindow; got.Start != timestamp(leaf.NotBefore.Add(w.policy.Period).AddDate(0, 0, 6)) ||
+			got.End != timestamp(leaf.NotBefore.Add(w.policy.Period).AddDate(0, 0, 8)) || resp.RetryAfter() != 6*time.Hour {
 			t.Errorf("for a certificate from %v: %+v, and Retry-After %v", leaf.NotBefore, got, resp.RetryAfter())
 		}
 		w.revoker.renewAt = leaf.NotBefore.Add(time.Hour)

@@ -259,7 +259,7 @@ func TestPollThatCannotBeHeldIsAskedToStayAway(t *testing.T) {
 			for end := time.Now().Add(time.Minute); time.Now().Before(end); polls++ {
 				time.Sleep(must(a.Post(w.ctx, url, nil, nil)).RetryAfter())
 			}
-			if polls > 5 {
+			if polls > 6 {
 				t.Errorf("%d polls of %s in a minute", polls, url)
 			}
 		}

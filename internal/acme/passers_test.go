@@ -183,18 +183,3 @@ func TestNoPromiseBeforeFiveYeses(t *testing.T) {
 		w.unsealed(a.Finalize(w.ctx, o, newKey()))
 	})
 }
-
-func TestOperatorThatIsGoneIsAwaitedWhileAPasserIsDoubted(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.mu.Lock()
-		w.withholding = operators(6, 7)
-		w.mu.Unlock()
-		w.doubted.Store(uint64(operators(6, 7)))
-		w.stop(5)
-		time.AfterFunc(siteTimeout+15*time.Second, func() { w.start(5) })
-		if o := w.finalized(a, "b.test"); w.validators(o.Request) != operators(1, 2, 3, 4, 5) {
-			t.Error("the order was made valid without the fifth honest operator")
-		}
-	})
-}

@@ -127,7 +127,7 @@ func TestBadOrders(t *testing.T) {
 		w.refused(order(map[string]any{"identifiers": good, "profile": "shortlived"}), 400, typeInvalidProfile, `"shortlived"`, `"default"`)
 		var listed directory
 		must(a.Post(w.ctx, doorURL(1)+PathDirectory, nil, &listed))
-		if len(listed.Meta.Profiles) != 1 {
+		if len(listed.Meta.Profiles) != 2 {
 			t.Errorf("the directory lists the profiles %v", listed.Meta.Profiles)
 		}
 		for name := range listed.Meta.Profiles {

@@ -197,7 +197,7 @@ func TestNoRevocationWhileTooFewPassersAreUp(t *testing.T) {
 		w.stop(6)
 		w.stop(7)
 		time.Sleep(time.Minute)
-		w.refused(revoke(), 503, typeServerInternal, "out of touch")
+		w.refused(revoke(), 503, typeServerInternal, "too few")
 		w.start(6)
 		w.ok(revoke())
 	})

@@ -21,7 +21,6 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
@@ -32,7 +31,7 @@ import (
 // change, a deactivation, the death of that door, and damage at two others.
 func TestAccountsOutliveTheirDoor(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"3s\"\nlifetime = 10"})
+	lab := labtest.Start(t, labtest.Options{Scenario: consortium(time.Hour)})
 	ctx, name := t.Context(), "pinned.test"
 	at := func(door int) *acmeclient.Client {
 		return must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(door).ACME))
@@ -84,10 +83,10 @@ func TestAccountsOutliveTheirDoor(t *testing.T) {
 	}
 }
 
-// An order has its receipt, its account is deactivated, and every operator stops for nine hours.
-func TestKnownBugADeactivationStopsAnOrderAfterALongOutage(t *testing.T) {
+// An order is acknowledged, its account is deactivated, and every operator stops for nine hours.
+func TestADeactivationStopsNoOrderAfterALongOutage(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Hooks: true, Scenario: "consortium = { period = '1h', patience = '10s' }"}) // A close may wait that out after an outage.
+	lab := labtest.Start(t, labtest.Options{Hooks: true, Scenario: "consortium = { period = '1h' }"})
 	ctx, name, waiter := t.Context(), "closed.test", &owner{T: t, lab: lab}
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))
@@ -95,12 +94,7 @@ func TestKnownBugADeactivationStopsAnOrderAfterALongOutage(t *testing.T) {
 	check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(a.Key))))))))
 	check(t, a.Validate(ctx, o, request.DNS01))
 	check(t, a.Finalize(ctx, o, newKey()))
-	waiter.eventually(func() error {
-		if o.Receipt != nil {
-			return nil
-		}
-		return errors.Join(errors.New("the order has no receipt"), a.Poll(ctx, o))
-	})
+	must(a.Collect(ctx, o))
 	must(a.Post(ctx, a.URL, map[string]string{"status": "deactivated"}, nil))
 
 	all := slices.Collect(lab.Policy.Members().All())
@@ -115,14 +109,9 @@ func TestKnownBugADeactivationStopsAnOrderAfterALongOutage(t *testing.T) {
 		}
 		return err
 	})
-	var failure error
-	if status.State != api.Included {
-		failure = fmt.Errorf("the order had its receipt, and is %v: %v", status.State, status.Verdicts)
-		if !strings.Contains(failure.Error(), "the account is deactivated") {
-			t.Errorf("for another reason: %v", failure)
-		}
+	if status.Certificate == nil {
+		t.Errorf("the order was acknowledged, and is %v: %v", status.State, status.Verdicts)
 	}
-	knownbug.Shows(t, failure)
 }
 
 func changeKey(t *testing.T, a *acmeclient.Account, to crypto.Signer) {

@@ -17,7 +17,7 @@ import (
 // TestCaddyOrdersAndServesTheWorkingCertificate follows Caddy's recipe in docs/acme.md.
 func TestCaddyOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	s := newServer(newOwner(t, lab, 1, "ordering.test"), "")
 	_, order := caddy(s.owner)
 	chain := order(false)
@@ -26,8 +26,7 @@ func TestCaddyOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Dir(chain))) // so that Caddy orders again when it starts
 	options := strings.Replace(s.caddyOptions(), "{\n", "{\nauto_https ignore_loaded_certs\n", 1)
 	config := s.write("Caddyfile", options+fmt.Sprintf(
-		"%[1]s%[2]s {\ntls %[3]s %[3]s {\nissuer acme {\ndir %[4]s\ntest_dir %[4]s\ntrusted_roots %[5]s\ntimeout 140m\ndisable_tlsalpn_challenge\n}\n}\nrespond hello\n}\n",
-		s.name, s.https[strings.LastIndex(s.https, ":"):], served, s.directory, lab.TLSRoot))
+		"%[1]s%[2]s {\ntls %[3]s %[3]s {\n%[4]s}\nrespond hello\n}\n", s.name, s.https[strings.LastIndex(s.https, ":"):], served, s.caddyIssuer()))
 	s.start("caddy", "run", "--config", config, "--adapter", "caddyfile")
 	s.eventually(func() error {
 		if written := must(filepath.Glob(filepath.Join(filepath.Dir(chain), "*.json"))); len(written) == 0 {

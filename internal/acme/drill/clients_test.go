@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,23 +25,22 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-var period = flag.Duration("period", 0, "the period for TestStockClients; 6m outlasts every client's default patience")
-
 // A setUp sets a stock client up with the settings of docs/acme.md. It returns
 // the names that the certificate must cover, and a function that obtains or
 // renews it and returns the chain's file.
 type setUp func(*owner) (names []string, run func(renew bool) string)
 
-func TestStockClients(t *testing.T) {
+// Every order waits for its close.
+func TestStockClientsWithoutInstant(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(cmp.Or(*period, 5*time.Second))})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5*time.Second) + "instant = false"})
 	tryClients(t, lab, 0)
 }
 
 // A third operator can see no site, so every certificate needs the slow one.
 func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: consortium(5 * time.Second)})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: consortium(10 * time.Minute)})
 	must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{7}}))
 	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: tomlfile.Duration{Duration: 3 * time.Second}}))
 	check(t, lab.Sites.BreakResolver(5, true))
@@ -104,7 +102,7 @@ func tryClients(t *testing.T, lab *rig.Rig, validators policy.Set) {
 
 func (o *owner) certbot(verb string, args ...string) []string {
 	return append([]string{
-		verb, "--server", o.directory, "--issuance-timeout", "8400", "--non-interactive",
+		verb, "--server", o.directory, "--non-interactive",
 		"--config-dir", o.path("etc"), "--work-dir", o.path("lib"), "--logs-dir", o.path("log"),
 	}, args...)
 }
@@ -143,8 +141,11 @@ func lego(o *owner) ([]string, func(bool) string) {
 		if renew {
 			verb = []string{"renew", "--days", "6", "--no-random-sleep"}
 		}
+		if !o.lab.Policy.Instant {
+			verb = append([]string{"--cert.timeout", "240"}, verb...)
+		}
 		o.run("lego", append([]string{
-			"--server", o.directory, "--cert.timeout", "8400", "--accept-tos", "--email", "owner@" + o.name,
+			"--server", o.directory, "--accept-tos", "--email", "owner@" + o.name,
 			"--path", o.dir, "--domains", o.name, "--tls", "--tls.port", o.address(),
 		}, verb...)...)
 		return o.path("certificates", o.name+".crt")
@@ -206,7 +207,7 @@ func txtRecord(name, value string) string {
 
 func TestCertbotShowsWhatEachOperatorSaw(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	o := newOwner(t, lab, 1, "blocked.test")
 	check(t, lab.Sites.Point(sites.Host{Name: o.name, HTTP: o.address(), LieTo: policy.Set(0).With(2).With(4).With(6)}))
 	out, err := o.command(t.Context(), "certbot", o.certonly(o.name)...).CombinedOutput()

@@ -3,5 +3,5 @@
 //
 //	go test -tags drill ./internal/acme/drill
 //
-// It needs Debian's certbot, lego, dehydrated and nginx.
+// It needs Debian's certbot, lego, dehydrated, Caddy and web servers, and Traefik.
 package drill

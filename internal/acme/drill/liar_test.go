@@ -3,11 +3,9 @@
 package drill
 
 import (
-	"context"
 	"crypto"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -22,7 +20,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -33,6 +30,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -42,22 +40,22 @@ import (
 
 // A plot is as many lying operators as the consortium allows for: 1, which is
 // the owners' front door, and 2. They run inside the test, say yes to
-// everything, and hold whatever request the test makes up.
+// everything, and pack whatever request the test makes up.
 type plot struct {
 	lab   *rig.Rig
 	liars []*operator.Operator
 	skew  atomic.Int64 // of their clocks
-	// turn gives each request a parcel to itself, which no forgery can spoil.
-	turn sync.Mutex
 }
 
 type yesMan struct{ runner.Validator }
 
-func (yesMan) Submit(job validate.Job)              { job.Done(request.Verdict{}) }
-func (yesMan) SubmitChallenge(c validate.Challenge) { c.Done(request.Verdict{}) }
+func (yesMan) Submit(job validate.Job) { job.Done(request.Verdict{}) }
+func (yesMan) SubmitChallenge(c validate.Challenge) {
+	c.Done(request.Verdict{Checked: time.Now().Unix()})
+}
 
 func newPlot(t *testing.T) *plot {
-	p := &plot{lab: labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"3s\"\nlifetime = 5"})}
+	p := &plot{lab: labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"3s\"\nlifetime = 8"})}
 	for _, n := range p.lab.Operators[:2] {
 		check(t, n.Stop())
 		liar := must(operator.Open(must(config.Load(n.Config)), slog.New(slog.DiscardHandler), operator.Parts{
@@ -142,56 +140,32 @@ func altered(r *request.Request, change func(*request.Request)) *request.Request
 	return &forged
 }
 
-// push has both liars offer each request by itself, and returns how many got a receipt.
-func (v *victim) push(requests ...*request.Request) int {
-	var (
-		offers    sync.WaitGroup
-		receipted = make([]atomic.Bool, len(requests))
-	)
-	ctx, cancel := context.WithTimeout(v.Context(), v.lab.Policy.Period)
-	defer cancel()
-	for i, r := range requests {
-		v.turn.Lock()
-		for _, liar := range v.liars {
-			offers.Go(func() {
-				if _, err := liar.Submit(ctx, []*request.Request{r}); err == nil {
-					receipted[i].Store(true)
-				}
-			})
-		}
-		time.Sleep(50 * time.Millisecond)
-		v.turn.Unlock()
+// push has both liars pack a request as if all had passed it, and returns the front door's last answer.
+func (v *victim) push(r *request.Request) slicer.Answer {
+	answers := make([]chan slicer.Answer, len(v.liars))
+	for i, liar := range v.liars {
+		answers[i] = make(chan slicer.Answer, 1)
+		defer liar.Issue(r, v.lab.Policy.Members(), func(a slicer.Answer) {
+			if a.Stage.Final() {
+				answers[i] <- a
+			}
+		})()
 	}
-	offers.Wait()
-	count := 0
-	for i := range receipted {
-		if receipted[i].Load() {
-			count++
-		}
-	}
-	return count
+	return <-answers[0]
 }
 
-// noReceipt pushes requests that no honest operator may even hold.
-func (v *victim) noReceipt(requests ...*request.Request) {
-	v.Helper()
-	if n := v.push(requests...); n != 0 {
-		v.Errorf("%d forged requests got a receipt", n)
-	}
-}
-
-// rejected pushes a request that is properly signed, and that the honest
-// operators must reject from their own results.
-func (v *victim) rejected(r *request.Request) {
-	v.Helper()
-	if v.push(r) != 1 {
-		v.Fatal("the request got no receipt, so no checker was tried")
-	}
-	v.outlast(v.lab.Policy.OpenBatch(time.Now()) + 1)
-	status := must(client.NewOperator(v.lab.Operator(3).URL, nil).Status(v.Context(), r.ID(v.lab.Policy), 0))
-	lies := func(verdict api.Verdict) bool { return verdict.Yes != (verdict.Operator <= 2) }
-	if status.State != api.Rejected || slices.ContainsFunc(status.Verdicts, lies) {
-		v.Errorf("the status is %s", must(json.Marshal(status)))
+// rejected pushes requests that must get no entry. The honest operators must have said no to each that was in date.
+func (v *victim) rejected(requests ...*request.Request) {
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	for _, r := range requests {
+		pushes.Go(func() {
+			a := v.push(r)
+			honest := slices.DeleteFunc(slices.Clone(a.Reasons), func(no slicer.Reason) bool { return no.Operator <= len(v.liars) })
+			if a.Entry != nil || !r.Expired(v.lab.Policy, a.Stamp) && len(honest) < v.lab.Policy.Quorum {
+				v.Errorf("a forged request is %v: %v", a.Stage, a.Reasons)
+			}
+		})
 	}
 }
 
@@ -249,7 +223,7 @@ func swapKey(v *victim) {
 	genuine, key := v.validated(), newKey()
 	v.push(genuine)
 	impostor := &acmeclient.Account{Client: v.account.Client, Key: newKey(), URL: v.account.URL}
-	v.noReceipt(
+	v.rejected(
 		altered(genuine, func(r *request.Request) { r.Key = spki(key) }),
 		v.signed(impostor, order.TermsOf(genuine), key),
 	)
@@ -260,7 +234,7 @@ func addName(v *victim) {
 	genuine := v.validated()
 	v.push(genuine)
 	wider := altered(genuine, func(r *request.Request) { r.Names = []string{v.name, "bank.test"} })
-	v.noReceipt(wider)
+	v.rejected(wider)
 	v.rejected(v.signed(v.account, order.TermsOf(wider), v.key)) // even with the owner's help
 	v.logHas(1)
 }
@@ -269,12 +243,12 @@ func replayFinalize(v *victim) {
 	genuine := v.validated()
 	v.push(genuine)
 	// The owner has since begun a renewal, perhaps because the old key leaked.
-	v.noReceipt(altered(v.validated(), func(r *request.Request) { r.Proof = genuine.Proof }))
+	v.rejected(altered(v.validated(), func(r *request.Request) { r.Proof = genuine.Proof }))
 	for batch := genuine.Batch; batch <= genuine.Batch+v.lab.Policy.Lifetime; batch++ {
 		v.outlast(batch)
 		v.push(genuine)
 	}
-	v.noReceipt(genuine, altered(genuine, func(r *request.Request) { r.Batch = v.lab.Policy.OpenBatch(time.Now()) }))
+	v.rejected(altered(genuine, func(r *request.Request) { r.Batch = v.lab.Policy.OpenBatch(time.Now()) }))
 	v.logHas(1)
 }
 
@@ -307,7 +281,7 @@ func reviveRecord(v *victim) {
 	v.skew.Store(int64(-time.Minute)) // so that the door relays the old order
 	fails(saved, "the order has expired")
 	v.mendClocks()
-	v.noReceipt(v.signed(v.account, v.termsOf(saved), v.key))
+	v.rejected(v.signed(v.account, v.termsOf(saved), v.key))
 
 	fresh := must(v.account.NewOrder(v.Context(), v.name))
 	fails(fresh, "TXT")

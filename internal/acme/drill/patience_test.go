@@ -18,8 +18,8 @@ var processing = flag.Duration("processing", 45*time.Second, "how long TestStock
 // To a client, a wait in line and a wait for slow validators are the same.
 func TestStockClientsOutlastALongWait(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = \"20s\"\nlifetime = 18\ntimeout = \"2m\"\n"})
-	mend := must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{1, 2, 3, 4, 5, 6, 7}, Delay: tomlfile.Duration{Duration: *processing}}))
+	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = \"1h\"\ntimeout = \"2m\"\n"})
+	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{1, 2, 3, 4, 5, 6, 7}, Delay: tomlfile.Duration{Duration: *processing}}))
 	var running sync.WaitGroup
 	began := time.Now()
 	for door, name := range []string{"certbot", "lego", "dehydrated", "caddy"} {
@@ -33,7 +33,5 @@ func TestStockClientsOutlastALongWait(t *testing.T) {
 			})
 		})
 	}
-	time.Sleep(*processing / 2) // Only the first challenges are to be slow, and not the verdicts.
-	defer running.Wait()
-	check(t, mend())
+	running.Wait()
 }

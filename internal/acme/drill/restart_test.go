@@ -5,6 +5,7 @@ package drill
 import (
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -45,7 +46,7 @@ func keepSocket(t *testing.T, door *cluster.Node) (start func() *process.Process
 // The door is told to stop while its clients' new accounts wait for three peers that are paused.
 func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(10 * time.Second)})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	door := lab.Operator(1)
 	start := keepSocket(t, door)
 	life := start()
@@ -82,7 +83,7 @@ func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 
 func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'"})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'\ninstant = false"})
 	door := lab.Operator(1)
 	start := keepSocket(t, door)
 	life, o := start(), newOwner(t, lab, 1, "restart.test")
@@ -117,11 +118,11 @@ func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 	o.verify(o.path("etc/live", o.name, "fullchain.pem"), o.name)
 }
 
-// TestDoorKeepsItsWordAcrossARestart asks about a revocation that is on its way, and then, with no
+// TestDoorKeepsItsWordAcrossARestart asks about a revocation that no window has yet, and then, with no
 // quorum, about an order that was valid.
 func TestDoorKeepsItsWordAcrossARestart(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(10 * time.Second)})
+	lab := labtest.Start(t, labtest.Options{Scenario: consortium(time.Hour)})
 	ctx, door, name := t.Context(), lab.Operator(1), "word.test"
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, door.ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))
@@ -137,8 +138,9 @@ func TestDoorKeepsItsWordAcrossARestart(t *testing.T) {
 	check(t, door.Start())
 	waiter.eventually(func() error {
 		info, err := a.Send(ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil)
-		if err == nil && info.RetryAfter() > 2*lab.Policy.Period {
-			err = fmt.Errorf("the client is asked back after %v", info.RetryAfter())
+		var suggested struct{ SuggestedWindow struct{ Start time.Time } }
+		if err == nil && (json.Unmarshal(info.Body, &suggested) != nil || suggested.SuggestedWindow.Start.After(time.Now())) {
+			err = fmt.Errorf("the client is told %s", info.Body)
 		}
 		return err
 	})

@@ -3,7 +3,6 @@
 package drill
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -41,11 +40,13 @@ func acmeTiny(o *owner) ([]string, func(bool) string) {
 	}
 }
 
+func (o *owner) caddyIssuer() string {
+	return fmt.Sprintf("issuer acme {\ndir %[1]s\ntest_dir %[1]s\ntrusted_roots %[2]s\ndisable_tlsalpn_challenge\n}\n", o.directory, o.lab.TLSRoot)
+}
+
 // caddy orders for itself, when it starts and has no certificate.
 func caddy(o *owner) ([]string, func(bool) string) {
-	config := o.write("Caddyfile", o.caddyOptions()+fmt.Sprintf(
-		"%[1]s {\ntls {\nissuer acme {\ndir %[2]s\ntest_dir %[2]s\ntrusted_roots %[3]s\ntimeout 140m\ndisable_tlsalpn_challenge\n}\n}\n}\n",
-		o.name, o.directory, o.lab.TLSRoot))
+	config := o.write("Caddyfile", o.caddyOptions()+fmt.Sprintf("%s {\ntls {\n%s}\n}\n", o.name, o.caddyIssuer()))
 	return []string{o.name}, func(bool) string {
 		stored := o.path(".local/share/caddy/certificates")
 		check(o.T, os.RemoveAll(stored))
@@ -53,7 +54,7 @@ func caddy(o *owner) ([]string, func(bool) string) {
 		cmd.Stderr = o.Output()
 		running := must(process.Start(cmd, nil))
 		var written []string
-		deadline := time.Now().Add(2*o.lab.Policy.Period + time.Minute + *processing)
+		deadline := time.Now().Add(3*time.Minute + *processing)
 		pace.Poll(o.Context(), 50*time.Millisecond, func() bool {
 			written = must(filepath.Glob(filepath.Join(stored, "*", o.name, "*.json"))) // the last of its files
 			return len(written) > 0 || !running.Running() || time.Now().After(deadline)
@@ -68,7 +69,7 @@ func caddy(o *owner) ([]string, func(bool) string) {
 // Debian's uacme trusts only the machine's roots, so its lab speaks plain HTTP.
 func TestUacme(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(cmp.Or(*period, 3*time.Second))})
+	lab := labtest.Start(t, labtest.Options{Scenario: consortium(10 * time.Minute)})
 	o := newOwner(t, lab, 1, "uacme.test")
 	hook := o.write("hook", fmt.Sprintf(`#!/bin/sh
 [ "$2" = http-01 ] || exit 1

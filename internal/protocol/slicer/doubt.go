@@ -38,6 +38,15 @@ func (s *sealer) noteReneging(k *pack) {
 
 // suspects returns [Summary.Doubted].
 func (s *sealer) suspects() (set policy.Set) {
+	var owing policy.Set
+	for operator := range s.inForce().Members().All() {
+		if since := s.owed[operator]; !since.IsZero() && s.now.Sub(since) >= patientWait {
+			owing = owing.With(operator)
+		}
+	}
+	if owing &= s.peers.reachable(); owing.Len() <= s.newest.Faults() && !owing.Has(s.Self) { // Otherwise the requests or this door are at fault.
+		set = owing
+	}
 	for operator := range (s.inForce().Members() &^ only(s.Self)).All() {
 		if s.doubts(operator) || s.now.Before(s.reneged[operator].Add(renegedFor)) {
 			set = set.With(operator)

@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type sealer struct {
 	resendAt time.Time
 	doubted  [policy.MaxOperator + 1]time.Time // until when
 	reneged  [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
+	owed     [policy.MaxOperator + 1]time.Time // since when each has been sent requests that it passed, and has endorsed none
 }
 
 // A class is the requests that can share a parcel, since they wait alike.
@@ -109,14 +111,17 @@ func (s *sealer) pack(tickets []*ticket) {
 
 func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	tries, wait, class := tickets[0].packs, firstWait, tickets[0].class()
-	needless := tickets[0].missing
+	needless, passers := tickets[0].missing, policy.Set(0)
 	for _, t := range tickets {
 		needless &= t.missing
 		tries = min(tries, t.packs) // One that can never pass must not hold up the rest.
-		t.packs++
+		t.packs, passers = t.packs+1, passers|t.passers
 		for operator := range t.missing.All() {
 			s.doubted[operator] = s.now.Add(doubtFor)
 		}
+	}
+	for operator := range (passers & s.peers.reachable()).All() {
+		s.owed[operator] = cmp.Or(s.owed[operator], s.now)
 	}
 	patient := class == repeats || class != revocations && !s.inForce().Instant
 	if patient {
@@ -131,6 +136,9 @@ func (e *env) doubled(wait time.Duration, tries int) time.Duration {
 }
 
 func (s *sealer) receiveReply(from int, r *message.Reply) {
+	if r.Endorsement != nil { // It may be too late for its parcel in all honesty.
+		s.owed[from] = time.Time{}
+	}
 	i := slices.IndexFunc(s.packs, func(k *pack) bool { return k.Name == r.Parcel })
 	if i < 0 || s.packs[i].answered.Has(from) || !s.newest.At(s.packs[i].Batch).Members().Has(from) {
 		return

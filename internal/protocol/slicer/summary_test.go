@@ -70,3 +70,18 @@ func TestOneThatPassesAndGivesNoYesIsDoubtedForAWhile(t *testing.T) {
 		t.Errorf("%v are still doubted", c.op(1).summary().Doubted)
 	}
 }
+
+// No request need be lost before a withholder is noticed.
+func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+	c.op(1).issue()
+	if c.wait(2 * patientWait); c.op(1).summary().Doubted != set(6, 7) {
+		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
+	}
+	c.op(6).refuses = request.Verdict{}
+	c.op(1).issue()
+	if c.wait(2 * patientWait); c.op(1).summary().Doubted != set(7) {
+		t.Errorf("after a yes of 6's, %v are doubted", c.op(1).summary().Doubted)
+	}
+}
