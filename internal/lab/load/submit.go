@@ -113,6 +113,9 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 		ack.Operator, ack.Certificate = 0, l.client.Wait(ctx, r)[0].Certificate // Its status will tell of any failure.
 	}
 	if ack.Certificate != nil {
+		if !l.Scenario.Load.Awaits(t.batch) { // so no status will have it
+			l.recordObtained(e.Serial, e.Attempt, ack.Certificate, nil)
+		}
 		if _, ok := l.receive(ctx, ack.Operator, &e.Site, &t, ack.Certificate); !ok {
 			return
 		}

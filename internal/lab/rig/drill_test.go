@@ -157,6 +157,16 @@ load = { sizes = [1] }`})
 	}
 }
 
+func TestOwnersUseTLSAcrossTheCloseOfAnHour(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{Scenario: `
+consortium = { operators = 4, period = "1h", tls = true, workers = 1, mirrors = 1 }
+load = { sizes = [10, 10], around = "3s", acme = 0.7, clients = { certbot = 1, lego = 1, caddy = 1, dehydrated = 1 } }`})
+	report := must(lab.Drive(t.Context()))(t)
+	if report.Err() != nil || report.Wait.Count != 20 || len(report.Batches) != 1 || !strings.HasPrefix(lab.Policy.Operator(1).URL, "https:") {
+		t.Errorf("report: %+v", report)
+	}
+}
+
 // Loopback addresses stand in for machines. One of them stops and starts again.
 func TestMachines(t *testing.T) {
 	const text = `
