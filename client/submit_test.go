@@ -217,3 +217,13 @@ func TestACertificateIsNotMadeBeforeTheDoorSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOlderEntryAcknowledgesNoRenewal(t *testing.T) {
+	instantly(t, "for the same key and names", func(t *testing.T, w *world) {
+		r := w.Requests("a.test")[0]
+		in, renewal := w.client.Submit(t.Context(), 1, r)[0].Inclusion, *r
+		if renewal.Batch++; in.Verify(w.Policy, &renewal) == nil {
+			t.Error("it verifies")
+		}
+	})
+}

@@ -86,8 +86,8 @@ func (d *Decision) RenewAt(index uint64) (at time.Time, named bool) {
 }
 
 // RevokeFrom returns when every owner who follows a notice serves a new certificate. The
-// slowest common timer of an ACME client runs once in 24 hourly periods, and a request has two
-// chances. The certificate is served when it is 25 hours old, of its 14 days, and
+// slowest common timer of an ACME client runs once in 24 hourly periods, and the compact form may take two
+// more. The certificate is served when it is 25 hours old, of its 14 days, and
 // a timer of four hours must first take it in, and then move on to it.
 func (d *Decision) RevokeFrom(p *policy.Policy) time.Time {
 	const get, timers = 24 + 2, 4 + 4

@@ -29,7 +29,7 @@ const (
 	MaxNames     = 100
 	MaxNameSize  = 253
 	MaxKeySize   = 4 << 10 // the account key, and the subject key
-	MaxSaltSize  = 192 // an ACME order's has 57 bytes, and then what it replaces
+	MaxSaltSize  = 192     // an ACME order's has 57 bytes, and then what it replaces
 	MaxProofSize = 32 << 10
 
 	// MaxSize is the size of the largest encoded request.
@@ -148,12 +148,12 @@ func (r *Request) Check() error {
 }
 
 // Expired reports whether it is too late to submit r while batch open is open.
-// A receipt promises two batches, and both must be within r's lifetime.
+// The last batch of r's lifetime is kept for finishing what was submitted.
 func (r *Request) Expired(p *policy.Policy, open uint64) bool {
 	return open >= r.Batch+p.At(r.Batch).Lifetime-1
 }
 
-// CountsIn reports whether the request may have its first chance in batch n. It
+// CountsIn reports whether the request may be entered in batch n. It
 // keeps the lifetime of its own batch, whatever amendments follow.
 func (id ID) CountsIn(p *policy.Policy, n uint64) bool {
 	t := id.Batch()

@@ -15,8 +15,8 @@ func newInstallCommand() *cobra.Command {
 		Short: "Serve the certificates that an ACME client gets",
 		Long: `Verify the certificate that an ACME client has written, and make a directory like
 that of lantern request. Point your server at server.pem there, and not at the
-client's files: a browser can check a new certificate only once it has heard of
-its batch, and the client overwrites the one that works.
+client's files: a browser takes only the compact form, which lantern makes after
+the batch's close, and the client overwrites the certificate that works.
 
 From then on, lantern renew takes in each certificate that the client writes, if
 it verifies and has the names and the key. It moves server.pem on a day later.

@@ -25,10 +25,11 @@ func newRenewCommand() *cobra.Command {
 		Use:   "renew --policy FILE DIR...",
 		Short: "Renew the certificates that are due",
 		Long: `Renew what is due in directories that lantern request made, or in folders of
-them, all in one batch. A certificate is due at a random point from its 6th to
+them, all together. A certificate is due at a random point from its 6th to
 its 8th day, and at once if it is revoked; a compromised key is replaced. Run this
 every few hours: each run also retries what failed, resumes what was interrupted,
-and moves server.pem on to a certificate once it is a day old.
+adds the compact form that browsers need, and moves server.pem on to a certificate
+once it is a day old.
 
 Each site is renewed as its renewal.toml says. --standalone, --webroot,
 --dns-hook, --account, --key and --csr are for directories that have no such

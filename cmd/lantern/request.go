@@ -65,12 +65,13 @@ func newRequestCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "request --policy FILE (--standalone ADDRESS | --webroot DIR | --dns-hook PROGRAM) NAME...",
 		Short: "Get a certificate for your site",
-		Long: `Get a certificate: answer the challenge, check the receipt, wait for the batch,
-verify the certificate and write it. The wait is up to one period, usually an
-hour. If you interrupt it, the same command resumes it.
+		Long: `Get a certificate: answer the challenge, verify the certificate and write it.
+That takes seconds, or until the batch closes if the policy is not instant. If you
+interrupt it, the same command resumes it.
 
 Point your server at server.pem in the directory, and run lantern renew every
-few hours. Progress goes to standard error, and the path of cert.pem to standard
+few hours. After the batch's close, that adds the compact form, which browsers
+need. Progress goes to standard error, and the path of cert.pem to standard
 output.
 
 A DNS hook is run once for each name, and must add or remove that one TXT value:

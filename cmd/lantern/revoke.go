@@ -21,8 +21,8 @@ func newRevokeCommand() *cobra.Command {
 		Long: `Revoke a certificate. Sign with its key or with the account that ordered it. If
 you have neither, show control of all its names, as for lantern request.
 
-The next batch lists it, usually within the hour, and the command waits to check
-that. With --key you may interrupt the wait once there is a receipt. Revocation
+The operators acknowledge it within seconds, and the open batch lists it. The
+command waits for the close to check that, and you may interrupt the wait. Revocation
 cannot be undone.
 
 With --compromised, every certificate that has the key fails, whoever ordered it,

@@ -32,6 +32,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
@@ -54,7 +55,7 @@ const (
 )
 
 // TestFromOrderToPage has certbot order certificates from a real cluster, mtctls
-// serve them from certbot's folder, and an unmodified Chromium open the sites,
+// serve what lantern install makes of them, and an unmodified Chromium open the sites,
 // until their owners revoke them.
 func TestFromOrderToPage(t *testing.T) {
 	requireVersion(t)
@@ -69,14 +70,19 @@ func TestFromOrderToPage(t *testing.T) {
 		return
 	}
 	selector := new(mtctls.Selector)
-	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, good, narrow, revoked, stolen))
-	genuine := load(t, good, goodSite)
-	logtest.Must(t, selector.Add(forge(t, genuine.Certificate[0])))
+	top := t.TempDir()
+	for name, live := range map[string]string{goodSite: good, narrowSite: narrow, revokedSite: revoked, stolenSite: stolen} {
+		install(t, lab, live, name, filepath.Join(top, name))
+		compact(t, lab, filepath.Join(top, name))
+	}
+	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, top))
+	genuine := compact(t, lab, filepath.Join(top, goodSite))
+	logtest.Must(t, selector.Add(forge(t, genuine)))
 	server := serve(t, lab.Policy, selector.GetCertificate)
 
 	// The source withholds the signatures of one of narrowSite's five validators.
 	// It is one that goodSite can spare, so that the two differ only in that.
-	parsed, err := mtc.ParseCertificate(genuine.Certificate[0])
+	parsed, err := mtc.ParseCertificate(genuine)
 	logtest.Must(t, err)
 	if policy.Set(parsed.Validators).Len() <= lab.Policy.Quorum {
 		t.Fatalf("only operators %v validated %s", policy.Set(parsed.Validators), goodSite)
@@ -101,6 +107,72 @@ func TestFromOrderToPage(t *testing.T) {
 	})
 	heads(t, lab, profile, "1 compromised keys")
 	browse(t, profile, server, map[string]string{revokedSite: "ERR_CERT_REVOKED", stolenSite: "ERR_CERT_REVOKED", narrowSite: ""})
+}
+
+// TestASiteLoadsThoughAValidatorHasDied has one of a certificate's five validators die for good before its batch closes.
+func TestASiteLoadsThoughAValidatorHasDied(t *testing.T) {
+	requireVersion(t)
+	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"8s\"\nlifetime = 6\nwindow = 336"})
+	root, dying := t.TempDir(), lab.Operator(5)
+	web := httptest.NewServer(http.FileServer(http.Dir(root)))
+	defer web.Close()
+	logtest.Must(t, lab.Sites.Point(sites.Host{Name: goodSite, HTTP: web.Listener.Addr().String(), LieTo: policy.Set(0).With(6).With(7)}))
+	log, err := logclient.New(lab.Operator(1).URL, lab.Policy, nil)
+	logtest.Must(t, err)
+	for range 5 {
+		site := t.TempDir()
+		run(t, lab, "validated by operators 1, 2, 3, 4, 5,", "request", "--operator", "1", "--out", site, "--webroot", root, goodSite)
+		dying.Kill()
+		cert, err := mtc.ParseCertificate(compact(t, lab, site))
+		logtest.Must(t, err)
+		batch, _ := lab.Policy.BatchOfValidity(cert.NotBefore, cert.NotAfter)
+		var w *window.Signed
+		logtest.Eventually(t, "operator 1 has the window", func() bool { w, err = log.Window(t.Context(), batch); return err == nil })
+		if w.Signers().Has(5) { // The close came first, so this shows nothing.
+			logtest.Must(t, dying.Start())
+			continue
+		}
+		served, err := tls.LoadX509KeyPair(filepath.Join(site, "server.pem"), filepath.Join(site, "server.pem"))
+		logtest.Must(t, err)
+		profile := t.TempDir()
+		heads(t, lab, profile, "signing validators: 0.")
+		browse(t, profile, serve(t, lab.Policy, func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &served, nil }), nil)
+		return
+	}
+	t.Fatal("no request ended before its batch's close")
+}
+
+func run(t *testing.T, lab *rig.Rig, want string, args ...string) {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), lab.Lantern, append(args, "--policy", lab.PolicyPath)...).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), want) {
+		t.Fatalf("lantern %s ended with %v, and must say %q:\n%s", args[0], err, want, out)
+	}
+}
+
+// install makes a site of the certificate that certbot has for a name.
+func install(t *testing.T, lab *rig.Rig, live, name, site string) {
+	t.Helper()
+	run(t, lab, filepath.Join(site, "server.pem"), "install", "--out", site, name,
+		"--certificate", filepath.Join(live, name, "fullchain.pem"), "--key", filepath.Join(live, name, "privkey.pem"))
+}
+
+// compact runs a site's timer until its newest certificate has the compact form, and returns that.
+func compact(t *testing.T, lab *rig.Rig, site string) (der []byte) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if !pace.Poll(ctx, time.Second/2, func() bool {
+		run(t, lab, "1 not due", "renew", site)
+		var err error
+		der, err = userfile.Load(filepath.Join(site, "cert.pem"), userfile.Certificate)
+		logtest.Must(t, err)
+		cert, err := mtc.ParseCertificate(der)
+		return err == nil && len(cert.Signatures) == 0
+	}) {
+		t.Fatalf("%s has no compact form", site)
+	}
+	return der
 }
 
 // revoke revokes the first certificate that certbot got for a site.
@@ -204,10 +276,7 @@ func withholding(t *testing.T, lab *rig.Rig, operator int) string {
 
 func heads(t *testing.T, lab *rig.Rig, profile, want string, args ...string) {
 	t.Helper()
-	args = append([]string{"heads", "--policy", lab.PolicyPath, "--chromium", profile}, args...)
-	if out, err := exec.Command(lab.Lantern, args...).CombinedOutput(); err != nil || !bytes.Contains(out, []byte(want)) {
-		t.Fatalf("lantern heads ended with %v, and must say %q:\n%s", err, want, out)
-	}
+	run(t, lab, want, append([]string{"heads", "--chromium", profile}, args...)...)
 }
 
 // browse starts Chromium, and waits until goodSite loads, which shows that it has

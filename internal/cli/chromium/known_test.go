@@ -28,7 +28,7 @@ func TestTheOnlySourceCanHideSignatures(t *testing.T) {
 	}
 }
 
-// Only lantern revoke lists the twin, and only if that has an entry by then.
+// Such a list stays live for a window's length after an upgrade.
 func TestKnownBugAListOfFormat2LacksANegatedKey(t *testing.T) {
 	l := withTwins(logtest.New(t))
 	l.Revoke(0, revocation.New(nil, []mtc.Hash{sha256.Sum256(sealtest.Key(0))}))

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,22 +16,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/mtc"
 )
 
 // TestStockRenewalKeepsTheSiteUp has certbot renew two sites. One follows the recipe
-// of docs/acme.md, and the other serves certbot's own files.
+// of docs/acme.md, and the other serves certbot's own files, which no browser takes.
 func TestStockRenewalKeepsTheSiteUp(t *testing.T) {
 	requireVersion(t)
 	const naiveSite, day = "naive.example.com", 51 * time.Second
 	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nlifetime = 12\nwindow = 336"})
-	lantern := func(want string, args ...string) {
-		t.Helper()
-		out, err := exec.Command(lab.Lantern, append(args, "--policy", lab.PolicyPath)...).CombinedOutput()
-		if err != nil || !strings.Contains(string(out), want) {
-			t.Fatalf("lantern %s ended with %v, and must say %q:\n%s", args[0], err, want, out)
-		}
-	}
 	var good, naive string
 	var orders sync.WaitGroup
 	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}, 1) })
@@ -40,8 +31,8 @@ func TestStockRenewalKeepsTheSiteUp(t *testing.T) {
 	orders.Wait()
 	site := t.TempDir()
 	served := filepath.Join(site, "server.pem")
-	lantern(served, "install", "--out", site, goodSite,
-		"--certificate", filepath.Join(good, goodSite, "fullchain.pem"), "--key", filepath.Join(good, goodSite, "privkey.pem"))
+	install(t, lab, good, goodSite, site)
+	compact(t, lab, site)
 	server := serve(t, lab.Policy, func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if hello.ServerName == naiveSite {
 			return new(load(t, naive, naiveSite)), nil
@@ -56,21 +47,20 @@ func TestStockRenewalKeepsTheSiteUp(t *testing.T) {
 	running, err := process.Start(follower, nil)
 	logtest.Must(t, err)
 	defer func() { logtest.Must(t, running.Stop(10*time.Second)) }()
-	browse(t, snapshot, server, map[string]string{naiveSite: ""})
+	browse(t, snapshot, server, map[string]string{naiveSite: "ERR_CERT_AUTHORITY_INVALID"})
 
 	for _, live := range []string{good, naive} {
 		orders.Go(func() { certbot(t, lab, filepath.Dir(live), "renew", "--no-random-sleep-on-renew", "--new-key") })
 	}
 	orders.Wait()
-	lantern("1 renewed", "renew", site)
+	run(t, lab, "1 renewed", "renew", site)
+	renewed, arrived := compact(t, lab, site), time.Now()
 	browse(t, snapshot, server, map[string]string{naiveSite: "ERR_CERT_AUTHORITY_INVALID"})
 
-	renewed, err := mtc.ParseCertificate(load(t, good, goodSite).Certificate[0])
-	logtest.Must(t, err)
-	pace.Until(t.Context(), renewed.NotBefore.Add(day))
-	lantern("1 not due", "renew", site)
-	if now, err := tls.LoadX509KeyPair(served, served); err != nil || string(now.Certificate[0]) != string(load(t, good, goodSite).Certificate[0]) {
+	pace.Until(t.Context(), arrived.Add(day))
+	run(t, lab, "1 not due", "renew", site)
+	if now, err := tls.LoadX509KeyPair(served, served); err != nil || string(now.Certificate[0]) != string(renewed) {
 		t.Fatalf("after a day, server.pem is not the new certificate: %v", err)
 	}
-	browse(t, following, server, map[string]string{naiveSite: ""})
+	browse(t, following, server, map[string]string{naiveSite: "ERR_CERT_AUTHORITY_INVALID"})
 }

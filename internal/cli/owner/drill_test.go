@@ -3,7 +3,6 @@
 package owner_test
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,14 +13,21 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
+)
+
+// Only what needs a close gets one. Its requests then outlast a machine's stall.
+const (
+	neverClosing = "[consortium]\nperiod = '1h'\n"
+	oftenClosing = "[consortium]\nperiod = '2s'\nlifetime = 15\nwindow = 336\n"
 )
 
 // A user runs the real commands, in a directory of their own, against a lab.
@@ -78,6 +84,35 @@ func (u user) webRoot(name string, lieTo policy.Set) string {
 	return root
 }
 
+// stallingRoot is webRoot for a site that can keep a command waiting. interrupt runs one, and
+// sends it a signal while the first operator to come is kept waiting for its answer.
+func (u user) stallingRoot(name string) (root string, interrupt func(*exec.Cmd, os.Signal)) {
+	root = u.TempDir()
+	var stall atomic.Pointer[func()]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, stale := os.Stat(filepath.Join(root, r.URL.Path)) // A slow operator may be checking an earlier request.
+		if wait := stall.Load(); wait != nil && stale == nil {
+			(*wait)()
+		}
+		http.FileServer(http.Dir(root)).ServeHTTP(w, r)
+	}))
+	u.Cleanup(server.Close)
+	u.check(u.lab.Sites.Point(sites.Host{Name: name, HTTP: server.Listener.Addr().String()}))
+	return root, func(cmd *exec.Cmd, signal os.Signal) {
+		started, ended := make(chan struct{}), make(chan struct{})
+		defer close(ended)
+		stall.Store(new(sync.OnceFunc(func() {
+			<-started
+			_ = cmd.Process.Signal(signal) // Wait tells.
+			<-ended
+		})))
+		u.check(cmd.Start())
+		if close(started); cmd.Wait() == nil {
+			u.Fatal("the interrupted command succeeded")
+		}
+	}
+}
+
 // lookUp returns a status page's answer about the request that out names.
 func (u user) lookUp(base, out string) string {
 	resp, err := http.PostForm(base, url.Values{"q": {regexp.MustCompile(`[0-9a-f]{72}`).FindString(out)}})
@@ -89,7 +124,7 @@ func (u user) lookUp(base, out string) string {
 }
 
 func TestRequestCommand(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nmirrors = 1\n"})
+	lab := labtest.Start(t, labtest.Options{Scenario: neverClosing + "mirrors = 1\n"})
 	t.Run("all up", func(t *testing.T) {
 		for name, story := range map[string]func(user){
 			"standalone": standalone, "web root": webRoot, "DNS hook": dnsHook, "rejected": rejected, "interrupted": interrupted,
@@ -123,15 +158,13 @@ func standalone(u user) {
 func webRoot(u user) {
 	root := u.webRoot("root.test", issuertest.Set(6, 7))
 	out := u.request(true, "--webroot", root, "root.test")
-	u.want(out, "Receipt verified", "validated by operators 1, 2, 3, 4, 5")
+	u.want(out, "browsers need", "validated by operators 1, 2, 3, 4, 5")
 	u.verify("root.test", "root.test")
 	u.want(u.lookUp(u.lab.URLs()[2], out), "Inclusion proof")
-	var rebuilt []byte
-	for deadline := time.Now().Add(10 * time.Second); len(rebuilt) == 0 && time.Now().Before(deadline); { // the mirror may lag
-		rebuilt, _ = u.command("rebuild", "--source", u.lab.MirrorURLs()[0], "--key", "root.test/key.pem", "--standalone").Output()
-	}
+	rebuilt, err := u.command("rebuild", "--key", "root.test/key.pem", "--standalone").Output()
+	u.check(err)
 	u.check(os.WriteFile(filepath.Join(u.dir, "rebuilt.pem"), rebuilt, 0o644))
-	for _, file := range []string{"root.test/standalone.pem", "rebuilt.pem"} {
+	for _, file := range []string{"root.test/server.pem", "root.test/standalone.pem", "rebuilt.pem"} {
 		if out, err := u.command("verify", "--offline", "--name", "root.test", file).CombinedOutput(); err != nil {
 			u.Errorf("%s: %v: %s", file, err, out)
 		}
@@ -158,21 +191,23 @@ func rejected(u user) {
 }
 
 func interrupted(u user) {
-	args := []string{"--webroot", u.webRoot("again.test", 0), "again.test"}
-	cmd := u.command("request", args...)
-	stderr, err := cmd.StderrPipe()
-	u.check(err)
-	u.check(cmd.Start())
-	var said string
-	for lines := bufio.NewScanner(stderr); lines.Scan(); {
-		if said += lines.Text(); strings.HasPrefix(lines.Text(), "Receipt verified") {
-			u.check(cmd.Process.Signal(os.Interrupt))
-		}
-	}
-	if cmd.Wait() == nil {
-		u.Fatalf("the interrupted command succeeded: %s", said)
-	}
-	u.want(said, "again to resume")
+	root, interrupt := u.stallingRoot("again.test")
+	args := []string{"--webroot", root, "again.test"}
+	cmd, said := u.command("request", args...), new(strings.Builder)
+	cmd.Stderr = said
+	interrupt(cmd, os.Interrupt)
+	u.want(said.String(), "again to resume")
 	u.want(u.request(true, args...), "Resuming")
 	u.verify("again.test", "again.test")
+}
+
+func TestRequestWhereThePolicyIsNotInstant(t *testing.T) {
+	t.Parallel()
+	u := user{t, labtest.Start(t, labtest.Options{Scenario: oftenClosing + "instant = false\n"}), t.TempDir()}
+	u.request(true, "--webroot", u.webRoot("site.test", 0), "site.test")
+	u.verify("site.test", "site.test")
+	u.check(u.command("verify", "--offline", "site.test/standalone.pem").Run())
+	if u.command("verify", "--offline", "site.test/server.pem").Run() == nil {
+		t.Error("server.pem is not the compact form")
+	}
 }

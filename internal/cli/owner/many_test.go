@@ -24,10 +24,9 @@ var siteCount = flag.Int("sites", 200, "the number of sites in TestRenewMany")
 // TestRenewMany has one run issue, and then renew, the certificates of a host.
 // The first attempt at the renewal is killed once it has sent its requests.
 func TestRenewMany(t *testing.T) {
-	period := time.Duration(6+*siteCount/250) * time.Second
-	lab := labtest.Start(t, labtest.Options{Scenario: fmt.Sprintf("[consortium]\nperiod = %q\n", period)})
+	lab := labtest.Start(t, labtest.Options{Scenario: neverClosing})
 	u := user{t, lab, t.TempDir()}
-	root := u.webRoot("host.test", 0)
+	root, interrupt := u.stallingRoot("host.test")
 	for i := range *siteCount {
 		dir := filepath.Join(u.dir, "sites", fmt.Sprint(i%10), fmt.Sprint(i))
 		u.check(os.MkdirAll(dir, 0o755))
@@ -66,23 +65,13 @@ func TestRenewMany(t *testing.T) {
 			}
 		}
 	}
-	// Each run that renews ends just after a close, so the next has a whole period.
-	time.Sleep(time.Until(lab.Policy.Close(lab.Policy.OpenBatch(time.Now()))))
 	renew(owner.Renewed)
 	renew(owner.NotDue)
-	time.Sleep(time.Until(lab.Policy.Close(lab.Policy.OpenBatch(time.Now()))))
-	killed := start(new(bytes.Buffer), "--force", "--new-key")
-	for killed.Running() {
-		if pending, _ := os.ReadFile(filepath.Join(u.dir, "sites/0/0/pending.json")); bytes.Contains(pending, []byte("receipt")) {
-			killed.Kill()
-		}
-		time.Sleep(5 * time.Millisecond)
-	}
+	interrupt(u.command("renew", "--force", "--new-key", "sites"), os.Kill)
 	renew(owner.Renewed)
 
 	updater, err := mtctls.NewUpdater(lab.Policy, mtctls.Options{})
 	u.check(err)
-	u.check(updater.Refresh(t.Context()))
 	for i := range *siteCount {
 		dir := filepath.Join(u.dir, "sites", fmt.Sprint(i%10), fmt.Sprint(i))
 		for _, file := range []string{"cert.pem", "previous.pem", "server.pem"} {

@@ -5,6 +5,7 @@ package owner_test
 import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"fmt"
 	"io"
 	"math/big"
 	"net/http"
@@ -13,7 +14,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -32,22 +32,16 @@ func (u user) requestTwins() {
 	}
 }
 
-func TestReadersThatHaveTheKeyMarkItsNegatedPoint(t *testing.T) {
+func TestAListedKeyTakesItsNegatedPointAlong(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
 	u.requestTwins()
-	key, err := userfile.Load(filepath.Join(u.dir, "listed.key"), userfile.PrivateKey)
-	u.check(err)
-	der, err := userfile.Load(filepath.Join(u.dir, "listed.test/cert.pem"), userfile.Certificate)
-	u.check(err)
-	// The command would list both points.
-	_, err = client.New(lab.Policy, client.Options{}).Revoke(t.Context(), client.Revocation{Certificate: der, Signer: key, Compromised: true})
-	u.check(err)
-
-	for _, key := range []string{"listed.key", "negated.key"} {
-		logtest.Eventually(t, "a watch with "+key+" marks it", func() bool {
-			out, _ := u.command("watch", "--key", key, "negated.test").Output()
+	u.revoke(true, "--compromised", "listed.test")
+	u.refused("negated.test", "negated.test")
+	for _, args := range [][]string{{"--key", "listed.key"}, {"--key", "negated.key"}, {}} {
+		logtest.Eventually(t, fmt.Sprint("a watch marks it with ", args), func() bool {
+			out, _ := u.command("watch", append(args, "negated.test")...).Output()
 			return strings.Contains(string(out), "revoked in batch")
 		})
 	}
@@ -58,24 +52,5 @@ func TestReadersThatHaveTheKeyMarkItsNegatedPoint(t *testing.T) {
 		page, _ := io.ReadAll(response.Body)
 		return strings.Contains(string(page), ">revoked<")
 	})
-	out, err := u.command("revoke", "--compromised", "listed.test").CombinedOutput()
-	if u.want(string(out), "Nothing to do", "has revoked certificate", "for negated.test, and its key"); err != nil {
-		t.Errorf("with the key already listed: %v", err)
-	}
-}
-
-// A profile, a mirror and a watch that lacks the key go by the listed hashes alone.
-func TestRevokeListsAKeysTwin(t *testing.T) {
-	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
-	u := user{t, lab, t.TempDir()}
-	u.requestTwins()
-	out, err := u.command("revoke", "--compromised", "listed.test").CombinedOutput()
-	if u.want(string(out), "for listed.test, and its key", "for negated.test, and its key"); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	logtest.Eventually(t, "a watch with no key marks it", func() bool {
-		out, _ := u.command("watch", "negated.test").Output()
-		return strings.Contains(string(out), "revoked in batch")
-	})
+	u.want(u.revoke(true, "--compromised", "listed.test"), "Nothing to do")
 }

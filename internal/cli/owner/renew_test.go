@@ -221,7 +221,7 @@ func TestKeepsWhatClientsNeed(t *testing.T) {
 		for range 40 {
 			w.renew(Renewal{}, dir)
 			cert := w.served(dir)
-			if age := time.Since(cert.NotBefore); age > 11*day || age < day && len(keys) > 0 {
+			if age := time.Since(cert.NotBefore) - w.Policy.Period; age > 11*day || age < day && len(keys) > 0 {
 				w.Errorf("server.pem is %v old", age)
 			}
 			keys[string(cert.PublicKey)] = true

@@ -34,11 +34,7 @@ func Revoke(ctx context.Context, job Revocation) (string, error) {
 	if info, err := os.Stat(job.Certificate); err == nil && info.IsDir() {
 		return revokeSite(ctx, job)
 	}
-	if !job.Compromised {
-		return revokeFile(ctx, job)
-	}
-	job.Progress = newPrinter(job.Progress)
-	return job.withTwins(ctx, []string{job.Key}, func() (string, error) { return revokeFile(ctx, job) })
+	return revokeFile(ctx, job)
 }
 
 func revokeFile(ctx context.Context, job Revocation) (string, error) {
@@ -82,7 +78,7 @@ func revokeCertificate(ctx context.Context, job Revocation, der []byte) (_ strin
 	batch, err := s.client.Revoke(ctx, v)
 	switch {
 	case errors.Is(err, client.ErrAlreadyRevoked):
-		return fmt.Sprintf("Nothing to do: an earlier batch has revoked %s.", strings.TrimSuffix(subject, ",")), nil
+		return fmt.Sprintf("Nothing to do: the operators have already revoked %s.", strings.TrimSuffix(subject, ",")), nil
 	case err != nil:
 		return "", err
 	}
@@ -117,18 +113,15 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	jobs, left := job.forEachKey()
 	dropped, unread := job.dropped(jobs)
 	strays := job.strays(jobs, dropped)
-	keyFiles := slices.Clone(strays)
 	var revocations []func() (string, error)
 	for _, job := range jobs {
-		keyFiles = append(keyFiles, job.Key)
 		revocations = append(revocations, func() (string, error) { return revokeFile(ctx, job) })
 	}
 	for _, r := range dropped {
-		keyFiles = append(keyFiles, (&folder{dir: job.Certificate}).keyFileOf(r))
 		revocations = append(revocations, func() (string, error) { return job.revokeDropped(ctx, r) })
 	}
 	revocations = append(revocations, func() (string, error) { return job.revokeStrays(ctx, strays) })
-	said, err := job.withTwins(ctx, keyFiles, func() (string, error) { return sideBySide(revocations) })
+	said, err := sideBySide(revocations)
 	return said, errors.Join(err, left, unread)
 }
 

@@ -76,7 +76,7 @@ func byKey(u user) {
 	u.want(u.revoke(false, "--key", "key.test/account.key", "--compromised", "key.test/cert.pem"), "own key")
 	u.verify("key.test", "key.test")
 
-	u.want(u.revoke(true, "--key", "key.test/key.pem", "key.test/cert.pem"), "The revocation's ID is", "Receipt verified", "has revoked certificate")
+	u.want(u.revoke(true, "--key", "key.test/key.pem", "key.test/cert.pem"), "The revocation's ID is", "Acknowledged", "has revoked certificate")
 	u.refused("key.test", "key.test")
 	u.verify("key.test", "same")
 	u.want(u.revoke(true, "--key", "key.test/key.pem", "key.test/cert.pem"), "Nothing to do")

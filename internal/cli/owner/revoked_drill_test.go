@@ -13,7 +13,7 @@ import (
 // TestAfterARevocation reads a revocation from a mirror with each command, and renews.
 func TestAfterARevocation(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nmirrors = 1\n"})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing + "mirrors = 1\n"})
 	u, mirror := user{t, lab, t.TempDir()}, lab.Mirrors[0].URL
 	run := func(verb string, args ...string) string {
 		out, err := u.command(verb, args...).CombinedOutput()
@@ -23,6 +23,9 @@ func TestAfterARevocation(t *testing.T) {
 		return string(out) + " (succeeded)"
 	}
 	requested := u.request(true, "--webroot", u.webRoot("stolen.test", 0), "stolen.test")
+	logtest.Eventually(t, "the mirror can rebuild it", func() bool {
+		return strings.Contains(run("rebuild", "--source", mirror, "--key", "stolen.test/key.pem", "--standalone"), "(succeeded)")
+	})
 	u.revoke(true, "--key", "stolen.test/key.pem", "--compromised", "stolen.test/cert.pem")
 	logtest.Eventually(t, "the mirror has the list", func() bool {
 		return strings.Contains(run("verify", "--source", mirror, "stolen.test/standalone.pem"), "lists its key as compromised")

@@ -128,7 +128,7 @@ func TestServerFileMovesOnWhileAnAddedNameFails(t *testing.T) {
 		put(strings.Replace(string(must(os.ReadFile(settings))), "[", `["0.test", `, 1), settings)
 		w.bad.Store("0.test", true)
 		time.Sleep(2 * day)
-		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index != newer.Index {
+		if w.wantState(w.timer(), Failed, "saw another value"); w.served(w.Dir).Index != newer.Index {
 			w.Error("it has the older one")
 		}
 	})
@@ -204,7 +204,7 @@ func TestServerFileMovesOnWhileANameFailsOnItsReturn(t *testing.T) {
 		put(strings.Replace(string(must(os.ReadFile(settings))), "[", `["0.test", `, 1), settings)
 		w.bad.Store("0.test", true)
 		time.Sleep(2 * day)
-		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index <= older.Index {
+		if w.wantState(w.timer(), Failed, "saw another value"); w.served(w.Dir).Index <= older.Index {
 			w.Error("it has the older one")
 		}
 	})

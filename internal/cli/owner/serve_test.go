@@ -115,6 +115,7 @@ func TestARevocationIsRemembered(t *testing.T) {
 		w.revoke(newer)
 		w.bad.Store("a.test", true)
 		w.timer()
+		time.Sleep(5 * time.Second)
 		chosen := must(selector.GetCertificate(&tls.ClientHelloInfo{SupportedVersions: []uint16{tls.VersionTLS13}}))
 		if must(mtc.ParseCertificate(chosen.Leaf.Raw)).Index != older.Index {
 			w.Error("it presents the revoked certificate")
@@ -162,7 +163,7 @@ func TestServesNothingWithoutItsKey(t *testing.T) {
 		must(0, os.RemoveAll(filepath.Join(w.Dir, "keys")))
 		w.bad.Store("a.test", true)
 		time.Sleep(2 * day)
-		w.wantState(w.timer(), Failed, "not there") // so it was due
+		w.wantState(w.timer(), Failed, "saw another value") // so it was due
 		w.wantServed(older)
 	})
 }

@@ -3,26 +3,23 @@
 package owner_test
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
-	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 )
 
 // TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
 func TestStolenKeySteps(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
 	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
 	u.check(u.command("renew", "--force", "site.test").Run())
@@ -55,18 +52,14 @@ func TestAStolenSiteHasAKeyWithNoRecordOfItsRequestRevoked(t *testing.T) {
 }
 
 func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
-	root := u.webRoot("site.test", 0)
+	root, interrupt := u.stallingRoot("site.test")
 	u.request(true, "--webroot", root, "site.test")
-	time.Sleep(time.Until(lab.Policy.Close(lab.Policy.OpenBatch(time.Now()))))
-	interrupted, err := process.Start(u.command("request", "--new-key", "--webroot", root, "site.test"), nil)
-	u.check(err)
-	for ; interrupted.Running(); time.Sleep(time.Millisecond) {
-		if pending, _ := os.ReadFile(filepath.Join(u.dir, "site.test/pending.json")); bytes.Contains(pending, []byte("receipt")) {
-			interrupted.Kill()
-		}
-	}
+	interrupt(u.command("request", "--new-key", "--webroot", root, "site.test"), os.Kill)
+	// A copy sees the request through, and the site never hears of its certificate.
+	u.check(os.CopyFS(filepath.Join(u.dir, "copy"), os.DirFS(filepath.Join(u.dir, "site.test"))))
+	u.want(u.request(true, "--new-key", "--webroot", root, "--out", "copy", "site.test"), "Resuming")
 	afterInterruption(u)
 	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
 	u.request(true, "--webroot", root, "site.test")
@@ -77,7 +70,7 @@ func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
 
 // TestStolenKeyStepsForSitesThatShareIt runs the manual's first line for both sites, replaces the key, and runs the rest.
 func TestStolenKeyStepsForSitesThatShareIt(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	for name, together := range map[string]bool{"together": true, "apart": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

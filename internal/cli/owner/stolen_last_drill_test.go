@@ -18,7 +18,7 @@ import (
 // Another client has had a certificate for the name, and its key is added to the loop, as the manual says.
 func TestStolenKeyStepsRevokeAKeyThatTheSiteNeverTookIn(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
 	root := u.webRoot("site.test", 0)
 	u.request(true, "--new-key", "--webroot", root, "site.test")

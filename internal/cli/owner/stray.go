@@ -65,20 +65,20 @@ func (job Revocation) revokeStrays(ctx context.Context, files []string) (_ strin
 	if err != nil {
 		return "", err
 	}
-	return job.revokeFound(ctx, log, 0, keys, fmt.Sprint("the keys in ", files))
+	return job.revokeFound(ctx, log, keys, files)
 }
 
-// revokeFound lists as compromised each key that has a live entry in some batch or a later one.
-func (job Revocation) revokeFound(ctx context.Context, log *logsearch.Log, from uint64, keys []crypto.Signer, what string) (_ string, err error) {
+// revokeFound lists as compromised each key that has a live entry.
+func (job Revocation) revokeFound(ctx context.Context, log *logsearch.Log, keys []crypto.Signer, files []string) (_ string, err error) {
 	public := make([][]byte, len(keys))
 	for i, key := range keys {
 		if public[i], err = userfile.SPKI(key); err != nil {
 			return "", err
 		}
 	}
-	found, unread := log.Newest(ctx, from, public)
+	found, unread := log.Newest(ctx, 0, public)
 	if unread != nil {
-		unread = fmt.Errorf("cannot tell whether %s have certificates: %w", what, unread)
+		unread = fmt.Errorf("cannot tell whether the keys in %v have certificates: %w", files, unread)
 	}
 	var revocations []func() (string, error)
 	for i, der := range found {

@@ -17,7 +17,7 @@ import (
 // A revoked certificate leaves certs/, and its entry stays in the log.
 func TestTheManualsWatchKnowsASitesOwnEntries(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
 	root := u.webRoot("site.test", 0)
 	u.request(true, "--new-key", "--webroot", root, "site.test")
@@ -48,7 +48,7 @@ func TestTheManualsWatchKnowsASitesOwnEntries(t *testing.T) {
 
 func TestAWatchThatFollowsKnowsASitesNewKey(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
 	u := user{t, lab, t.TempDir()}
 	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
 	watch := u.command("watch", "--follow", "--site", "site.test", "site.test")

@@ -99,7 +99,7 @@ func (d *door) statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.St
 }
 
 // readQuery decodes only what has been paid for, and on a few cores at a time. However many
-// callers there are, they then wait parked, and not in the run queue ahead of a receipt.
+// callers there are, they then wait parked, and not in the run queue ahead of a vote.
 func readQuery(w http.ResponseWriter, r *http.Request) (in api.StatusQuery, _ error) {
 	body, err := readBody(w, r)
 	if err != nil {
