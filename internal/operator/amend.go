@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -71,14 +72,12 @@ func (o *Operator) applyPolicy() error {
 	if latest := o.store.Latest(); latest != nil {
 		published = max(published, latest.Number+1)
 	}
-	if h := o.host.Load(); h != nil {
-		view := h.View()
-		published = max(published, view.Windows)
-		if view.Policy.Revision() > newest.Revision() {
-			newest = view.Policy
-		} else if view.Policy.Revision() < newest.Revision() {
-			h.Do(func(c *slicer.Core) { c.Learn(chain) })
-		}
+	view := o.view()
+	published = max(published, view.Windows)
+	if view.Policy.Revision() > newest.Revision() {
+		newest = view.Policy
+	} else if h := o.host.Load(); h != nil && h.View().Policy.Revision() < newest.Revision() {
+		h.Do(func(c *slicer.Core) { c.Learn(chain) })
 	}
 	o.validator.Published(published)
 	o.pledge(o.store.Chain().Policy().At(published))
@@ -185,7 +184,7 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	}
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
 		if !h.Ask(ctx, func(c *slicer.Core) { refusal = c.Amend(a) }) {
-			return errCatchingUp()
+			return slicehost.ErrCatchingUp()
 		}
 	}
 	if refusal != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -38,6 +41,15 @@ func open(t *testing.T, c *config.Config) *Operator {
 	return o
 }
 
+// runCore runs the core of a log that began in format 3, with no peers.
+func runCore(t *testing.T, o *Operator) *slicehost.Host {
+	var running sync.WaitGroup
+	running.Go(func() { _ = o.runCore(t.Context(), nil) })
+	t.Cleanup(running.Wait)
+	logtest.Eventually(t, "the core is open", func() bool { return o.host.Load() != nil })
+	return o.host.Load()
+}
+
 // Its write-ahead log is empty, and its policy file is the founding one.
 func TestEvictedKeysCannotEndARecoveryThatTheLogKnowsBetter(t *testing.T) {
 	for _, evicted := range []bool{false, true} {
@@ -48,14 +60,14 @@ func TestEvictedKeysCannotEndARecoveryThatTheLogKnowsBetter(t *testing.T) {
 			logtest.Must(t, o.store.Stage(ca.Window, nil))
 			logtest.Must(t, o.store.Publish(ca.View()[0]))
 		}
-		n, log, err := o.openNode()
-		logtest.Must(t, err)
-		defer log.Close()
-		n.Advance()
-		for _, from := range []int{4, 5, 6, 7} {
-			n.Receive(from, &message.Message{Body: &message.Heartbeat{Echo: message.Stamp{Boot: n.Boot, Serial: 1}}})
-		}
-		if n.Advance(); n.Summary().Recovering != evicted {
+		h := runCore(t, o)
+		h.Ask(t.Context(), func(c *slicer.Core) {
+			for _, from := range []int{4, 5, 6, 7} {
+				c.Receive(from, &message.Message{Body: &message.Pulse{Next: 1, Echo: message.Stamp{Boot: c.Boot, Serial: 1}}})
+			}
+		})
+		var recovering bool
+		if h.Ask(t.Context(), func(c *slicer.Core) { recovering = c.Summary().Recovering }); recovering != evicted {
 			t.Errorf("operators 6 and 7 are evicted: %t; after their answers and two more it is recovering: %t", evicted, !evicted)
 		}
 	}

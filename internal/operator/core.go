@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
@@ -48,7 +47,11 @@ func (o *Operator) runCore(ctx context.Context, start *apply.State) error {
 func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 	h, err := slicehost.Open(slicehost.Config{
 		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Self: o.number, Keys: o.keys,
-		Desk: o.newEndorser, Network: o.link, Stepped: o.tickets.hear, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
+		Desk: o.newEndorser, Network: o.link, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
+		Stepped: func(v *slicehost.View, answers []slicer.Answer) {
+			o.standing.Store(v)
+			o.tickets.hear(answers)
+		},
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
 		},
@@ -61,13 +64,14 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 	o.tickets.attach(h)
 	defer o.tickets.attach(nil)
 	defer o.host.Store(nil)
+	defer o.standing.Store(nil)
 	return h.Run(ctx)
 }
 
 // view returns where the core stands. One that is not open is recovering.
 func (o *Operator) view() *slicehost.View {
-	if h := o.host.Load(); h != nil {
-		return h.View()
+	if v := o.standing.Load(); v != nil {
+		return v
 	}
 	return &slicehost.View{Summary: slicer.Summary{Policy: o.Newest(), Recovering: true}}
 }
@@ -79,31 +83,15 @@ func (o *Operator) Summary() slicer.Summary { return o.view().Summary }
 func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 
 // Closed returns an *api.RetryError while the front doors can get nothing issued.
-func (o *Operator) Closed() error { return closed(o.view()) }
-
-func closed(v *slicehost.View) error {
-	switch {
-	case v.Recovering:
-		return errCatchingUp()
-	case !v.Serves:
-		return &api.RetryError{Reason: "the policy in force does not list this operator's keys", After: time.Second}
-	case (v.Up & v.Policy.At(v.Batch).Members()).Len() < v.Policy.Quorum:
-		return &api.RetryError{Reason: "this operator cannot reach a quorum", After: time.Second}
-	}
-	return nil
-}
+func (o *Operator) Closed() error { return o.view().Closed() }
 
 // ready returns the core's host, once it may answer clients.
 func (o *Operator) ready() (*slicehost.Host, error) {
 	h := o.host.Load()
 	if h == nil || h.View().Recovering {
-		return nil, errCatchingUp()
+		return nil, slicehost.ErrCatchingUp()
 	}
 	return h, nil
-}
-
-func errCatchingUp() error {
-	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
 }
 
 // followCore passes on what the core's steps bring, and tells the core of the load, until ctx ends. It takes
@@ -129,7 +117,7 @@ func (o *Operator) followCore(ctx context.Context) error {
 
 func (o *Operator) follow(old, now *slicehost.View) {
 	o.desk.Update(now.Summary)
-	if closed(now) != nil && closed(old) == nil {
+	if now.Closed() != nil && old.Closed() == nil {
 		o.desk.Shut()
 	}
 	if now.Confirmed != old.Confirmed {

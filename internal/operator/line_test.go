@@ -1,43 +1,51 @@
 package operator
 
 import (
-	"context"
+	"sync"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// idleOperator has been opened on an empty disk, and never run. Its node knows of so many windows.
+// idleOperator has been opened on an empty disk, and never run. Its core knows of so many windows.
 func idleOperator(t *testing.T, p *policy.Policy, resolver string, windows uint64) *Operator {
 	c := configure(t, p.At(0))
 	c.Validation.Resolver = resolver
 	o := open(t, c)
 	o.space.level.Store(int32(roomy))
-	ended, end := context.WithCancel(t.Context())
-	end()
-	s := &session{Operator: o, ctx: ended}
-	s.view.Store(&node.Summary{Policy: p, Windows: windows})
-	o.session.Store(s)
+	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Windows: windows}})
+	logtest.Must(t, o.openACME())
+	o.started.Store(true)
 	return o
 }
 
-func TestTheNodeIsToldWhyNoYesCanFollow(t *testing.T) {
+func TestPeersAreToldThatNoYesCanFollow(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	for windows, lacks := range map[uint64]bool{1: false, 2: true} {
+	for windows, lacks := range map[uint64]bool{0: false, 1: true} {
 		o := idleOperator(t, p, "127.0.0.1:1", windows)
-		if l, failing := o.load(), o.currentHealth().Failing; l.LacksLists != lacks || l.CannotVisit || (failing == "copy of the log") != lacks {
-			t.Errorf("with none of %d lists, it lacks some: %t, cannot visit: %t, and its health names %q", windows, l.LacksLists, l.CannotVisit, failing)
+		if !o.isUnable() {
+			t.Error("it is able with its accounts closed")
 		}
-	}
-	if l := idleOperator(t, p, "", 0).load(); !l.CannotVisit || !l.DiskFails {
-		t.Errorf("with no checker it cannot visit: %t; with its accounts closed its disk fails: %t", l.CannotVisit, l.DiskFails)
+		runAccounts(t, o)
+		if failing := o.currentHealth().Failing; o.isUnable() != lacks || (failing == "copy of the log") != lacks {
+			t.Errorf("with none of %d lists, it is unable: %t, and its health names %q", windows, o.isUnable(), failing)
+		}
 	}
 }
 
-func TestAnOperatorWhoseNodeHasStoppedSaysWhatItHasPublished(t *testing.T) {
+func runAccounts(t *testing.T, o *Operator) {
+	var running sync.WaitGroup
+	running.Go(func() { _ = o.acme.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	logtest.Eventually(t, "the accounts are open", func() bool { return !o.acme.Accounts.Unreadable() })
+}
+
+func TestAnOperatorWhoseCoreHasStoppedSaysWhatItHasPublished(t *testing.T) {
 	p, keys := policytest.New(policy.Policy{}, 4)
 	o, author := idleOperator(t, p, "127.0.0.1:1", 0), &history.Author{Policy: p, Keys: keys}
 	bundles := author.Next(0)

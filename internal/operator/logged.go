@@ -3,36 +3,29 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
-
-// errUnsigned means that a decided slice has the request, and has yet to get a quorum's signatures.
-var errUnsigned = fmt.Errorf("%w: its slice is being signed", api.ErrUnknown)
 
 // Logged returns what the log alone says of a request. Its error is api.ErrUnknown, api.ErrExpired or an
 // *api.RetryError. A request is unknown only if the index has all of the windows that the log served before
-// the call. What is final is given even while the core is catching up or cannot write.
+// the call.
 func (o *Operator) Logged(_ context.Context, id request.ID) (*api.Status, error) {
-	r := reading{store: o.store, latest: o.store.Latest(), view: o.view(), origins: o.origins.Load()}
-	if r.origins == nil {
-		return nil, errCatchingUp()
+	index := o.origins.Load()
+	if index == nil {
+		return nil, slicehost.ErrCatchingUp()
 	}
-	status, err := r.describe(id)
+	r := slicehost.Read(o.store, o.view, index)
+	if o.origins.Load() != index { // The view may be of a later life of the core.
+		return nil, slicehost.ErrCatchingUp()
+	}
+	status, err := r.Describe(id)
 	if status == nil && err == nil {
 		if status, err = o.upgrade.Status(id); errors.Is(err, api.ErrUnknown) {
-			err = r.absence(id)
+			err = r.Absence(id)
 		}
 	}
 	return status, o.explain(err)
@@ -43,175 +36,9 @@ func (o *Operator) explain(err error) error {
 	if err == nil || errors.Is(err, api.ErrUnknown) || errors.Is(err, api.ErrExpired) || errors.As(err, new(*api.RetryError)) {
 		return err
 	}
-	if h := o.host.Load(); h != nil && errors.As(err, new(indexError)) && errors.Is(err, wal.ErrDamaged) {
-		h.Fail(err) // which has the index fetched again
+	if h := o.host.Load(); h != nil {
+		h.Report(err)
 	}
 	o.log.Debug("cannot describe a request", "error", err)
 	return &api.RetryError{Reason: "this operator is fetching the request's batch from the others", After: time.Second}
-}
-
-// An indexError is one of the origins.
-type indexError struct{ error }
-
-func (e indexError) Unwrap() error { return e.error }
-
-// A reading is the log at one moment. Its fields are taken in order, so the origins have all that the view shows.
-type reading struct {
-	store   *logstore.Store
-	latest  *window.Signed
-	view    *slicehost.View
-	origins *origins.Origins
-}
-
-// describe returns nothing if no slice has the request.
-func (r reading) describe(id request.ID) (*api.Status, error) {
-	found, err := r.origins.Find(id)
-	switch {
-	case err != nil:
-		return nil, indexError{err}
-	case found.Granted:
-		return r.revoked(id, found.Grant)
-	case len(found.Entries) > 0:
-		return r.included(id, found.Entries)
-	}
-	return nil, nil
-}
-
-// absence says what it means that the index lacks a request.
-func (r reading) absence(id request.ID) error {
-	switch {
-	case r.view.Recovering, r.latest != nil && r.latest.Format == window.Format3 && r.view.Stored < r.latest.Closing.Number:
-		return errCatchingUp() // The log also follows the peers' public ports, so it can pass a core that is cut off.
-	case id.Batch() < r.origins.Whole():
-		return api.ErrExpired
-	}
-	return api.ErrUnknown
-}
-
-func (r reading) isClosed(batch uint64) bool { return r.latest != nil && batch <= r.latest.Number }
-
-func (r reading) revoked(id request.ID, g origins.Grant) (*api.Status, error) {
-	if !r.isClosed(g.Batch) && r.view.Signed() < g.Slice {
-		return nil, r.unsigned()
-	}
-	s := &api.Status{ID: id, State: api.Revoked, Verdicts: yeses(g.Validators), Batch: &g.Batch}
-	if s.Detail = fmt.Sprintf("The list of batch %d has the revocation.", g.Batch); g.ListsKeys {
-		s.Detail += " No key that it lists will be certified again."
-	}
-	return s, nil
-}
-
-func (r reading) unsigned() error {
-	if r.view.Recovering {
-		return errCatchingUp()
-	}
-	return errUnsigned
-}
-
-func yeses(validators policy.Set) (verdicts []api.Verdict) {
-	for operator := range validators.All() {
-		verdicts = append(verdicts, api.NewVerdict(operator, request.Verdict{}, nil))
-	}
-	return verdicts
-}
-
-func (r reading) included(id request.ID, entries []origins.Entry) (*api.Status, error) {
-	s := &api.Status{ID: id, State: api.Included, Batch: &entries[0].Batch}
-	for _, e := range entries {
-		if r.isClosed(e.Batch) || r.headWith(e) != nil {
-			s.Entries, s.Verdicts = append(s.Entries, shown(e)), yeses(e.Validators)
-		}
-	}
-	if entries = entries[:len(s.Entries)]; len(entries) == 0 {
-		return nil, r.unsigned()
-	}
-	record, err := r.origins.RequestOf(entries[len(entries)-1].Index)
-	if err != nil {
-		return nil, indexError{err}
-	}
-	s.Names, s.LastChancePassed = record.Request.Names, r.view.Batch > id.Batch()+r.view.Policy.At(id.Batch()).Lifetime
-	for i := 0; i < len(entries) && s.Certificate == nil && err == nil; i++ {
-		err = r.prove(s, entries[i], record.Request.Key)
-	}
-	switch {
-	case errors.Is(err, logstore.ErrPruned):
-		s.Detail = "The certificate has expired, and this operator no longer keeps its entry."
-	case err != nil:
-		return nil, err
-	case s.Certificate != nil:
-	case closed(r.view) != nil: // It may have given the certificate before, on the word of peers that it now lacks.
-		return nil, closed(r.view)
-	case s.MissingSigners == 0:
-		s.Detail = "Waiting for the other operators to store the entry's signatures."
-	case s.LastChancePassed:
-		s.Detail = "Too few of the entry's validators have signed it. Send a new request."
-	case !r.isClosed(entries[0].Batch) && !r.view.Policy.At(entries[0].Batch).Instant:
-		s.Detail = "Waiting for the entry's batch to close."
-	default:
-		s.Detail = "Waiting for more of the entry's validators to sign it."
-	}
-	return s, nil
-}
-
-func shown(e origins.Entry) api.Entry {
-	return api.Entry{Batch: e.Batch, Index: e.Index, Validators: e.Validators}
-}
-
-// headWith returns the newest head with a quorum's signatures, if it has an entry.
-func (r reading) headWith(e origins.Entry) *window.SignedSlice {
-	if last := r.view.Signatures.Last(); last != nil && last.Size > e.Index && last.Batch >= e.Batch {
-		return last
-	}
-	return nil
-}
-
-// prove gives a status an entry's certificate and inclusion, if it is usable. Otherwise the first entry says what is missing.
-func (r reading) prove(s *api.Status, e origins.Entry, key []byte) (err error) {
-	p := r.view.Policy
-	signed, missing := r.view.Signatures.Of(slicer.Entry(e))
-	complete := (e.Validators &^ missing).Len() >= p.Quorum
-	if signed == nil {
-		signed = r.headWith(e)
-	}
-	var inclusion *api.Inclusion
-	var entry []byte
-	if signed != nil {
-		inclusion = &api.Inclusion{Entry: shown(e), Slice: signed}
-		if entry, inclusion.Path, err = r.store.ProveIn(e.Index, signed.Size); err != nil {
-			return err
-		}
-	}
-	spread := complete && r.view.Signatures.AreSpread(slicer.Entry(e), missing)
-	// A quorum of validators on windows are public already. A slice's signature may so far be only here.
-	public := (e.Validators & r.store.Signers(e.Batch)).Len() >= p.Quorum
-	counted := (e.Validators & r.store.SignersOf(e.Batch, e.Index)).Len() >= p.Quorum
-	switch {
-	case r.isClosed(e.Batch) && counted && (spread || !complete || public && closed(r.view) != nil):
-		s.Certificate, err = r.compact(e, key)
-	case spread:
-		s.Certificate, err = standalone(p, inclusion, entry, key)
-	}
-	if s.Certificate != nil || complete {
-		missing = 0
-	}
-	if missing == 0 || e.Index == s.Entries[0].Index {
-		s.Inclusion, s.MissingSigners = inclusion, missing
-	}
-	return err
-}
-
-func standalone(p *policy.Policy, in *api.Inclusion, entry, key []byte) ([]byte, error) {
-	c, err := mtc.CertificateOf(entry, key, in.Entry.Index)
-	if err != nil {
-		return nil, err
-	}
-	return in.Slice.Standalone(p, c, in.Path)
-}
-
-func (r reading) compact(e origins.Entry, key []byte) ([]byte, error) {
-	entry, to, path, err := r.store.Prove(e.Batch, e.Index)
-	if err != nil {
-		return nil, err
-	}
-	return mtc.NewCertificate(entry, key, e.Index, to, path)
 }

@@ -20,9 +20,8 @@ func TestAnACMEURLThatCAACannotNameStopsTheStart(t *testing.T) {
 		listed   []string
 		want     string
 	}{
-		"nowhere":                    {want: "acme.url"},
-		"in a list that is ignored":  {policy.Policy{CAAIdentities: []string{"ca.example"}}, []string{door}, "acme.url"},
-		"a policy that needs slices": {template: policy.Policy{Instant: true}, want: "reads but does not issue"},
+		"nowhere":                   {want: "acme.url"},
+		"in a list that is ignored": {policy.Policy{CAAIdentities: []string{"ca.example"}}, []string{door}, "acme.url"},
 		// The resolver is the next thing that is wrong.
 		"listed":        {listed: []string{door}, want: "resolver"},
 		"in the policy": {template: policy.Policy{Operators: []policy.Operator{{ACMEURL: door}}}, want: "resolver"},

@@ -89,11 +89,12 @@ type Operator struct {
 	checker    Validator // the judge, wrapped
 	started    atomic.Bool
 
-	host    atomic.Pointer[slicehost.Host]  // nil while the core is closed
-	origins atomic.Pointer[origins.Origins] // those of its latest life
-	tickets *tickets
-	proven  *recent.Map[mtc.Hash, struct{}]
-	lookups *source.Turns // the cores that answer status calls
+	host     atomic.Pointer[slicehost.Host]  // nil while the core is closed
+	standing atomic.Pointer[slicehost.View]  // likewise
+	origins  atomic.Pointer[origins.Origins] // those of its latest life
+	tickets  *tickets
+	proven   *recent.Map[mtc.Hash, struct{}]
+	lookups  *source.Turns // the cores that answer status calls
 
 	changed   signal // a request's status may have
 	confirmed signal // the core has passed another barrier

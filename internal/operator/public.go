@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/worker/serving"
 	"github.com/lantern-trust/lantern/window"
@@ -61,7 +62,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 			serve(w, r)
 			return
 		}
-		problem := api.NewProblem(errCatchingUp())
+		problem := api.NewProblem(slicehost.ErrCatchingUp())
 		if strings.HasPrefix(r.URL.Path, acme.Prefix) {
 			problem.Type = "urn:ietf:params:acme:error:serverInternal"
 		}

@@ -14,7 +14,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -61,9 +62,7 @@ func TestANewPeerKeyIsShownOnlyOnceItsAmendmentIsPublished(t *testing.T) {
 	logtest.Must(t, policytest.Keys(1, 1).Save(c.NextKeys))
 	o := open(t, c)
 	ca.Amend([]policytest.Change{policytest.Rotate(1)})
-	s := &session{Operator: o}
-	s.view.Store(&node.Summary{Policy: ca.Policy})
-	o.session.Store(s)
+	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: ca.Policy}})
 
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	logtest.Must(t, err)
@@ -111,16 +110,14 @@ func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 	ca.Amend([]policytest.Change{policytest.Rotate(1)})
 	logtest.Must(t, informed.store.Stage(ca.Window, nil))
 	logtest.Must(t, informed.store.Publish(ca.View()[0]))
-	others = informed.parts.public
+	others = informed.public
 
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
-	go func() { done <- missed.runNode(ctx) }()
+	go func() { done <- missed.runCore(ctx, nil) }()
+	go func() { done <- missed.followCore(ctx) }()
 	go func() { done <- missed.recallAmendments(ctx) }()
 	go func() { done <- missed.followPolicy(ctx) }()
-	defer func() { stop(); <-done; <-done; <-done }()
-	logtest.Eventually(t, "the node knows the amendment", func() bool {
-		s := missed.session.Load()
-		return s != nil && s.view.Load().Policy.Revision() == 1
-	})
+	defer func() { stop(); <-done; <-done; <-done; <-done }()
+	logtest.Eventually(t, "the core knows the amendment", func() bool { return missed.Summary().Policy.Revision() == 1 })
 }

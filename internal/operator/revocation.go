@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -38,7 +39,7 @@ func (r acmeRules) Screen(req *request.Request) request.Verdict {
 func (o *Operator) Origin(ctx context.Context, index uint64) (origin *api.Origin, _ error) {
 	_, err := o.ready()
 	if err != nil || !o.servesLog() {
-		return nil, errCatchingUp()
+		return nil, slicehost.ErrCatchingUp()
 	}
 	if err := o.inPublicTurn(ctx, func() { origin, err = o.judge.Origin(index) }); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -54,7 +55,7 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 	}
 	status = cmp.Or(o.desk.Status(id), o.acmeServer.Status(id))
 	switch {
-	case errors.Is(err, errUnsigned) && (status == nil || status.State != api.Pending):
+	case errors.Is(err, slicehost.ErrUnsigned) && (status == nil || status.State != api.Pending):
 		return &api.Status{ID: id, State: api.Pending}, nil
 	case status == nil:
 		return nil, api.ErrUnknown
@@ -69,7 +70,7 @@ func (o *Operator) awaitBarrier(ctx context.Context) error {
 	var barrier uint64
 	h, err := o.ready()
 	if err != nil || !h.Ask(ctx, func(c *slicer.Core) { barrier = c.Barrier() }) {
-		return errCatchingUp()
+		return slicehost.ErrCatchingUp()
 	}
 	for next := o.confirmed.wait(); h.View().Confirmed < barrier; next = o.confirmed.wait() {
 		select {

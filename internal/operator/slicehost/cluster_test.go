@@ -7,26 +7,34 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 const operators = 7
@@ -42,12 +50,16 @@ type cluster struct {
 	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
 	links  [operators + 1][operators + 1][2]chan func() []byte
 
-	mute    atomic.Int64 // an operator whose key fails at the next head that it signs; then zero
-	waiting sync.Map     // a chan slicer.Answer, by request.ID
+	atEachStep atomic.Pointer[func(operator int)]
+	cutOff     atomic.Int64 // an operator whose links carry nothing
+	mute       atomic.Int64 // an operator whose key fails at the next head that it signs; then zero
+	waiting    sync.Map     // a chan slicer.Answer, by request.ID
 }
 
 type node struct {
 	*slicehost.Host
+	store  *logstore.Store
+	ended  atomic.Bool
 	alive  context.Context
 	server http.Handler
 	stop   func() error
@@ -86,7 +98,7 @@ func (c *cluster) carry(from, to int, link chan func() []byte) {
 	for {
 		select {
 		case load := <-link:
-			if n, raw := c.nodes[to].Load(), load(); n != nil && raw != nil && c.nodes[from].Load() != nil {
+			if n, raw := c.nodes[to].Load(), load(); n != nil && raw != nil && c.nodes[from].Load() != nil && !c.isCutOff(from, to) {
 				n.Receive(from, raw)
 			}
 		case <-c.Context().Done():
@@ -94,6 +106,8 @@ func (c *cluster) carry(from, to int, link chan func() []byte) {
 		}
 	}
 }
+
+func (c *cluster) isCutOff(ends ...int) bool { return slices.Contains(ends, int(c.cutOff.Load())) }
 
 func (c *cluster) up() (up policy.Set) {
 	for number := range c.policy.Members().All() {
@@ -104,31 +118,69 @@ func (c *cluster) up() (up policy.Set) {
 	return up
 }
 
-func (c *cluster) config(number int) slicehost.Config {
-	keys := policytest.Keys(number, 0)
-	return slicehost.Config{
-		Dir: c.dirs[number], Disk: c.disks[number], Policy: c.policy, Start: c.first, Self: number, Keys: message.NewKeyring(number, keys),
-		Sign: func(p *policy.Policy, head *window.Slice, at time.Time) (window.Signature, error) {
-			if c.mute.CompareAndSwap(int64(number), 0) {
-				return window.Signature{}, errors.New("the key is out of reach")
-			}
-			return window.SignSlice(p, head, number, keys.Cosign, at)
-		},
-		Desk: desk{}, Network: sender{c, number}, Answer: c.answer, HTTP: &http.Client{Transport: c},
-		Keep:   func([]byte) { c.Errorf("operator %d accuses an honest peer", number) },
-		Logger: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("operator", number),
+// fickleKeys fail once when the cluster says so.
+type fickleKeys struct {
+	message.Keyring
+	number int64
+	mute   *atomic.Int64
+}
+
+func (k fickleKeys) SignSlice(p *policy.Policy, head *window.Slice, at time.Time) (window.Signature, error) {
+	if k.mute.CompareAndSwap(k.number, 0) {
+		return window.Signature{}, errors.New("the key is out of reach")
 	}
+	return k.Keyring.SignSlice(p, head, at)
 }
 
 func (c *cluster) start(number int) {
 	c.Helper()
-	config := c.config(number)
-	h, err := slicehost.Open(config)
+	log := slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("operator", number)
+	dir := datadir.Layout(c.dirs[number])
+	store, err := logstore.Open(dir.Log, c.policy, logstore.Config{Disk: c.disks[number]}, log)
+	logtest.Must(c, errors.Join(err, c.disks[number].MakeDir(dir.WAL, 0o700)))
+	follower, err := mirror.New(store, nil, mirror.Options{Self: number, Grace: 5 * c.policy.Tick(), Logger: log, HTTP: &http.Client{Transport: c}})
+	logtest.Must(c, err)
+	h, err := slicehost.Open(slicehost.Config{
+		Dir: dir, Disk: c.disks[number], Store: store, Start: c.first, Self: number, Network: sender{c, number}, Now: time.Now, Logger: log,
+		Keys: fickleKeys{message.NewKeyring(number, policytest.Keys(number, 0)), int64(number), &c.mute},
+		Desk: func(slicer.Task, *semaphore.Weighted) slicedriver.Desk { return desk{} },
+		Keep: func([]byte) { c.Errorf("operator %d accuses an honest peer", number) },
+		Stepped: func(_ *slicehost.View, answers []slicer.Answer) {
+			if check := c.atEachStep.Load(); check != nil {
+				(*check)(number)
+			}
+			for _, a := range answers {
+				c.answer(a)
+			}
+		},
+	})
 	logtest.Must(c, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan error, 1)
-	go func() { ended <- h.Run(ctx) }()
-	c.nodes[number].Store(&node{h, ctx, logserver.New(h.Store(), logserver.Limits{}, config.Logger), func() error { cancel(); return <-ended }})
+	var running errgroup.Group
+	n := &node{Host: h, store: store, alive: ctx, server: logserver.New(store, logserver.Limits{}, log), stop: func() error { cancel(); return running.Wait() }}
+	running.Go(func() error { defer n.ended.Store(true); return h.Run(ctx) })
+	running.Go(func() error { follower.Run(ctx); return nil })
+	c.nodes[number].Store(n)
+}
+
+func (n *node) Store() *logstore.Store { return n.store }
+
+func (n *node) Submit(passers policy.Set, requests ...*request.Request) {
+	n.Do(func(c *slicer.Core) {
+		for _, r := range requests {
+			c.Submit(r, passers)
+		}
+	})
+}
+
+// status is what an operator would answer from its log.
+func (n *node) status(id request.ID) (*api.Status, error) {
+	r := slicehost.Read(n.store, n.View, n.Origins())
+	status, err := r.Describe(id)
+	if status == nil && err == nil {
+		err = r.Absence(id)
+	}
+	return status, err
 }
 
 // halt stops a host, and returns what its Run did.
@@ -243,7 +295,11 @@ func (c *cluster) certify(door int, passers policy.Set, requests ...*request.Req
 		if a.Stage != slicer.Complete {
 			return nil, fmt.Errorf("the request for %s is %v: %v", requests[i].Names[0], a.Stage, a.Reasons)
 		}
-		der, err := c.node(door).Standalone(requests[i], a)
+		status, err := c.node(door).status(a.ID)
+		if err != nil || status.Certificate == nil {
+			return nil, errors.Join(fmt.Errorf("a request is complete, and its status is %+v", status), err)
+		}
+		der, err := status.Inclusion.Standalone(c.node(door).View().Policy, requests[i])
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
@@ -45,7 +46,7 @@ type Config struct {
 	Desk    func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
 	Network Network
 	// Stepped follows each step of the core, with the news of submitted requests. It must not block.
-	Stepped func([]slicer.Answer)
+	Stepped func(*View, []slicer.Answer)
 	// Keep stores a proof that an operator lied.
 	Keep func(evidence []byte)
 	// Equip, if set, may wrap or add to the tools.
@@ -88,6 +89,7 @@ type Host struct {
 	urgent, bulk chan func() // the loop's inputs
 	queued       sync.Map    // a *semaphore.Weighted of queueBytes, by stream
 	calls        calls
+	complaints   [policy.MaxOperator + 1]rate.Sometimes // by peer: limits the log lines
 	jobs         sync.WaitGroup
 	cores        *semaphore.Weighted // for the tasks that are not urgent
 }
@@ -103,6 +105,9 @@ func Open(c Config) (*Host, error) {
 		calls: calls{ready: make(chan struct{}, 1)}, mended: make(chan struct{}),
 		cores:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 		verifier: newMemo(message.NewVerifier()),
+	}
+	for peer := range h.complaints {
+		h.complaints[peer].Interval = time.Minute
 	}
 	h.ctx, h.end = context.WithCancelCause(context.Background())
 	if err := h.openStores(); err != nil {
@@ -145,10 +150,15 @@ func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.end(nil) })()
 	h.jobs.Go(func() {
 		if err := h.mend(); err != nil {
-			h.Fail(err)
+			h.end(err)
 			return
 		}
 		close(h.mended)
+	})
+	h.jobs.Go(func() {
+		if err := h.origins.Run(h.ctx); err != nil {
+			h.end(err)
+		}
 	})
 	err := h.loop()
 	if ctx.Err() != nil {
@@ -157,9 +167,6 @@ func (h *Host) Run(ctx context.Context) error {
 	// The write-ahead log is read only at the start, so any damage is that of the origins.
 	return h.discardIfDamaged(cmp.Or(err, h.close()))
 }
-
-// Fail ends Run with an error, such as damage that a reader of the origins has met.
-func (h *Host) Fail(err error) { h.end(err) }
 
 func (h *Host) close() (err error) {
 	h.end(nil)

@@ -15,10 +15,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -70,7 +68,7 @@ func (o *owner) await(what string, done func() bool) {
 	for deadline := time.Now().Add(10 * period); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for number := range o.up().All() {
-				o.Logf("operator %d: %+v", number, o.node(number).Summary())
+				o.Logf("operator %d: %+v", number, o.node(number).View())
 			}
 			o.Fatalf("gave up waiting until %s", what)
 		}
@@ -240,7 +238,7 @@ func TestAllComeBackFromAPowerCut(t *testing.T) {
 
 // passSnapshot goes on until a start would not repeat the first slices.
 func (o *owner) passSnapshot() {
-	for o.node(7).Summary().Stored < 36 {
+	for o.node(7).View().Stored < 36 {
 		o.obtain(1, 1)
 	}
 }
@@ -261,17 +259,6 @@ func TestALostLogIsMadeAgainBeforeTheCoreSigns(t *testing.T) {
 		o.rely(7)
 		o.awaitClose()
 		logtest.Must(t, errors.Join(o.verifyCompact(7, closed), o.verifyCompact(7, open)))
-	})
-}
-
-func TestAHostRefusesAnIndexThatIsBehindItsCore(t *testing.T) {
-	inCluster(t, func(t *testing.T, o *owner) {
-		o.passSnapshot()
-		o.stop(7)
-		logtest.Must(t, os.RemoveAll(filepath.Join(o.dirs[7], "recent")))
-		if _, err := slicehost.Open(o.config(7)); !errors.Is(err, wal.ErrDamaged) {
-			t.Errorf("Open gave %v", err)
-		}
 	})
 }
 

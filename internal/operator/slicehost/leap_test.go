@@ -59,6 +59,6 @@ func TestAnOperatorThatLeaptRevokesARepeatedRequestWhole(t *testing.T) {
 			t.Errorf("the entry that the revocation did not name gave %v", err)
 		}
 		logtest.Must(t, o.verifyCompact(7, before))
-		o.await("it trusts itself", func() bool { return !o.node(7).Summary().Forgetful })
+		o.await("it trusts itself", func() bool { return !o.node(7).Forgetful() })
 	})
 }

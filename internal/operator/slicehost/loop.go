@@ -60,7 +60,7 @@ func (h *Host) loop() error {
 			return err
 		}
 		h.look()
-		h.config.Stepped(ready.Answers)
+		h.config.Stepped(h.View(), ready.Answers)
 		if h.lacking > 0 && h.View().Stored >= h.lacking {
 			return ErrReopen
 		}
@@ -86,19 +86,24 @@ type stream struct {
 func (h *Host) Receive(from int, raw []byte) {
 	m, err := message.DecodeSliced(h.policy(), h.verifier, raw)
 	if err != nil {
-		h.config.Logger.Debug("dropped a message", "peer", from, "error", err)
+		h.complaints[from].Do(func() { h.config.Logger.Warn("dropped a peer's message", "peer", from, "error", err) })
 		return
 	}
 	queue := h.urgent
 	if message.IsBulk(raw) {
 		queue = h.bulk
 	}
-	stored, _ := h.queued.LoadOrStore(stream{from, queue}, semaphore.NewWeighted(queueBytes))
-	room, size := stored.(*semaphore.Weighted), int64(len(raw))
+	h.postMessage(stream{from, queue}, int64(len(raw)), func() { h.core.Receive(from, m) })
+}
+
+// postMessage is post for a message of that size. It waits while its stream has its fill.
+func (h *Host) postMessage(from stream, size int64, input func()) {
+	stored, _ := h.queued.LoadOrStore(from, semaphore.NewWeighted(queueBytes))
+	room := stored.(*semaphore.Weighted)
 	if room.Acquire(h.ctx, size) == nil {
-		h.post(queue, func() {
+		h.post(from.queue, func() {
 			room.Release(size)
-			h.core.Receive(from, m)
+			input()
 		})
 	}
 }

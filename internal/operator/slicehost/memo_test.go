@@ -41,7 +41,21 @@ func TestAMemoVouchesOnlyForTheSameKeyMessageAndSignature(t *testing.T) {
 	for i := range 3 * memoSize {
 		m.Signed(p, 1, fmt.Append(nil, i), nil)
 	}
-	if held := len(m.newer) + len(m.older); held > 2*memoSize {
-		t.Errorf("it holds %d signatures", held)
+	if before := c.checks; !m.Signed(p, 1, text, signature) || c.checks == before {
+		t.Error("it holds every signature for ever")
+	}
+}
+
+func TestAMemoVouchesOnlyForTheSameHeadAndSigner(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{Instant: true})
+	ca.Slice(1)
+	m, signed := newMemo(message.NewVerifier()), ca.SignSlice(1)
+	other, stolen := *signed.Slice, signed.Signatures[0]
+	other.Number, stolen.Operator = 2, 2
+	if !m.CosignedSlice(ca.Policy, signed.Slice, signed.Signatures[0]) {
+		t.Error("a good signature was refused")
+	}
+	if m.CosignedSlice(ca.Policy, &other, signed.Signatures[0]) || m.CosignedSlice(ca.Policy, signed.Slice, stolen) {
+		t.Error("a signature passed for another")
 	}
 }

@@ -3,6 +3,7 @@ package slicehost
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 )
 
@@ -56,4 +57,22 @@ func (h *Host) summarize() slicer.Summary {
 		s.Recovering = true
 	}
 	return s
+}
+
+// Closed returns an *api.RetryError while the core can get nothing issued.
+func (v *View) Closed() error {
+	switch {
+	case v.Recovering:
+		return ErrCatchingUp()
+	case !v.Serves:
+		return &api.RetryError{Reason: "the policy in force does not list this operator's keys", After: time.Second}
+	case (v.Up & v.Policy.At(v.Batch).Members()).Len() < v.Policy.Quorum:
+		return &api.RetryError{Reason: "this operator cannot reach a quorum", After: time.Second}
+	}
+	return nil
+}
+
+// ErrCatchingUp returns the answer to clients while a core is recovering or not open.
+func ErrCatchingUp() error {
+	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
 }

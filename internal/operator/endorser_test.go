@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"golang.org/x/sync/semaphore"
+)
+
+// A passingDesk has passed every request.
+type passingDesk struct{ asked, synced int }
+
+func (d *passingDesk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
+func (d *passingDesk) Sync() error                                   { d.synced++; return nil }
+
+func (d *passingDesk) Grant(seal.Ref, seal.Item, verdict.Order) request.Verdict {
+	return request.Verdict{}
+}
+
+func (d *passingDesk) Facts(*policy.Policy, seal.Item) verdict.Facts {
+	d.asked++
+	return verdict.Facts{Pass: verdict.Yes(time.Now())}
+}
+
+func TestAnEndorserChecksTheProofTheRulesAndTheRation(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{TestSuffixes: []string{"test"}}, 4)
+	o, account := idleOperator(t, p, "127.0.0.1:1", 0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	item := func(name string) seal.Item {
+		r := sealtest.Item(p, 1, 0).Request
+		r.Names = []string{name}
+		r.Account, _ = x509.MarshalPKIXPublicKey(account.Public())
+		logtest.Must(t, request.Sign(p, account, r))
+		return seal.Item{Request: r, ID: r.ID(p)}
+	}
+	good, forged, suffix := item("a.test"), item("b.test"), item("co.uk")
+	forged.Request.Proof = good.Request.Proof
+	parcel, cores := &seal.Parcel{Ref: seal.Ref{Door: 2}, Items: []seal.Item{good, forged, suffix}}, semaphore.NewWeighted(1)
+	cores.TryAcquire(1)
+	e := o.newEndorser(&slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}}, cores).(*endorser)
+	var native, orders passingDesk
+	e.desks[nativeKind], e.desks[orderKind] = &native, &orders
+
+	if f := e.Facts(p, forged); !f.Proof.Verdict.Final || native.asked > 0 {
+		t.Errorf("a forged request has the proof %+v, and its desk was asked %d times", f.Proof, native.asked)
+	}
+	if f := e.Facts(p, suffix); !f.Proof.Holds() || f.Rules.Holds() {
+		t.Errorf("a public suffix has %+v", f)
+	}
+	if f := e.Facts(p, good); !f.Proof.Holds() || !f.Rules.Holds() || !f.Pass.Holds() || f.Account.Known {
+		t.Errorf("with the accounts closed, a good request has %+v", f)
+	}
+	if v := e.Grant(parcel.Ref, good, verdict.Order{}); !v.Yes() || e.Sync() != nil || native.synced != 1 || orders.synced != 0 {
+		t.Errorf("it gets %+v, with %d syncs of its own desk and %d of another", v, native.synced, orders.synced)
+	}
+	o.rations.Turn(p, 0, 0)
+	if v := e.Grant(parcel.Ref, item("c.test"), verdict.Order{}); v.Yes() || v.Final {
+		t.Errorf("with no disk to spare it gets %+v", v)
+	}
+}

@@ -1,0 +1,38 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/base/recent"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	account := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for name, spoil := range map[string]func(*request.Request){
+		"":              func(*request.Request) {},
+		"another name":  func(r *request.Request) { r.Names = []string{"other.test"} },
+		"a bit flipped": func(r *request.Request) { r.Proof[len(r.Proof)-1] ^= 1 },
+		"as ACME":       func(r *request.Request) { r.Method = request.ACME },
+	} {
+		r := sealtest.Item(p, 1, 0).Request
+		r.Account, _ = x509.MarshalPKIXPublicKey(account.Public())
+		if err := request.Sign(p, account, r); err != nil {
+			t.Fatal(err)
+		}
+		o := &Operator{proven: recent.New[mtc.Hash, struct{}](provenKept)}
+		prove := func() error { return o.prove(p, []*request.Request{nil, r}, []request.ID{{}, r.ID(p)}, nil)[1] }
+		logtest.Must(t, prove()) // which it remembers
+		if spoil(r); (prove() == nil) != (name == "") || (prove() == nil) != (name == "") {
+			t.Errorf("%q: %v", name, prove())
+		}
+	}
+}

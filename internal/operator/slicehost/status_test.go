@@ -1,0 +1,109 @@
+package slicehost_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/verify"
+)
+
+func TestACertificateOnceGivenIsAlwaysGiven(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(7) // With fewer than seven validators, the answer rests on what the peers announce.
+		r := o.requests(1)[0]
+		id := r.ID(o.policy)
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		status, err := o.node(1).status(id)
+		logtest.Must(t, errors.Join(err, status.Inclusion.Verify(o.policy, r), verify.New(o.policy).Verify(status.Certificate, r.Names[0], time.Now())))
+		door := o.node(1)
+		o.atEachStep.Store(new(func(number int) {
+			if number != 1 {
+				return
+			}
+			if status, err := door.status(id); err != nil || status.Certificate == nil {
+				t.Errorf("at slice %d the status is %+v: %v", door.View().Applied, status, err)
+			}
+		}))
+		for range 12 {
+			o.obtain(2, 1)
+		}
+		o.awaitClose()
+		o.atEachStep.Store(nil)
+		compact, err := o.node(1).status(id)
+		if logtest.Must(t, err); len(compact.Certificate) >= len(status.Certificate) {
+			t.Error("after the close it is not in the compact form")
+		}
+
+		time.Sleep(time.Duration(o.policy.Lifetime+6) * period)
+		o.dirs[7] = t.TempDir()
+		o.start(7)
+		for number := range o.up().All() {
+			o.await("each gives it long after the request's lifetime", func() bool {
+				got, err := o.node(number).status(id)
+				if errors.Is(err, api.ErrUnknown) || errors.Is(err, api.ErrExpired) {
+					t.Fatalf("operator %d says %v", number, err)
+				}
+				return err == nil && bytes.Equal(got.Certificate, compact.Certificate)
+			})
+		}
+		o.stop(1)
+		if got, err := door.status(id); err != nil || !bytes.Equal(got.Certificate, compact.Certificate) {
+			t.Errorf("while its core is closed, the door says %v", err)
+		}
+	})
+}
+
+func TestNothingIsAcknowledgedBeforeAQuorumHasSigned(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(6)
+		o.stop(7)
+		c := o.obtain(2, 1)
+		r, revocation := o.requests(1)[0], sealtest.Revocation(o.policy, 1, o.batch(), c.Index, true)
+		o.mute.Store(1)
+		o.node(2).Submit(o.up(), r, revocation.Request)
+		o.await("a stall shows", func() bool { return o.node(2).View().Waited() > api.StallAfter })
+		_, err := o.node(2).status(r.ID(o.policy))
+		if _, other := o.node(2).status(revocation.ID); !errors.Is(err, slicehost.ErrUnsigned) || !errors.Is(other, slicehost.ErrUnsigned) {
+			t.Errorf("with four signatures it says %v and %v", err, other)
+		}
+		_ = o.halt(1) // It could not sign.
+		o.start(1)
+		o.await("the stall is over", func() bool { return o.node(2).View().Waited() == 0 })
+		if status, err := o.node(2).status(revocation.ID); err != nil || status.State != api.Revoked || *status.Batch != 0 {
+			t.Errorf("with five it says %+v, %v", status, err)
+		}
+	})
+}
+
+func TestAnOperatorThatIsCutOffRulesNothingOut(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.obtain(7, 1)
+		o.cutOff.Store(7)
+		r, n := o.requests(1)[0], o.node(7)
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		var barrier uint64
+		n.Ask(t.Context(), func(c *slicer.Core) { barrier = c.Barrier() })
+		o.atEachStep.Store(new(func(number int) {
+			if number == 7 && n.View().Confirmed >= barrier {
+				if found, _ := n.Origins().Find(r.ID(o.policy)); found.Entries == nil {
+					t.Error("it has passed the barrier without an entry that was signed before")
+				}
+			}
+		}))
+		o.await("its log has passed its core", func() bool { return n.store.Latest() != nil })
+		if _, err := n.status(r.ID(o.policy)); !errors.As(err, new(*api.RetryError)) {
+			t.Errorf("it says %v", err)
+		}
+		o.cutOff.Store(0)
+		o.await("it passes the barrier", func() bool { return n.View().Confirmed >= barrier })
+	})
+}
