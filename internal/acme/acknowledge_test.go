@@ -77,7 +77,7 @@ func TestSlowFinalizeSaysProcessingOnlyOnceSealed(t *testing.T) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
 		w.sealTime.Store(int64(holdPoll * 3 / 2))
-		w.sliceTime.Store(int64(holdPoll))
+		w.sliceTime.Store(int64(holdPoll * 3 / 2))
 		w.unsealed(a.Finalize(w.ctx, o, key))
 		if w.ok(a.Finalize(w.ctx, o, key)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
 			t.Errorf("once sealed it is %s, with Retry-After %v", o.Status, o.RetryAfter)

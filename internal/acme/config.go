@@ -20,7 +20,7 @@ type Config struct {
 	// TermsOfService is the URL of terms that a new account must agree to.
 	TermsOfService string `toml:"terms_of_service,omitempty"`
 	// HeldPolls is how many polls may be held open at once; further ones are
-	// answered at once. By default, as many as the listener has room for, and the rest are answered late.
+	// answered at once. By default, as many as the listener has room for.
 	HeldPolls int `toml:"held_polls,omitempty"`
 
 	Limits    Limits     `toml:"limits,omitempty"`

@@ -117,7 +117,7 @@ func TestCrowdedEntranceDropsNewOrdersForThoseUnderWay(t *testing.T) {
 	})
 }
 
-func TestBurstThatCannotWaitIsParkedForAWhile(t *testing.T) {
+func TestBurstThatCannotWaitGoesOutOfTurnForAWhile(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, junk := w.owner(), w.owner()
 		id, _ := account.IDOf(junk.URL)
@@ -125,21 +125,21 @@ func TestBurstThatCannotWaitIsParkedForAWhile(t *testing.T) {
 		w.slowDown(time.Second)
 		w.room.Store(new(serve.Fair)) // What is left is for polls.
 		const orders = 2*overdraftRounds + 20
-		burst := func(a *acmeclient.Account) (late, refused int32) {
+		burst := func(a *acmeclient.Account) (early, refused int32) {
 			var calls sync.WaitGroup
 			for range orders {
 				calls.Go(func() {
 					start := time.Now()
 					if _, err := a.NewOrder(w.ctx, "a.test"); err != nil {
 						atomic.AddInt32(&refused, 1)
-					} else if time.Since(start) >= holdPoll {
-						atomic.AddInt32(&late, 1)
+					} else if time.Since(start) < time.Second/2 {
+						atomic.AddInt32(&early, 1)
 					}
 				})
 				synctest.Wait()
 			}
 			calls.Wait()
-			return late, refused
+			return early - 2, refused // which had their turns
 		}
 		e := &w.operator(1).server.entrance
 		e.mu.Lock()
@@ -150,13 +150,13 @@ func TestBurstThatCannotWaitIsParkedForAWhile(t *testing.T) {
 			for e.tryEnter() {
 			}
 			time.Sleep(time.Minute)
-			if late, refused := burst(a); late != 2*overdraftRounds || refused != orders-late-2-2*fewRounds {
-				t.Errorf("of %d orders, %d were parked, and %d refused", orders, late, refused)
+			if early, refused := burst(a); early != 2*overdraftRounds || refused != orders-early-2-2*fewRounds {
+				t.Errorf("of %d orders, %d went out of turn, and %d refused", orders, early, refused)
 			}
 		}
 		time.Sleep(time.Minute)
-		if late, _ := burst(junk); late != overdraftRounds {
-			t.Errorf("%d orders of an account that has failed went out of turn, and not half of the overdraft", late)
+		if early, _ := burst(junk); early != overdraftRounds {
+			t.Errorf("%d orders of an account that has failed went out of turn, and not half of the overdraft", early)
 		}
 	})
 }

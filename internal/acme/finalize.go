@@ -89,15 +89,17 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 	}
 }
 
-// await reports whether one of two channels was closed while the client could still wait.
+// await reports whether one of two channels was closed while the client could still wait. It
+// takes the overtime, since the call may have spent all the rest at the entrance.
 func (c *call) await(one, other <-chan struct{}) bool {
+	deadline := c.deadline.Add(overtime)
 	select {
 	case <-one:
 	case <-other:
-	case <-time.After(time.Until(c.deadline)):
+	case <-time.After(time.Until(deadline)):
 	case <-c.Context().Done():
 	}
-	return c.Context().Err() == nil && time.Now().Before(c.deadline)
+	return c.Context().Err() == nil && time.Now().Before(deadline)
 }
 
 func notReady(status string) *problem {

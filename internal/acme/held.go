@@ -23,7 +23,8 @@ type heldPoll struct {
 	look func() (response, error)
 }
 
-// paced holds the answer to a call that started something out of turn, until its deadline. The rest of its order can wait.
+// paced holds the answer to a call that started something out of turn, until its deadline, if there is room.
+// The rest of its order can wait. Without room it waits in the line instead, by Retry-After.
 func (c *call) paced(out response) response {
 	if c.outOfTurn {
 		made := out

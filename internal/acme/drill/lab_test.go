@@ -31,7 +31,7 @@ import (
 // consortium returns a scenario in which a stock client has time for its order. In
 // production an order lasts an hour or more, and the lab's default would give it one period.
 func consortium(period time.Duration) string {
-	return fmt.Sprintf("[consortium]\nperiod = %q\nlifetime = 12\n", period)
+	return fmt.Sprintf("[consortium]\nperiod = %q\nlifetime = %d\n", period, min(12, 3*time.Hour/period))
 }
 
 // An owner has a folder, a name and a loopback address that stands for the name's
