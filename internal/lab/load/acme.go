@@ -175,7 +175,7 @@ func (o *orderer) place(ctx context.Context) error {
 			return err
 		}
 		o.lose()
-		return o.placed.order.Err()
+		return verdictOrOutage(o.placed.order.Err())
 	})
 }
 
@@ -230,12 +230,16 @@ func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	if errors.Is(err, acmeclient.ErrInvalid) {
 		o.lose()
 	}
-	problem, _ := errors.AsType[*acmeclient.Problem](err)
-	switch {
-	case problem != nil && problem.Kind() == "accountDoesNotExist": // the door has lost its disk
+	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.Kind() == "accountDoesNotExist" { // the door has lost its disk
 		o.stock.accounts.Delete(stockAccount{door, key})
-	case problem != nil && problem.Status >= http.StatusInternalServerError:
-		return problem // an outage, which is no verdict on the site
+	}
+	return verdictOrOutage(err)
+}
+
+// verdictOrOutage takes ErrInvalid from an error that blames the server, which is no verdict on the site.
+func verdictOrOutage(err error) error {
+	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.Status >= http.StatusInternalServerError {
+		return problem
 	}
 	return err
 }
