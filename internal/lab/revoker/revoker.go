@@ -4,6 +4,7 @@ package revoker
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -161,6 +162,9 @@ func (r *Revoker) revoke(ctx context.Context, h holding, by string, wish client.
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if negated := revocation.Negated(h.PublicKey); wish.Compromised && negated != nil {
+		r.granted = append(r.granted, revocation.New(nil, []mtc.Hash{sha256.Sum256(negated)}))
+	}
 	r.revoked, r.granted = append(r.revoked, h), append(r.granted, whole.Revocation.List)
 }
 
