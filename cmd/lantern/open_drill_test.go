@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"crypto"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -92,6 +93,10 @@ func TestTheOpenBatchIsReadAndRevoked(t *testing.T) {
 	der, stolen := v.issue("stolen.test", key)
 	_, misissued := v.issue("misissued.test", issuertest.NewKey())
 	operator, mirror := v.Operator(1), v.MirrorURLs()[0]
+	t.Chdir(t.TempDir())
+	saveFiles(t, map[string][]byte{"cert.pem": pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})})
+	expectRun(t, "verify --policy "+v.PolicyPath+" cert.pem", true, "Valid for stolen.test")
+	expectRun(t, "rebuild --standalone --policy "+v.PolicyPath+" --key cert.pem", true, "It is for stolen.test")
 	for _, source := range []string{operator.URL, mirror} {
 		v.awaitPage(source+"/?q=misissued.test", fmt.Sprintf("?entry=%d", misissued.Index))
 		expectRun(t, "watch --policy "+v.PolicyPath+" --source "+source+" stolen.test", true, fmt.Sprint("entry ", stolen.Index))

@@ -30,7 +30,8 @@ certificate, verify it, and write it to standard output as PEM. Give --name if y
 can: without it, the search may download the whole log.
 
 With --standalone, write the form that also has five validators' signatures. It is
-some 12 kB larger, and verifies with the policy file alone.`,
+some 12 kB larger, and verifies with the policy file alone. It is the only form
+until the entry's batch has closed.`,
 		Example: `  lantern rebuild --policy policy.toml --key key.pem > cert.pem
   lantern rebuild --policy policy.toml --key key.pem --standalone > standalone.pem
   lantern rebuild --policy policy.toml --source https://mirror.example.net --key public.pem --name example.com`,
@@ -73,14 +74,17 @@ some 12 kB larger, and verifies with the policy file alone.`,
 	source.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a `file` with the key: public, private, or in a CSR or an old certificate")
 	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover; it makes the search much quicker")
-	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: every live batch)")
+	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: the open one, and every live one)")
 	cmd.Flags().BoolVar(&standalone, "standalone", false, "write the standalone form")
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	refuseEmpty(cmd)
 	return cmd
 }
 
-func (f *logFlags) standalone(ctx context.Context, compact []byte) ([]byte, error) {
+func (f *logFlags) standalone(ctx context.Context, der []byte) ([]byte, error) {
+	if c, err := mtc.ParseCertificate(der); err != nil || len(c.Signatures) > 0 {
+		return der, err
+	}
 	p, err := f.policy()
 	if err != nil {
 		return nil, err
@@ -89,5 +93,5 @@ func (f *logFlags) standalone(ctx context.Context, compact []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return builder.Standalone(ctx, compact)
+	return builder.Standalone(ctx, der)
 }

@@ -176,6 +176,8 @@ func (f *trustFlags) verifyAfresh(cmd *cobra.Command, u *mtctls.Updater, der []b
 		return err
 	case err != nil || errors.As(stale, new(*verify.ConflictError)):
 		return errors.Join(err, stale)
+	case u.Verifier().View() == nil && f.options.Now().Before(u.Verifier().Policy().Close(0)): // No window is due.
+		return nil
 	case u.Verifier().View() == nil:
 		return fmt.Errorf("cannot tell whether it is revoked: %w\nWith --offline, all else is checked", stale)
 	}

@@ -76,7 +76,7 @@ func (job Revocation) revokeFound(ctx context.Context, log *logsearch.Log, keys 
 			return "", err
 		}
 	}
-	found, unread := log.Newest(ctx, 0, public)
+	found, unread := log.Newest(ctx, public)
 	if unread != nil {
 		unread = fmt.Errorf("cannot tell whether the keys in %v have certificates: %w", files, unread)
 	}

@@ -2,6 +2,7 @@ package logsearch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,10 +23,16 @@ const (
 	openReaders = 8
 )
 
-// readsOpen reports whether w searches the batch after a window, which may be nil.
+// hasOpen reports whether readers see the batch after a window. That may be nil, until the first is due.
+func (l *Log) hasOpen(latest *window.Signed) bool {
+	batch, _ := logclient.Before(latest)
+	return latest.Newest(l.policy).At(batch).Instant && (latest != nil || time.Now().Before(l.policy.Close(0)))
+}
+
+// readsOpen reports whether w searches that batch.
 func (l *Log) readsOpen(w *Watch, latest *window.Signed) bool {
 	batch, _ := logclient.Before(latest)
-	return w.ReportOpen != nil && latest.Newest(l.policy).At(batch).Instant && (w.From == nil || *w.From <= batch)
+	return w.ReportOpen != nil && l.hasOpen(latest) && (w.From == nil || *w.From <= batch)
 }
 
 // searchOpen reports what the open batch has gained since the last call.
@@ -33,47 +40,84 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, m *matcher, latest *wind
 	if !l.readsOpen(w, latest) {
 		return nil
 	}
-	batch, before := logclient.Before(latest)
-	from := max(w.openEnd, mtc.DenseStart(before.End))
-	slice, err := logclient.NewestSlice(ctx, l.shuffled(), latest.Newest(l.policy), batch, from)
-	var found []Sighting
-	if slice != nil {
-		found, err = l.readOpen(ctx, m, slice, before, from)
-	}
-	if err != nil {
-		return fmt.Errorf("reading the open batch, %d: %w", batch, err)
-	} else if slice == nil {
-		return nil
+	open, found, err := scanOpen(ctx, l, latest, w.openEnd, m.find)
+	if open == nil {
+		return err
 	}
 	if w.Follow && len(found) > 0 {
 		w.rereadHoldings()
 	}
-	if err := w.ReportOpen(batch, w.sift(latest, batch, found)); err != nil {
+	if err := w.ReportOpen(open.Number, w.sift(latest, open.Number, found)); err != nil {
 		return reportError{err}
 	}
-	w.openBatch, w.openEnd = batch, slice.Size
+	w.openBatch, w.openEnd = open.Number, open.Head.End
 	return nil
 }
 
-// readOpen searches the bundles of the open batch that have entries from an index on.
-func (l *Log) readOpen(ctx context.Context, m *matcher, slice *window.SignedSlice, before mtc.Subtree, from uint64) ([]Sighting, error) {
-	var open *logclient.Open
-	err := l.ask(ctx, mayPass, func(ctx context.Context, c *logclient.Client) (err error) {
-		open, err = c.Open(ctx, slice, before, nil)
-		return err
-	})
-	if err != nil {
-		return nil, err
+// scanOpen searches the bundles of the batch after latest that have entries from an index on. It
+// returns nil if readers see none.
+func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, from uint64, find finder[T]) (open *logclient.Open, found []T, _ error) {
+	if !l.hasOpen(latest) {
+		return nil, nil, nil
 	}
-	first := int((from - open.Head.Start) / bundle.Width)
-	count, found := bundle.Count(open.Head)-first, make([][]Sighting, openReaders)
-	readers, ctx := errgroup.WithContext(ctx)
-	for i := range found {
-		readers.Go(func() (err error) {
-			found[i], err = searchBundles(ctx, l, open.Batch, first+count*i/openReaders, first+count*(i+1)/openReaders, api.Stretch{}, mayPass, m.find)
+	batch, before := logclient.Before(latest)
+	from = max(from, mtc.DenseStart(before.End))
+	slice, err := logclient.NewestSlice(ctx, l.shuffled(), latest.Newest(l.policy), batch, from)
+	if slice != nil {
+		err = l.ask(ctx, mayPass, func(ctx context.Context, c *logclient.Client) (err error) {
+			open, err = c.Open(ctx, slice, before, nil)
 			return err
 		})
 	}
-	err = readers.Wait()
+	if slice != nil && err == nil {
+		found, err = searchInParts(ctx, l, open.Batch, int((from-open.Head.Start)/bundle.Width), find)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the open batch, %d: %w", batch, err)
+	}
+	return open, found, nil
+}
+
+// searchInParts searches a batch from one bundle on.
+func searchInParts[T any](ctx context.Context, l *Log, b *logclient.Batch, first int, find finder[T]) ([]T, error) {
+	count, found := bundle.Count(b.Head)-first, make([][]T, openReaders)
+	readers, ctx := errgroup.WithContext(ctx)
+	for i := range found {
+		readers.Go(func() (err error) {
+			found[i], err = searchBundles(ctx, l, b, first+count*i/openReaders, first+count*(i+1)/openReaders, api.Stretch{}, mayPass, find)
+			return err
+		})
+	}
+	err := readers.Wait()
 	return slices.Concat(found...), err
+}
+
+// openThenLatest calls search for the open batch, and then returns what [Log.Latest] does, so a
+// close in between hides nothing. It returns neither a window nor an error until the first is due.
+func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Signed)) (*window.Signed, error) {
+	latest, err := l.Latest(ctx)
+	if !l.hasOpen(latest) {
+		return latest, err
+	}
+	if search(latest); latest == nil && l.hasOpen(nil) {
+		return nil, nil
+	}
+	return l.Latest(ctx)
+}
+
+// standalone returns the certificate of an entry of the open batch. It has no signatures if too few of
+// its validators have signed the slice.
+func (l *Log) standalone(latest *window.Signed, open *logclient.Open, m match) ([]byte, error) {
+	path, err := open.Prove(open.Before, open.Slice.Log(), m.Index, m.leaves)
+	if err != nil {
+		return nil, err
+	}
+	if der, err := open.Slice.Standalone(latest.Newest(l.policy), m.Certificate, path); !errors.Is(err, window.ErrNoQuorum) {
+		return der, err
+	}
+	unsigned, err := m.WithPath(open.Slice.Log(), path)
+	if err != nil {
+		return nil, err
+	}
+	return unsigned.WithSignatures(nil)
 }

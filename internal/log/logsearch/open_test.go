@@ -1,13 +1,17 @@
 package logsearch
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -24,6 +28,32 @@ func TestWatchSearchesTheOpenBatch(t *testing.T) {
 				t.Errorf("found %d: %v", len(found), err)
 			}
 		})
+	}
+}
+
+func TestAKeysNewestCertificateMayBeOfTheOpenBatch(t *testing.T) {
+	for closed := range 2 {
+		l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-time.Duration(closed) * time.Hour).Truncate(time.Second), Instant: true})
+		site := l.Author.Site(9, 0)
+		site.Validators = 0b111110
+		l.Author.Sites = func(_ uint64, i int) (history.Site, bool) { return site, i == 2 }
+		for range closed {
+			l.Append(3, logtest.Everyone)
+		}
+		l.Grow(300, logtest.Everyone)
+		log := open(t, l)
+		if der, err := log.Rebuild(t.Context(), Query{Key: site.Key}); err != nil || !bytes.Equal(der, l.Instant(2)) {
+			t.Errorf("after %d batches it is not rebuilt: %v", closed, err)
+		}
+		l.Grow(301, logtest.Everyone&^0b10)
+		if _, err := log.Rebuild(t.Context(), Query{Key: site.Key, Batch: new(uint64(closed))}); err == nil || !strings.Contains(err.Error(), "after the close") {
+			t.Errorf("without one of its validators: %v", err)
+		}
+		found, err := log.Newest(t.Context(), [][]byte{site.Key, l.Author.Site(9, 1).Key})
+		logtest.Must(t, err)
+		if c, err := mtc.ParseCertificate(found[0]); err != nil || c.Index != l.Shown().Start+2 || found[1] != nil {
+			t.Errorf("after %d batches it is not the newest: %v", closed, err)
+		}
 	}
 }
 

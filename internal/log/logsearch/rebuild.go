@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -36,12 +37,44 @@ const (
 
 var errFound = errors.New("found")
 
-// Rebuild returns the newest certificate for a key that verifies now.
-func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
-	latest, err := l.Latest(ctx)
-	if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil {
+// Rebuild returns the newest certificate for a key that verifies now. One of the open batch is standalone.
+func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, _ error) {
+	var refusal error // of the newest certificate that was found
+	latest, err := l.openThenLatest(ctx, func(latest *window.Signed) { der, refusal = l.rebuildOpen(ctx, latest, q) })
+	open, _ := logclient.Before(latest)
+	switch _, fork := errors.AsType[*verify.ConflictError](err); {
+	case der != nil && !fork:
+		return der, nil
+	case fork || latest == nil && err != nil:
 		return nil, err
+	case latest == nil || q.Batch != nil && *q.Batch == open && l.hasOpen(latest):
+		return nil, cmp.Or(refusal, fmt.Errorf("no entry in batch %d, which is still open, has this key", open))
 	}
+	return l.rebuildClosed(ctx, latest, q, refusal)
+}
+
+// rebuildOpen returns neither a certificate nor an error if the open batch has no entry for the query.
+func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (_ []byte, refusal error) {
+	if batch, _ := logclient.Before(latest); q.Batch != nil && *q.Batch != batch {
+		return nil, nil
+	}
+	open, found, refusal := scanOpen(ctx, l, latest, 0, q.find)
+	for _, m := range slices.Backward(found) {
+		der, err := l.standalone(latest, open, m)
+		if (policy.Set(m.Validators) & open.Slice.Signers()).Len() < l.policy.Quorum {
+			err = errors.New("too few of its validators have signed the newest slice: try again after the close")
+		} else if err == nil {
+			err = l.heads.Verifier().Verify(der, q.Name, time.Now())
+		}
+		if err == nil {
+			return der, nil
+		}
+		refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", open.Number, err))
+	}
+	return nil, refusal
+}
+
+func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query, refusal error) (der []byte, err error) {
 	newest, oldest := latest.Number, latest.First()
 	if q.Batch != nil {
 		if _, live := latest.Batch(*q.Batch); !live {
@@ -49,7 +82,6 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 		}
 		newest, oldest = *q.Batch, *q.Batch
 	}
-	var refusal error // of the newest certificate that was found
 	report := func(n uint64, found []match) (err error) {
 		for _, m := range slices.Backward(found) {
 			if der, err = l.compact(ctx, latest, m); err != nil {
@@ -76,13 +108,9 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
 }
 
-// Newest returns for each key the certificate of its newest live entry in batch from or later, or nil if it has none.
+// Newest returns for each key the certificate of its newest live entry, or nil if it has none.
 // They may not verify. It reads the log once, and fails if that may be out of date.
-func (l *Log) Newest(ctx context.Context, from uint64, keys [][]byte) ([][]byte, error) {
-	latest, stale := l.Latest(ctx)
-	if latest == nil || from > latest.Number {
-		return make([][]byte, len(keys)), stale
-	}
+func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	type keyed struct {
 		key int
 		match
@@ -98,16 +126,28 @@ func (l *Log) Newest(ctx context.Context, from uint64, keys [][]byte) ([][]byte,
 		}
 		return matches, nil
 	}
-	newest := make([][]byte, len(keys))
-	err := scan(ctx, l, latest, between(max(from, latest.First()), latest.Number), parallelBatches, find, func(_ uint64, matches []keyed) (err error) {
+	newest, indexes := make([][]byte, len(keys)), make([]uint64, len(keys))
+	keep := func(matches []keyed, build func(match) ([]byte, error)) (err error) {
 		for _, m := range matches {
-			if newest[m.key], err = l.compact(ctx, latest, m.match); err != nil {
-				return err
+			if m.Index >= indexes[m.key] && err == nil {
+				indexes[m.key] = m.Index
+				newest[m.key], err = build(m.match)
 			}
 		}
-		return nil
+		return err
+	}
+	var unread error
+	latest, stale := l.openThenLatest(ctx, func(latest *window.Signed) {
+		open, matches, err := scanOpen(ctx, l, latest, 0, find)
+		unread = cmp.Or(err, keep(matches, func(m match) ([]byte, error) { return l.standalone(latest, open, m) }))
 	})
-	return newest, cmp.Or(err, stale)
+	if latest == nil {
+		return newest, cmp.Or(unread, stale)
+	}
+	err := scan(ctx, l, latest, between(latest.First(), latest.Number), parallelBatches, find, func(_ uint64, matches []keyed) error {
+		return keep(matches, func(m match) ([]byte, error) { return l.compact(ctx, latest, m) })
+	})
+	return newest, cmp.Or(err, unread, stale)
 }
 
 // hint returns where one source says that a name's entries are, among some batches.

@@ -89,7 +89,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 	waited := wait{}
 	for pause := time.Duration(0); ; {
 		latest, err := l.Latest(ctx)
-		founded := latest == nil && time.Since(l.policy.Close(0)) < 0 && l.readsOpen(&w, nil) // so no window is due
+		founded := latest == nil && l.readsOpen(&w, nil) // so no window is due
 		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow && !founded {
 			return err
 		}
