@@ -86,9 +86,6 @@ func (p *Prober) lookUp(ctx context.Context, s *Step, r *Result) (failure *chall
 		r.DNSSEC = session.Secure()
 		session.Close()
 	}()
-	if s.CAAOnly {
-		return p.checkCAA(session, s, r)
-	}
 	byDNS := s.Method == request.DNS01
 	if byDNS {
 		session.Ask(challenge.TXTLabel+host, dns.TypeTXT)

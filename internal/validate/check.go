@@ -2,7 +2,6 @@ package validate
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
@@ -29,7 +28,6 @@ type check struct {
 
 	leads *convoy
 	turn  *schedule.Turn // while a checker has its step
-	hurry *time.Timer    // queues other names if this one is slow
 }
 
 func (c *check) name() string { return c.order.names[c.index] }
@@ -40,7 +38,7 @@ func (c *check) Priority() schedule.Priority {
 		return schedule.Unwanted
 	}
 	priority := schedule.Priority(c.order.need())
-	if c.silences > 1 && !c.order.isPromising() {
+	if c.silences > 1 {
 		return max(priority, schedule.Spare)
 	}
 	return priority
@@ -54,7 +52,7 @@ func (c *check) Drop() {
 
 // enqueue puts the check in the pool for its next step.
 func (c *check) enqueue() {
-	o, v := c.order, c.order.v
+	v := c.order.v
 	if c.addresses != nil {
 		if host := v.hostKey(c.addresses); !c.follows(host) {
 			c.enqueueVisit(host)
@@ -63,11 +61,11 @@ func (c *check) enqueue() {
 	}
 	// Name servers fail for many names at once, and a lookup takes no socket. So its
 	// first retry does not queue with the names that are silent for good.
-	c.tier(c.silences > 1 && !o.isPromising()).lookups.Add(c, c.ticket(v.domainKey(c.name())))
+	c.tier(c.silences > 1).lookups.Add(c, c.ticket(v.domainKey(c.name())))
 }
 
 func (c *check) enqueueVisit(host uint64) {
-	c.tier(c.unheard && !c.order.isPromising()).visits.Add(c, c.ticket(host))
+	c.tier(c.unheard).visits.Add(c, c.ticket(host))
 }
 
 func (c *check) tier(patient bool) tier {
@@ -77,22 +75,20 @@ func (c *check) tier(patient bool) tier {
 	return c.order.v.prompt
 }
 
+// retrying is the group of all doors' jobs that have only failed so far. Nearly all are junk,
+// so together they get one door's share of the turns, which no load takes away.
+const retrying = 0
+
+// ticket has doors take turns before accounts do, since a lying door can make up accounts without end.
 func (c *check) ticket(target uint64) schedule.Ticket {
 	o := c.order
-	ticket := schedule.Ticket{Target: target, Account: o.turns, Cohort: o.cohort, Weight: 1}
+	ticket := schedule.Ticket{Target: target, Group: uint8(o.door), Account: o.turns, Weight: 1}
 	switch {
-	case o.isChallenge(): // Doors take turns, whichever batch was open when they asked.
-		ticket.Cohort, ticket.Rolling = cohort(o.v.policy.OpenBatch(time.Now().Add(-o.v.challengesLead())), live), true
-	case c.failures > 0 && o.isPromising():
-	case c.failures > 0:
-		ticket.Cohort = cohort(o.chance, again)
-	case c.index > 0:
-		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
+	case o.isChallenge():
+	case c.failures > 0 && o.queued.Load() == 1: // No name of it has passed.
+		ticket.Group, ticket.Account = retrying, uint64(o.door)
 	case o.queued.Load() == 1:
 		ticket.Weight = uint8(len(o.names))
-	}
-	if !o.isChallenge() && !o.isPromising() {
-		ticket.Fallback = cohort(o.chance, again)
 	}
 	return ticket
 }
@@ -101,12 +97,12 @@ func (c *check) ticket(target uint64) schedule.Ticket {
 func (c *check) Start(turn *schedule.Turn) {
 	o, several := c.order, len(c.order.names) > 1
 	step := &Step{
-		Timeout: o.timeout, Name: c.name(), Method: o.methodOf(c.index), Order: o.hash, Thumbprint: o.thumbprint, Attempt: int(c.failures),
+		Timeout: o.timeout, Name: c.name(), Method: o.method, Order: o.hash, Thumbprint: o.thumbprint, Attempt: int(c.failures),
 	}
 	if c.addresses != nil {
 		step.Kind, step.Addresses = Visit, c.addresses
 	} else {
-		step.Account, step.CAAOnly, step.NoCAA = o.account, o.caaOnly, o.revokes
+		step.Account, step.NoCAA = o.account, o.revokes
 		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.freshCAA
 	}
 	c.turn = turn
@@ -116,11 +112,8 @@ func (c *check) Start(turn *schedule.Turn) {
 // Begun implements Caller.
 func (c *check) Begun() {
 	c.turn.Begin()
-	if o := c.order; c.addresses != nil {
+	if c.addresses != nil {
 		c.start()
-		if o.pressed() {
-			c.hurry = time.AfterFunc(o.v.linger(), o.hurry)
-		}
 	}
 }
 
@@ -135,10 +128,7 @@ func (c *check) start() {
 // Done implements Caller.
 func (c *check) Done(r *Result) {
 	turn := c.turn
-	if c.turn = nil; c.hurry != nil {
-		c.hurry.Stop()
-		c.hurry = nil
-	}
+	c.turn = nil
 	c.disband(r)
 	turn.End(c.proceed(r))
 }

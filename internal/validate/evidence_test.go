@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
-	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -27,13 +26,6 @@ func yeses() map[string]func(*world, *Validator, *request.Request) verdicts {
 		"a challenge": func(w *world, v *Validator, r *request.Request) verdicts { return w.submitChallenge(v, r, patience) },
 		"an order": byJob(func(v *Validator, job Job, r *request.Request) {
 			v.Vouch(job, r.OrderID(v.policy), time.Now().Unix())
-		}),
-		"a job's CAA": byJob(func(v *Validator, job Job, _ *request.Request) {
-			job.CAAOnly = true
-			v.Submit(job)
-		}),
-		"an order's CAA": byJob(func(v *Validator, job Job, r *request.Request) {
-			v.RecheckCAA(job, r.OrderID(v.policy), []request.Method{request.HTTP01})
 		}),
 	}
 }
@@ -65,22 +57,6 @@ func TestNoYesWithoutEvidence(t *testing.T) {
 			if size, _ := v.observations.Usage(); size == 0 {
 				w.Error("nothing was written")
 			}
-		})
-	}
-}
-
-func TestRecheckingCAA(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"a job's CAA", "an order's CAA"} {
-		run(t, name, func(w *world) {
-			v, _ := w.start()
-			w.zone(`a.test. CAA 0 issue "lantern.test; validationmethods=http-01"`, `c.test. CAA 0 issue "other.test"`)
-			r := w.request(request.HTTP01, "a.test") // it has no site any more
-			w.expect(yeses()[name](w, v, r), outcome{})
-			if found, err := observe.ForRequest(w.dir, r.ID(w.policy)); err != nil || len(found) != 1 || !found[0].CAAOnly {
-				w.Errorf("found %+v, %v", found, err)
-			}
-			w.expect(yeses()[name](w, v, w.request(request.HTTP01, "b.test", "c.test")), outcome{problem: request.CAA, name: 1})
 		})
 	}
 }

@@ -4,27 +4,24 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"hash/maphash"
-	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A Need says how much a verdict is still wanted.
+// A Need says whether a verdict is still wanted.
 type Need int32
 
-// The needs, greatest first.
+// The needs.
 const (
 	Urgent   = Need(schedule.Urgent)   // it can change the outcome
-	Spare    = Need(schedule.Spare)    // worth having, when nothing urgent waits
 	Unwanted = Need(schedule.Unwanted) // the job is dropped, with no further verdict
 )
 
-// A Job asks for a verdict on a request whose proof has been verified.
+// A Job asks for a verdict on a request. No verdict depends on its proof.
 type Job struct {
 	ID      request.ID
 	Request *request.Request
@@ -32,17 +29,6 @@ type Job struct {
 	Account string
 	// Door is the front door that asks.
 	Door int
-	// Batch is the batch that took the request. Earlier batches' jobs go first,
-	// since they are nearer their last chance.
-	Batch uint64
-	// Reserve puts the job behind the others of its batch.
-	Reserve bool
-	// Promising, if set, reports whether another operator has passed it. It is then worth
-	// checking all of its names at once, and again after silence, ahead of jobs that may be junk.
-	Promising func() bool
-	// CAAOnly renews a yes that this operator has given. The challenge is not
-	// tried again, since its response has come down.
-	CAAOnly bool
 	// Need is asked often and under locks, so it should be an atomic load.
 	Need func() Need
 	// Started, if set, is called for a name when its first visit begins, or its first
@@ -76,43 +62,18 @@ type Challenge struct {
 	Done func(request.Verdict)
 }
 
-// A stage orders the work of one batch.
-type stage uint32
-
-const (
-	live    stage = iota // a challenge, for which a client is waiting
-	begun                // a job of which a name has passed, here or elsewhere
-	fresh                // a job's first name
-	reserve              // a job that other operators take first
-	again                // a name that has failed, of a job that nobody has passed
-	stages
-)
-
-// cohort puts a batch's work in order, and before the next batch's.
-func cohort(batch uint64, s stage) uint32 { return uint32(batch)*uint32(stages) + uint32(s) }
-
-func (j *Job) cohort() uint32 {
-	switch {
-	case j.Reserve:
-		return cohort(j.Batch, reserve)
-	case j.Promising != nil && j.Promising():
-		return cohort(j.Batch, begun)
-	}
-	return cohort(j.Batch, fresh)
-}
-
 // Submit queues a job. It never blocks.
 func (v *Validator) Submit(job Job) {
 	v.counters.pending.Add(1)
 	r := job.Request
-	ticket := schedule.Ticket{Account: maphash.Bytes(v.seed, r.Account), Cohort: job.cohort(), Weight: uint8(len(r.Names))}
+	ticket := schedule.Ticket{Group: uint8(job.Door), Account: maphash.Bytes(v.seed, r.Account), Weight: uint8(len(r.Names))}
 	if len(r.Names) > 0 {
 		ticket.Target = v.domainKey(r.Names[0])
 	}
 	v.prompt.lookups.Add(&arrival{v, job}, ticket)
 }
 
-// An arrival is a job that has not had its first turn. Millions may be waiting,
+// An arrival is a job that has not had its first turn. Many may be waiting,
 // so it holds nothing that can be worked out later.
 type arrival struct {
 	v   *Validator
@@ -131,11 +92,7 @@ func (a *arrival) Start(turn *schedule.Turn) {
 		turn.End(schedule.NoSignal)
 		return
 	}
-	first := o.begin()
-	if o.isPromising() {
-		o.queueOthers()
-	}
-	first.Start(turn)
+	o.begin().Start(turn)
 }
 
 // open returns the job's order, or nil if it has refused it.
@@ -153,8 +110,8 @@ func (a *arrival) open() *order {
 func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	r := job.Request
 	o := &order{
-		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, promising: job.Promising, caaOnly: job.CAAOnly, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
-		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
+		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
+		turns: maphash.Bytes(v.seed, r.Account), door: job.Door,
 		timeout: v.config.Timeout.Duration, need: job.Need, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)
@@ -171,14 +128,11 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 }
 
 // SubmitChallenge queues a challenge. It never blocks, and does not call Done itself.
-//
-// It goes before all jobs but those that are running out of time, which a flood of
-// challenges would otherwise keep from their promised verdicts.
 func (v *Validator) SubmitChallenge(c Challenge) {
 	v.counters.pending.Add(1)
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
-		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: v.turnsOf(&c), revokes: c.NoCAA,
+		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint), door: c.Door, revokes: c.NoCAA,
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}
@@ -193,47 +147,17 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	o.begin().enqueue()
 }
 
-// turnsOf returns the key by which a challenge takes turns in the pools. A lying door can
-// make up accounts without end, so each door's share a few keys.
-func (v *Validator) turnsOf(c *Challenge) uint64 {
-	const perDoor = 8
-	return uint64(c.Door)*perDoor + maphash.String(v.seed, c.Thumbprint)%perDoor
-}
-
-// challengesLead is for how long after a close challenges still go before that batch's jobs.
-// It leaves those fifteen times what they should need, which is half of an hourly period.
-func (v *Validator) challengesLead() time.Duration {
-	return max(0, v.policy.Period-15*line.HoldSpan(v.policy.Period))
-}
-
 // Vouch gives the verdict on a finalized ACME order whose challenges this operator
 // has passed, the oldest of them with a CAA check at the given Unix time. Its
 // evidence ties the request and its key to those challenges. It never blocks.
 func (v *Validator) Vouch(job Job, of mtc.Hash, checked int64) {
-	if o := v.finalized(&job, of); o != nil {
-		o.began = time.Unix(checked, 0)
-		o.approve()
-	}
-}
-
-// RecheckCAA is like Vouch, but checks CAA afresh. It takes the method by which each
-// name was passed; where that is zero, a record that lists methods forbids.
-func (v *Validator) RecheckCAA(job Job, of mtc.Hash, methods []request.Method) {
-	job.CAAOnly = true
-	if o := v.finalized(&job, of); o != nil {
-		o.methods = slices.Clone(methods)
-		o.begin().enqueue()
-	}
-}
-
-// finalized returns an order that has the link as its first evidence, or nil if it has refused it.
-func (v *Validator) finalized(job *Job, of mtc.Hash) *order {
 	v.counters.pending.Add(1)
-	o, verdict := v.orderOf(job)
+	o, verdict := v.orderOf(&job)
 	if !verdict.Yes() {
 		o.refuse(verdict)
-		return nil
+		return
 	}
 	o.link = &observe.Observation{Request: o.id, Order: of, Time: observationTime(), Account: o.account, Key: o.key}
-	return o
+	o.began = time.Unix(checked, 0)
+	o.approve()
 }

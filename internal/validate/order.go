@@ -29,23 +29,19 @@ type order struct {
 	hash       mtc.Hash   // from which tokens derive
 	key        mtc.Hash   // zero for a challenge
 	batch      uint64     // in which it was made
-	chance     uint64     // a job's first
 	names      []string
 	thumbprint string // of the account's key
 	account    string // what ends the account's URL
 	turns      uint64 // the account's key in the pools
-	cohort     uint32
+	door       int
 	timeout    time.Duration // of each step
 	deadline   time.Time     // zero for a job
 	need       func() Need
 	started    func()
 	done       func(request.Verdict)
 	method     request.Method
-	promising  func() bool
-	caaOnly    bool
 	revokes    bool                 // CAA has no say
-	methods    []request.Method     // by name, of a finalized ACME order
-	link       *observe.Observation // likewise: what ties it to its challenges
+	link       *observe.Observation // of a finalized ACME order: what ties it to its challenges
 	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
 	again      atomic.Bool  // its names are being checked a second time
@@ -61,8 +57,6 @@ type order struct {
 
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
 
-func (o *order) isPromising() bool { return o.promising != nil && o.promising() }
-
 // start says that one of its names has begun.
 func (o *order) start() {
 	o.v.counters.started.Add(1)
@@ -76,13 +70,6 @@ func (o *order) hasTime(wait time.Duration) bool {
 	return !o.isChallenge() || time.Until(o.deadline) > wait+o.v.linger()
 }
 
-func (o *order) methodOf(index uint8) request.Method {
-	if int(index) < len(o.methods) {
-		return o.methods[index]
-	}
-	return o.method
-}
-
 // begin returns the check of the first name.
 func (o *order) begin() *check {
 	o.mu.Lock()
@@ -94,24 +81,12 @@ func (o *order) begin() *check {
 }
 
 // queueOthers queues the names after the first, unless that has been done.
-func (o *order) queueOthers() { o.queueUpTo(len(o.names)) }
-
-// hurry queues some names that cannot wait for a slow first one. They may all be silent,
-// and must then leave most of their host's connections to its other tenants.
-func (o *order) hurry() { o.queueUpTo(min(len(o.names), max(2, o.v.Sockets()/16))) }
-
-func (o *order) queueUpTo(count int) {
-	for i := o.queued.Load(); int(i) < count; i = o.queued.Load() {
+func (o *order) queueOthers() {
+	for i := o.queued.Load(); int(i) < len(o.names); i = o.queued.Load() {
 		if o.queued.CompareAndSwap(i, i+1) {
 			(&check{order: o, index: uint8(i)}).enqueue()
 		}
 	}
-}
-
-// pressed reports whether the other names could not all have their time, were they
-// to wait until a slow first name has had its own.
-func (o *order) pressed() bool {
-	return len(o.names) > 1 && o.queued.Load() == 1 && time.Until(o.v.policy.Close(o.chance+1)) < 3*o.timeout
 }
 
 // passed takes a name's success. After the last, the yes waits for its evidence.
@@ -154,7 +129,7 @@ func (o *order) Evidence() (batch uint64, seen []*observe.Observation) {
 // Kept implements observe.Yes. It is the only way to a yes.
 func (o *order) Kept() { o.settle(request.Verdict{Checked: o.began.Unix()}) }
 
-// warn takes a passing no. A job hears of the first only, since each costs room in a lane.
+// warn takes a passing no. A job hears of the first only.
 func (o *order) warn(verdict request.Verdict) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -217,7 +192,7 @@ func (o *order) expireAtDeadline() {
 // observation begins one of a name.
 func (o *order) observation(index uint8) *observe.Observation {
 	seen := &observe.Observation{
-		Request: o.id, Name: o.names[index], Method: o.methodOf(index).String(), Time: observationTime(), CAAOnly: o.caaOnly,
+		Request: o.id, Name: o.names[index], Method: o.method.String(), Time: observationTime(),
 	}
 	if o.isChallenge() {
 		seen.Order = o.hash

@@ -58,8 +58,6 @@ func TestWeakKeysAreRefused(t *testing.T) {
 			verdicts := make(verdicts, 1)
 			v.Vouch(w.job(r, verdicts), r.OrderID(w.policy), 1)
 			w.expect(verdicts, refused)
-			v.RecheckCAA(w.job(r, verdicts), r.OrderID(w.policy), nil)
-			w.expect(verdicts, refused)
 		}
 		r := w.honestSites("a.test")
 		r.Key = spki
@@ -76,22 +74,6 @@ func largePrime() *big.Int {
 		prime.Add(prime, big.NewInt(2))
 	}
 	return prime
-}
-
-// The yeses of others, who may be liars, spare a key nothing.
-func TestAPrimeModulusIsRefusedWhateverOthersSay(t *testing.T) {
-	w := newWorld(t)
-	r := w.honestSites("a.test")
-	var err error
-	r.Key, err = x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: largePrime(), E: 65537})
-	w.must(err)
-	v, stop := w.start()
-	defer stop()
-	verdicts := make(verdicts, 1)
-	job := w.job(r, verdicts)
-	job.Promising = func() bool { return true }
-	v.Submit(job)
-	w.expect(verdicts, outcome{problem: request.BadPublicKey, detail: "a prime"})
 }
 
 func TestJunkCostsNoSlowTest(t *testing.T) {

@@ -60,8 +60,7 @@ type Step struct {
 	Attempt    int            `cbor:"8,keyasint,omitempty"` // retries move on to a host's other addresses
 	Addresses  []netip.Addr   `cbor:"9,keyasint,omitempty"`
 
-	CAAOnly bool `cbor:"10,keyasint,omitempty"`
-	NoCAA   bool `cbor:"11,keyasint,omitempty"`
+	NoCAA bool `cbor:"11,keyasint,omitempty"`
 	// First marks the first of several names. One that Follows it may use its CAA answers.
 	First   bool `cbor:"12,keyasint,omitempty"`
 	Follows bool `cbor:"13,keyasint,omitempty"`

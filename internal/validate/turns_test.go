@@ -18,7 +18,7 @@ import (
 )
 
 // oneHost is a Checker that finds every name at one address. There, names
-// under silent.test never answer, and those under slow.test only just in time.
+// under silent.test never answer, and those under slow.test only just in time. Those under shaky.test fail once.
 type oneHost struct{}
 
 func (oneHost) Room() Room { return Room{Sockets: 100, Ahead: 64} }
@@ -30,6 +30,8 @@ func (oneHost) Take(s *Step, caller Caller) {
 		r.Addresses = []netip.Addr{netip.MustParseAddr(siteAddress)}
 	case strings.HasSuffix(s.Name, ".silent.test"):
 		r.Failure, took = &challenge.Failure{Problem: request.Connection, Cause: challenge.Silent}, s.Timeout
+	case strings.HasSuffix(s.Name, ".shaky.test") && s.Attempt == 0:
+		r.Failure = &challenge.Failure{Problem: request.Connection, Cause: challenge.Passing}
 	case strings.HasSuffix(s.Name, ".slow.test"):
 		took = s.Timeout * 9 / 10
 	}
@@ -39,9 +41,8 @@ func (oneHost) Take(s *Step, caller Caller) {
 	}()
 }
 
-// lateInABatch runs a test in a bubble, with a validator whose jobs have
-// under three time-outs left. submit queues one with so many names under a domain.
-func lateInABatch(t *testing.T, test func(w *world, v *Validator, submit func(domain string, names int, reserve bool) verdicts)) {
+// atOneHost runs a test in a bubble. submit queues a job of a door's, with so many names under a domain.
+func atOneHost(t *testing.T, test func(w *world, v *Validator, submit func(domain string, names, door int) verdicts)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: 10 * time.Second}, 7)
 		w := &world{TB: t, policy: p}
@@ -53,15 +54,13 @@ func lateInABatch(t *testing.T, test func(w *world, v *Validator, submit func(do
 		running.Go(func() { _ = v.Run(ctx) })
 		defer running.Wait()
 		defer cancel()
-		batch := p.OpenBatch(time.Now()) + 1
-		time.Sleep(time.Until(p.Close(batch)) - 3*time.Second)
-		test(w, v, func(domain string, count int, reserve bool) verdicts {
+		test(w, v, func(domain string, count, door int) verdicts {
 			names, c := make([]string, count), make(verdicts, 8)
 			for i := range names {
 				names[i] = fmt.Sprintf("n%d.%s", i, domain)
 			}
 			job := w.job(w.request(request.HTTP01, names...), c)
-			job.Batch, job.Reserve = batch, reserve
+			job.Door = door
 			v.Submit(job)
 			return c
 		})
@@ -69,14 +68,14 @@ func lateInABatch(t *testing.T, test func(w *world, v *Validator, submit func(do
 }
 
 func TestSilentRequestOfManyNamesDoesNotKeepItsHostFromOthers(t *testing.T) {
-	lateInABatch(t, func(w *world, v *Validator, submit func(string, int, bool) verdicts) {
-		submit("silent.test", 100, false)
+	atOneHost(t, func(w *world, v *Validator, submit func(string, int, int) verdicts) {
+		submit("silent.test", 100, 1)
 		time.Sleep(2 * time.Second)
 		if started := int(v.Stats().Started); started > v.Sockets()/16 {
 			w.Errorf("%d of its names have begun", started)
 		}
 		began := time.Now()
-		for _, job := range []verdicts{submit("a.test", 2, false), submit("b.test", 2, true)} {
+		for _, job := range []verdicts{submit("a.test", 2, 1), submit("b.test", 2, 2)} {
 			w.expect(job, outcome{})
 		}
 		if took := time.Since(began); took > 2*time.Second {
@@ -85,12 +84,39 @@ func TestSilentRequestOfManyNamesDoesNotKeepItsHostFromOthers(t *testing.T) {
 	})
 }
 
-func TestSlowRequestNearItsEndHasItsNamesCheckedTogether(t *testing.T) {
-	lateInABatch(t, func(w *world, _ *Validator, submit func(string, int, bool) verdicts) {
+func TestASlowRequestTakesTwoTimeOutsHoweverManyItsNames(t *testing.T) {
+	atOneHost(t, func(w *world, v *Validator, submit func(string, int, int) verdicts) {
 		began := time.Now()
-		w.expect(submit("slow.test", 4, false), outcome{})
-		if took := time.Since(began); took > 7*time.Second {
-			w.Errorf("it took %v, so the other names waited for the first", took)
+		w.expect(submit("slow.test", 4, 1), outcome{})
+		if took := time.Since(began); took > 2*v.Timeout() {
+			w.Errorf("it took %v, so the other names waited for each other", took)
+		}
+	})
+}
+
+func TestALyingDoorsJobsDoNotKeepAnothersFromItsTurn(t *testing.T) {
+	atOneHost(t, func(w *world, v *Validator, submit func(string, int, int) verdicts) {
+		for i := range 1000 { // each of another account
+			submit(fmt.Sprintf("r%d.silent.test", i), 1, 7)
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if verdict := <-submit("a.test", 1, 1); !verdict.Yes() || time.Since(began) > v.Timeout() {
+			w.Errorf("got %+v after %v", verdict, time.Since(began))
+		}
+	})
+}
+
+func TestFreshNamesDoNotKeepARetryFromItsTurn(t *testing.T) {
+	atOneHost(t, func(w *world, v *Validator, submit func(string, int, int) verdicts) {
+		job := submit("shaky.test", 1, 1)
+		<-job
+		for i := range 1000 {
+			submit(fmt.Sprintf("r%d.slow.test", i), 1, 1)
+		}
+		began := time.Now()
+		if verdict := <-job; !verdict.Yes() || time.Since(began) > 2*v.Timeout() {
+			w.Errorf("got %+v after %v", verdict, time.Since(began))
 		}
 	})
 }

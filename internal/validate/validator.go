@@ -11,7 +11,7 @@
 //
 // A [Validator] decides what is tried and when, and so has each host's limits. Its
 // [Checker]s take the steps. It does not cope with too much work by hurrying: it says
-// when each name starts ([Job.Started]), so that no more is promised than gets done.
+// when each name starts ([Job.Started]), so that no more is let in than gets done.
 package validate
 
 import (
@@ -139,14 +139,6 @@ func (v *Validator) Run(ctx context.Context) error {
 	stopWriting()
 	writing.Wait()
 	return nil
-}
-
-// Yield starts nothing for d, to leave the CPU to more pressing work. It replaces
-// the last call, so zero ends a pause.
-func (v *Validator) Yield(d time.Duration) {
-	for _, pool := range v.pools() {
-		pool.Hold(d)
-	}
 }
 
 // Sound reports whether the validator's resolver, network and disk may be working. What sites do

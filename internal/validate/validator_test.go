@@ -222,20 +222,6 @@ func TestEachNameStartsOnce(t *testing.T) {
 	}
 }
 
-func TestYield(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	v, _ := w.start()
-	v.Yield(time.Hour)
-	c := w.submit(v, w.honestSites("a.test"), urgent)
-	time.Sleep(50 * time.Millisecond)
-	if s := v.Stats(); s.Attempts+uint64(s.Lookups+s.Connections) > 0 {
-		t.Errorf("worked while yielding: %+v", s)
-	}
-	v.Yield(0)
-	w.expect(c, outcome{})
-}
-
 func (w *world) submitChallenge(v *Validator, r *request.Request, timeout time.Duration) verdicts {
 	c := make(verdicts, 8)
 	v.SubmitChallenge(Challenge{

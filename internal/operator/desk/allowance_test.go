@@ -57,7 +57,7 @@ func TestOneAddressCannotFillTheDiskOrTheLists(t *testing.T) {
 		time.Sleep(o.policy.Period - time.Minute) // when it can have most
 		spend := func(r *request.Request, left ration.Left) int {
 			time.Sleep(o.policy.Period)
-			o.SetLeft(left)
+			o.setLeft(left)
 			return 7 * o.send("here", r, endless)
 		}
 		for _, r := range []*request.Request{sized(91, 0), sized(294, 0), sized(294, 1), sized(2614, 0), sized(91, request.MaxNames-1)} {
@@ -93,7 +93,7 @@ func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
 		"of the batch": {ration.Left{Requests: wholeShare.Requests, Bytes: 1 << 40}, sized(91, 0)},
 	} {
 		inOffice(t, 0, func(o *office) {
-			o.SetLeft(c.left)
+			o.setLeft(c.left)
 			for minute := 0; minute < 60; minute += 5 {
 				for source := range 500 {
 					o.send(fmt.Sprint(source), c.r, endless)
@@ -109,7 +109,7 @@ func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
 
 func TestBothDoorsDrawOnOneAllowance(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
-		o.SetLeft(wholeShare)
+		o.setLeft(wholeShare)
 		claim := ration.Claim{Payer: "here", Cost: ration.Cost{Bytes: ration.Part(wholeShare.Bytes, wholeShare.Bytes, 1, false), Issues: true}}
 		refund, err := o.Charge(claim)
 		if err != nil || o.send("here", sized(91, 0), 1) > 0 {
@@ -133,7 +133,7 @@ func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 		size := revoking("a.test", mtc.Hash{}).Revocation.List.Size()
 		for batch := range 2 * keysRemembered {
 			time.Sleep(o.policy.Period)
-			o.SetLeft(wholeShare)
+			o.setLeft(wholeShare)
 			listed := 0
 			for domain := range 2000 {
 				listed += size * o.send(fmt.Sprint(domain), revoking(fmt.Sprint(domain, ".test"), mtc.Hash{}), endless)
@@ -155,7 +155,7 @@ func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 func TestTheLargestDecisionPassesOnce(t *testing.T) {
 	for _, left := range []ration.Left{wholeShare, {Bytes: -ration.Reserve}} {
 		inOffice(t, 0, func(o *office) {
-			o.SetLeft(left)
+			o.setLeft(left)
 			keys, copies := make([]mtc.Hash, request.MaxListSize/mtc.HashSize-1), 0
 			for i := range keys {
 				binary.BigEndian.PutUint32(keys[i][:], uint32(i))
@@ -180,7 +180,7 @@ func TestTheLargestDecisionPassesOnce(t *testing.T) {
 func TestTheLastBatchsSharesSendNobodyAwayForAnother(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		time.Sleep(o.policy.Period / 2)
-		o.SetLeft(ration.Left{})
+		o.setLeft(ration.Left{})
 		wait := func() time.Duration {
 			_, err := o.Charge(ration.Claim{Payer: "here", Cost: ration.OfChallenge("a.test")})
 			retry, _ := errors.AsType[*api.RetryError](err)
@@ -199,7 +199,7 @@ func TestAllowancesAreRenewedAfterAClockThatWasAhead(t *testing.T) {
 	inOffice(t, 25, func(o *office) {
 		sendAt := func(batch uint64) int {
 			o.mu.Lock()
-			o.now = func() time.Time { return o.policy.Opening(batch) }
+			o.with.Now = func() time.Time { return o.policy.Opening(batch) }
 			o.mu.Unlock()
 			return o.send("source", sized(91, 0), 20)
 		}

@@ -179,7 +179,7 @@ func (d *Desk) seat(s seat, logged *api.Status) {
 		s.advance(done)
 	case logged != nil:
 		s.hasNews()
-		d.open(e.ID, e.Request, &admitted{ticket: e.Ticket, seats: seats{s}})
+		d.open(e.ID, e.Request, &admitted{ticket: e.Ticket, owner: e.Owner, seats: seats{s}})
 	case s.inside:
 		d.open(e.ID, e.Request, &admitted{seats: seats{s}})
 	default:
@@ -226,7 +226,7 @@ func (d *Desk) queue(s seat) {
 // admit has a request checked, if its source's allowance covers it, and reports whether it has. It needs a step.
 func (d *Desk) admit(p *place) bool {
 	w := &p.Value
-	a := &admitted{ticket: p.Ticket, source: p.Source, seats: w.seats}
+	a := &admitted{ticket: p.Ticket, owner: p.Owner, seats: w.seats}
 	w.seats = nil
 	claim, count := d.claimOf(p.Owner, w.request)
 	if err := d.checkAllowance(claim, count); err != nil {

@@ -11,8 +11,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate"
 )
 
-func (o *office) roomForChallenges(queued bool) line.ByDoor {
-	room, _ := o.Load(line.Validator{Sound: true, Queued: queued, Sockets: 1000})
+func (o *office) roomForChallenges(queued bool) (room line.ByDoor) {
+	for door, load := range o.load(queued, 1000) {
+		room[door] = load.Room
+	}
 	return room
 }
 
@@ -36,7 +38,7 @@ func TestNamesThatWaitForTheirOwnSitesTakeNoRoom(t *testing.T) {
 		if room := o.roomForChallenges(false)[1]; room > 0 {
 			o.t.Errorf("when they have just come there is room for %d", room)
 		}
-		time.Sleep(line.ChallengeSpan(o.policy.Period))
+		time.Sleep(line.Span)
 		if idle, busy := o.roomForChallenges(false)[1], o.roomForChallenges(true)[1]; idle < 400 || busy > 0 {
 			o.t.Errorf("a span later there is room for %d at an idle validator, and %d at one with a queue", idle, busy)
 		}
@@ -50,11 +52,11 @@ func TestLagLeavesAnOrderASecond(t *testing.T) {
 			o.Join(line.Owner{Account: fmt.Sprint(i)}, []string{"a"}, true, func(bool) { turns.Add(1) })
 		}
 		o.Lag(1000)
-		o.allow(0, 8)
+		o.allow(8)
 		for _, want := range []int32{6, 8} { // and then the quorum has no more room
 			for range 50 {
 				time.Sleep(probeEvery / 10)
-				o.allow(0, 0)
+				o.allow(0)
 			}
 			if turns.Load() != want {
 				o.t.Errorf("%d orders have had turns, want %d", turns.Load(), want)
@@ -67,12 +69,12 @@ func TestCallForARestingPlaceIsAnswered(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		o.hostsWait = 3 * time.Minute
 		set(o, &o.queued, "crowded")
-		o.allow(1, 0)
-		o.want(o.call(o.t.Context(), time.Second, entries("crowded")), "[in line]", time.Second)
+		o.allow(1)
+		o.want(o.call(o.t.Context(), time.Second, o.entries("crowded")), "[in line]", time.Second)
 		time.Sleep(50 * time.Second) // late, but within the grace
-		late := o.call(o.t.Context(), 20*time.Second, entries("crowded"))
+		late := o.call(o.t.Context(), 20*time.Second, o.entries("crowded"))
 		time.Sleep(19 * time.Second)
-		o.allow(0, 0)
+		o.allow(0)
 		synctest.Wait()
 		o.want(late, "[in line]", time.Second)
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
 // newsPause is how long a call with news waits for its other requests, once none of them is in line.
@@ -63,7 +64,7 @@ func (c *call) signal() {
 	}
 }
 
-// hold waits for all of a call's answers, but for only a quarter as long once it has news.
+// hold waits for all of a call's answers, but once it has news for only a quarter as long, or a span.
 // Nor does news wait long for a site that is slow.
 func (c *call) hold(ctx context.Context, hold time.Duration, shut <-chan struct{}) {
 	end, some, through := time.After(hold), c.some, c.through
@@ -71,7 +72,7 @@ func (c *call) hold(ctx context.Context, hold time.Duration, shut <-chan struct{
 	for {
 		select {
 		case <-some:
-			delay, some = time.After(max(hold/4, newsPause)), nil
+			delay, some = time.After(max(hold/4, line.Span)), nil
 			continue
 		case <-through:
 			pause, through = time.After(newsPause), nil

@@ -30,7 +30,7 @@ func TestThousandsOfAddressesShutNobodyOut(t *testing.T) {
 		newcomers bool // are let in too
 	}{{2_000, true}, {30_000, false}} {
 		inOffice(t, 0, func(o *office) {
-			o.SetLeft(wholeShare)
+			o.setLeft(wholeShare)
 			o.Note(returning, true)
 			for minute := 0; minute < 60; minute += 20 {
 				if err := o.ask(stranger, usual); err != nil {
@@ -56,7 +56,7 @@ func TestThousandsOfAddressesShutNobodyOut(t *testing.T) {
 
 func TestADoorLetsInNoMoreRevocationsThanAreHeld(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
-		o.SetLeft(wholeShare)
+		o.setLeft(wholeShare)
 		r, listed := revoking("evil.test"), 0
 		for source := range 100 {
 			listed += ration.Of(r).Entries * o.send(fmt.Sprint(source), r, endless)

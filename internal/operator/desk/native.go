@@ -28,7 +28,8 @@ const (
 // An admitted is what a desk keeps with a request that the machine has open.
 type admitted struct {
 	ticket       line.Ticket
-	source       string
+	owner        line.Owner
+	failed       bool   // its owner's record has that
 	refund       func() // may be nil
 	acknowledged bool
 	seats        seats
@@ -84,6 +85,7 @@ func (d *Desk) takeNews() {
 	for _, n := range d.machine.News() {
 		switch a := d.cases[n.ID]; n.Event {
 		case native.Failing:
+			d.noteFailure(a)
 			for _, s := range a.seats {
 				s.hasNews()
 			}
@@ -121,7 +123,10 @@ func (d *Desk) end(a *admitted, n native.News) {
 	if n.Event == native.Abandoned && a.refund != nil {
 		a.refund()
 	}
-	if a.seats.end(nil); n.Event == native.Rejected && !d.rejecting {
+	if a.seats.end(nil); n.Event != native.Rejected {
+		return
+	}
+	if d.noteFailure(a); !d.rejecting {
 		d.rejecting = true
 		time.AfterFunc(rejectionPause, func() {
 			d.mu.Lock()
@@ -221,9 +226,7 @@ func (d *Desk) job(c *native.Check) validate.Job {
 		Done: func(v request.Verdict) {
 			account, _ := request.Thumbprint(c.Request.Account) // The operators' revocation has none.
 			d.step(func() {
-				if w.trying > 0 || v.Yes() {
-					d.note(c, account, v)
-				}
+				d.note(c, account, v)
 				d.checks.end(w)
 				d.machine.Checked(c, v)
 			})
@@ -236,10 +239,19 @@ func (d *Desk) job(c *native.Check) validate.Job {
 func (d *Desk) note(c *native.Check, account string, v request.Verdict) {
 	switch a := d.cases[c.ID]; {
 	case v.Problem == request.ServerInternal, c.Request.Revocation != nil && v.Yes():
-	case a != nil:
-		d.record.Note(line.Owner{Source: a.source, Account: account}, v.Yes())
+	case v.Yes() && a != nil:
+		d.record.Note(a.owner, true)
 	case v.Yes():
 		d.record.Note(line.Owner{Account: account}, true)
+	case a != nil:
+		d.noteFailure(a)
+	}
+}
+
+func (d *Desk) noteFailure(a *admitted) {
+	if !a.failed {
+		a.failed = true
+		d.record.Note(a.owner, false)
 	}
 }
 

@@ -7,14 +7,13 @@ import (
 
 // A gate stands before one target, and lets through what its window and its throttle allow.
 type gate struct {
-	target    uint64
-	running   int            // tasks in flight
-	working   int            // those of them that are not lingering
-	lingering map[uint16]int // the others, by account
-	window    window
-	waiting   queue
-	listed    bool // among the pool's ready gates
-	watched   bool // likewise, its watched ones
+	target  uint64
+	running int // tasks in flight
+	working int // those of them that are not lingering
+	window  window
+	waiting queue
+	listed  bool // among the pool's ready gates
+	watched bool // likewise, its watched ones
 
 	// A watched gate is measured in rounds.
 	began, ticked  time.Time
@@ -146,7 +145,7 @@ func (p *Pool) endRound(g *gate, now time.Time) {
 	}
 	g.began, g.taken, g.refused = now, 0, 0
 	switch {
-	case g.waiting.choose().spare() || p.isOpen(g): // the queue, if any, is not the target's doing
+	case g.waiting.choose() != Urgent || p.isOpen(g): // the queue, if any, is not the target's doing
 		g.limit = g.throttle.rate
 	case g.limit == 0:
 		g.limit = max(minRate, taken)

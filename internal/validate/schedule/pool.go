@@ -16,16 +16,17 @@ type Pool struct {
 	wake    signal
 	crowded atomic.Bool // some gate has a limit
 
-	mu        sync.Mutex
-	size      Size
-	arrivals  queue
-	gates     map[uint64]*gate
-	ready     []*gate // those with room and a queue, which take turns
-	watched   []*gate // those that have had a queue or a refusal, and are measured
-	running   int     // turns that have not ended
-	ahead     int     // those of them that have not begun
-	young     []*Turn // oldest first: those that may yet linger
-	heldUntil time.Time
+	mu       sync.Mutex
+	size     Size
+	arrivals queue
+	gates    map[uint64]*gate
+	ready    []*gate // those with room and a queue, which take turns
+	watched  []*gate // those that have had a queue or a refusal, and are measured
+	running  int     // turns that have not ended
+	ahead    int     // those of them that have not begun
+	young    []*Turn // oldest first: those that may yet linger
+
+	arrivalNext bool // and not a task at a gate
 }
 
 // A Turn is a task's time in a slot. The task must begin it, and then end it.
@@ -34,7 +35,6 @@ type Turn struct {
 	task      Task
 	gate      *gate // nil once it has ended
 	began     time.Time
-	account   uint16
 	lingering bool
 }
 
@@ -58,7 +58,7 @@ func (p *Pool) Run(ctx context.Context) {
 			p.tick(now)
 			ticked = now
 		}
-		for turns = turns[:0]; p.mayStart() && !now.Before(p.heldUntil); {
+		for turns = turns[:0]; p.mayStart(); {
 			if it, g := p.next(); it != nil {
 				turns = append(turns, p.enter(it, g))
 			}
@@ -90,17 +90,12 @@ func startAll(turns []*Turn) {
 
 // Add queues a task.
 func (p *Pool) Add(task Task, t Ticket) {
-	it := &item{task: task, target: t.Target, cohort: t.Cohort, fallback: t.Fallback, account: uint16(t.Account % accountBuckets), weight: t.Weight, rolling: t.Rolling}
+	it := &item{task: task, target: t.Target, group: t.Group, account: uint16(t.Account % accountBuckets), weight: t.Weight}
 	p.update(func() { p.arrivals.push(it) })
 }
 
 // Resize says how much can be done at once. Turns beyond a smaller size run on.
 func (p *Pool) Resize(s Size) { p.update(func() { p.size = s }) }
-
-// Hold starts nothing for d. It replaces the last hold, so zero ends one.
-func (p *Pool) Hold(d time.Duration) {
-	p.update(func() { p.heldUntil = time.Now().Add(d) })
-}
 
 // State is what a pool is doing.
 type State struct {
@@ -135,27 +130,29 @@ func (p *Pool) mayStart() bool {
 	return p.hasWork() && p.running < p.size.Slots && p.ahead < p.size.Ahead
 }
 
-// next returns a task whose gate has room, or nil. Those at a gate have had their
-// turn, so they go before arrivals, but not before more pressing ones.
+// next returns a task whose gate has room, or nil. Those at gates alternate with
+// arrivals, so that no backlog at a few targets keeps the rest from their turns.
 func (p *Pool) next() (*item, *gate) {
 	for p.hasWork() {
 		arrival := p.arrivals.choose()
 		if g := p.nextGate(); g != nil {
-			switch waiting := g.choose(&p.limits); {
-			case waiting == noRank, waiting.spare() && g.throttle.pushed:
+			switch waiting := g.waiting.choose(); {
+			case waiting == none, waiting == Spare && g.throttle.pushed:
 				// Other operators' urgent tasks need what such a target will take.
-			case waiting <= arrival:
+			case waiting < arrival, waiting == arrival && !p.arrivalNext:
+				p.arrivalNext = true
 				return g.waiting.pop(), g
 			default:
 				p.enlist(g)
 			}
 		}
-		if arrival == noRank {
+		if arrival == none {
 			continue
 		}
 		it := p.arrivals.pop()
 		g := p.gate(it.target)
 		if p.isOpen(g) && g.waiting.empty() && !g.throttle.pushed {
+			p.arrivalNext = false
 			return it, g
 		}
 		g.waiting.push(it)
@@ -170,7 +167,7 @@ func (p *Pool) enter(it *item, g *gate) *Turn {
 	p.ahead++
 	g.enter()
 	p.enlist(g)
-	return &Turn{pool: p, task: it.task, gate: g, account: it.account}
+	return &Turn{pool: p, task: it.task, gate: g}
 }
 
 // Begin says that the exchange with the target is under way.
@@ -188,9 +185,6 @@ func (t *Turn) End(signal Signal) {
 	p.update(func() {
 		t.gate = nil
 		p.running--
-		if t.lingering {
-			g.countLingering(t.account, -1)
-		}
 		signal = p.interpret(g, signal)
 		g.leave(signal, time.Since(t.began), t.lingering, &p.limits)
 		switch {
@@ -209,7 +203,6 @@ func (p *Pool) tick(now time.Time) {
 		if t := p.young[0]; t.gate != nil {
 			t.lingering = true
 			t.gate.linger(&p.limits)
-			t.gate.countLingering(t.account, 1)
 			p.enlist(t.gate)
 		}
 	}

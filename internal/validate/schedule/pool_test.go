@@ -22,7 +22,7 @@ const (
 type load struct {
 	takes    time.Duration
 	signal   Signal
-	cohort   uint32
+	group    uint8
 	priority atomic.Int32
 
 	mu                           sync.Mutex
@@ -95,8 +95,15 @@ func withLimits(t *testing.T, limits Limits, test func(t *testing.T, p *Pool)) {
 // add queues n tasks of one account, spread over some targets from first on.
 func add(p *Pool, l *load, n int, first, targets, account uint64) {
 	for i := range uint64(n) {
-		p.Add(l, Ticket{Target: first + i%targets, Account: account, Cohort: l.cohort, Weight: 1})
+		p.Add(l, Ticket{Target: first + i%targets, Account: account, Group: l.group, Weight: 1})
 	}
+}
+
+// hold has a pool start nothing for a time.
+func hold(p *Pool, d time.Duration) {
+	size := p.size
+	p.Resize(Size{})
+	time.AfterFunc(d, func() { p.Resize(size) })
 }
 
 func TestTargetEarnsItsBound(t *testing.T) {
@@ -194,10 +201,10 @@ func TestWindowStopsGrowingWhenAnswersSlowDown(t *testing.T) {
 	})
 }
 
-func TestEarlierCohortGetsTheNextSlotOfAFullPool(t *testing.T) {
+func TestAnotherGroupGetsTheNextSlotsOfAFullPool(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		bad, pressing := silent(), answering()
-		bad.cohort = 1
+		bad.group = 1
 		add(p, bad, 10_000, 0, 10_000, 0)
 		time.Sleep(time.Second)
 		add(p, pressing, 20, 0, 20, 0)
@@ -211,7 +218,7 @@ func TestEarlierCohortGetsTheNextSlotOfAFullPool(t *testing.T) {
 func TestPriorities(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		spare, unwanted, urgent := answering(), answering(), answering()
-		p.Hold(time.Second)
+		hold(p, time.Second)
 		add(p, spare, 400, 0, 400, 0)
 		add(p, unwanted, 400, 400, 400, 0)
 		add(p, urgent, 400, 800, 400, 0)
@@ -268,9 +275,8 @@ func TestPromotedTaskIsSeenBehindEarlierSpareOnes(t *testing.T) {
 		spare, promoted, flood := answering(), answering(), answering()
 		spare.priority.Store(int32(Spare))
 		promoted.priority.Store(int32(Spare))
-		p.Hold(roundTrip)
+		hold(p, roundTrip)
 		add(p, spare, 1000, 0, 1000, 0)
-		promoted.cohort, flood.cohort = 1, 1
 		add(p, promoted, 1, 0, 1, 0)
 		add(p, flood, 40_000, 0, 40_000, 1)
 		promoted.expectDone(t, time.Second, 0)
@@ -279,15 +285,15 @@ func TestPromotedTaskIsSeenBehindEarlierSpareOnes(t *testing.T) {
 	})
 }
 
-func TestQueuesAtTargetsYieldToMorePressingTasks(t *testing.T) {
-	for _, backlog := range []string{"spare", "later"} {
+func TestQueuesAtTargetsLeaveTurnsToArrivals(t *testing.T) {
+	for _, backlog := range []string{"spare", "urgent"} {
 		t.Run(backlog, func(t *testing.T) {
 			withPool(t, func(t *testing.T, p *Pool) {
 				queued, pressing := answering(), answering()
 				if backlog == "spare" {
 					queued.priority.Store(int32(Spare))
 				} else {
-					queued.cohort = 1
+					queued.group = 1
 				}
 				add(p, queued, 40_000, 0, 4, 0) // four targets can fill the pool
 				time.Sleep(time.Second)

@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"cmp"
-	"math"
 	"slices"
 )
 
@@ -12,14 +10,12 @@ const accountBuckets = 1 << 12
 
 // An item is a waiting task.
 type item struct {
-	task     Task
-	target   uint64
-	cohort   uint32
-	fallback uint32
-	account  uint16 // its bucket
-	weight   uint8
-	rolling  bool
-	next     *item
+	task    Task
+	target  uint64
+	account uint16 // its bucket
+	weight  uint8
+	group   uint8
+	next    *item
 }
 
 // A list is a first-in, first-out queue.
@@ -47,7 +43,7 @@ func (l *list) pop() *item {
 
 // A rota lets accounts take turns.
 type rota struct {
-	cohort uint32
+	group  uint8
 	weight int
 	turns  list            // each account's oldest item
 	behind map[uint16]list // its other items; present if it has a turn and is not alone
@@ -77,7 +73,6 @@ func (r *rota) pop() *item {
 		return nil
 	}
 	r.weight -= int(it.weight)
-	it.cohort = r.cohort
 	rest := r.behind[it.account]
 	if successor := rest.pop(); successor != nil {
 		r.turns.push(successor)
@@ -88,83 +83,60 @@ func (r *rota) pop() *item {
 	return it
 }
 
-// cohorts has a rota for each cohort that is waiting, earliest first. With one
-// rota for all, a busy account's tasks could wait behind newer ones for ever.
-type cohorts []rota
+// groups has a rota for each group that is waiting, the next to have a turn first.
+type groups []rota
 
-func (c *cohorts) push(it *item) {
-	if it.rolling {
-		it.cohort = c.roll(it.cohort)
-	}
-	i, found := slices.BinarySearchFunc(*c, it.cohort, func(r rota, cohort uint32) int { return cmp.Compare(r.cohort, cohort) })
-	if !found {
-		*c = slices.Insert(*c, i, rota{cohort: it.cohort})
-	}
-	(*c)[i].push(it)
-}
-
-// roll moves the rota of the rolling tasks on to a cohort, unless it is beyond, and returns where it is.
-func (c *cohorts) roll(cohort uint32) uint32 {
-	i := slices.IndexFunc(*c, func(r rota) bool { return r.turns.head.rolling })
+func (g *groups) push(it *item) {
+	i := slices.IndexFunc(*g, func(r rota) bool { return r.group == it.group })
 	if i < 0 {
-		return cohort
+		i, *g = len(*g), append(*g, rota{group: it.group})
 	}
-	if r := &(*c)[i]; r.cohort >= cohort {
-		return r.cohort
-	}
-	(*c)[i].cohort = cohort
-	slices.SortFunc(*c, func(a, b rota) int { return cmp.Compare(a.cohort, b.cohort) })
-	return cohort
+	(*g)[i].push(it)
 }
 
-func (c *cohorts) pop() *item {
-	if len(*c) == 0 {
+func (g *groups) pop() *item {
+	if len(*g) == 0 {
 		return nil
 	}
-	it := (*c)[0].pop()
-	if (*c)[0].turns.head == nil {
-		*c = slices.Delete(*c, 0, 1)
+	first := (*g)[0]
+	it := first.pop()
+	if *g = slices.Delete(*g, 0, 1); first.turns.head != nil {
+		*g = append(*g, first)
 	}
 	return it
 }
 
-// A rank orders tasks by priority and then by cohort, the lowest first.
-type rank uint64
-
-// noRank is that of an empty queue.
-const noRank rank = math.MaxUint64
-
-// spare reports whether a rank is that of nothing urgent.
-func (r rank) spare() bool { return r>>32 != rank(Urgent) }
+// none is the priority of an empty queue.
+const none = Unwanted
 
 // reviewed is how many spare tasks are asked again each time that one is chosen.
 const reviewed = 3
 
 // A queue yields urgent tasks before spare ones, and drops the unwanted.
 type queue struct {
-	urgent cohorts
+	urgent groups
 	// A spare task may become urgent or unwanted under a load that never lets up,
 	// so all are asked again in rounds, which move them from unasked to spare.
-	spare, unasked cohorts
+	spare, unasked groups
 }
 
 func (q *queue) empty() bool { return len(q.urgent)+len(q.spare)+len(q.unasked) == 0 }
 
 func (q *queue) push(it *item) { q.urgent.push(it) }
 
-// choose settles which task pop will return, and returns its rank.
-func (q *queue) choose() rank {
+// choose settles which task pop will return, and returns its priority.
+func (q *queue) choose() Priority {
 	q.review()
 	for !q.empty() {
 		from, wanted := q.source()
 		it := (*from)[0].turns.head
 		priority := it.task.Priority()
 		if priority <= wanted {
-			return rank(priority)<<32 | rank((*from)[0].cohort)
+			return priority
 		}
 		q.file(from.pop(), priority)
 	}
-	return noRank
+	return none
 }
 
 // weight returns that of the tasks that are not known to be spare.
@@ -182,7 +154,7 @@ func (q *queue) pop() *item {
 }
 
 // source returns where the next task is, and the priority of those there.
-func (q *queue) source() (*cohorts, Priority) {
+func (q *queue) source() (*groups, Priority) {
 	switch {
 	case len(q.urgent) > 0:
 		return &q.urgent, Urgent

@@ -5,21 +5,21 @@ import (
 	"testing"
 )
 
-func TestEarlierCohortGoesFirstHoweverBusyItsAccount(t *testing.T) {
+func TestGroupsTakeTurnsAndThenTheirAccounts(t *testing.T) {
 	var q queue
-	push := func(cohort uint32, accounts ...uint16) {
+	push := func(group uint8, accounts ...uint16) {
 		for _, account := range accounts {
-			q.push(&item{task: new(load), cohort: cohort, account: account})
+			q.push(&item{task: new(load), group: group, account: account})
 		}
 	}
 	push(8, 2, 3)
 	push(7, 1, 1, 1, 4)
 	push(8, 5)
 	var order []uint16
-	for q.choose() != noRank {
+	for q.choose() != none {
 		order = append(order, q.pop().account)
 	}
-	if want := []uint16{1, 4, 1, 1, 2, 3, 5}; !slices.Equal(order, want) {
+	if want := []uint16{2, 1, 3, 4, 5, 1, 1}; !slices.Equal(order, want) {
 		t.Errorf("accounts ran in the order %v, want %v", order, want)
 	}
 }

@@ -65,13 +65,9 @@ func TestRandomTasksEachEndOnce(t *testing.T) {
 func stir(p *Pool, random *rand.Rand, live []*toss) []*toss {
 	switch n := random.IntN(100); {
 	case n < 30 || len(live) == 0:
-		// Cohorts that five divides are for rolling tasks.
 		k := &toss{priority: Priority(random.IntN(2)), Ticket: Ticket{
-			Target: random.Uint64N(4), Account: random.Uint64N(3), Cohort: random.Uint32N(15), Weight: uint8(1 + random.IntN(3)),
+			Target: random.Uint64N(4), Account: random.Uint64N(3), Group: uint8(random.IntN(8)), Weight: uint8(1 + random.IntN(3)),
 		}}
-		if k.Rolling = k.Cohort%5 == 0; !k.Rolling && random.IntN(2) == 0 {
-			k.Fallback = k.Cohort/5*5 + 4
-		}
 		p.Add(k, k.Ticket)
 		return append(live, k)
 	case n < 55:
@@ -84,10 +80,8 @@ func stir(p *Pool, random *rand.Rand, live []*toss) []*toss {
 		}
 	case n < 97:
 		time.Sleep(time.Duration(random.IntN(12)) * tick)
-	case n < 99:
-		p.Resize(Size{Slots: random.IntN(30), Ahead: 1 + random.IntN(8)})
 	default:
-		p.Hold(time.Duration(random.IntN(4)) * tick)
+		p.Resize(Size{Slots: random.IntN(30), Ahead: 1 + random.IntN(8)})
 	}
 	return live
 }
@@ -149,7 +143,7 @@ func checkPool(t *testing.T, p *Pool, live []*toss) (_ []*toss, gates int) {
 
 // count checks a queue's order and weights, and returns how many tasks it has.
 func count(t *testing.T, q *queue) (tasks int) {
-	for _, c := range []cohorts{q.urgent, q.spare, q.unasked} {
+	for _, c := range []groups{q.urgent, q.spare, q.unasked} {
 		for i, r := range c {
 			weight := 0
 			for _, l := range append(slices.Collect(maps.Values(r.behind)), r.turns) {
@@ -157,8 +151,8 @@ func count(t *testing.T, q *queue) (tasks int) {
 					tasks, weight = tasks+1, weight+int(it.weight)
 				}
 			}
-			if r.turns.head == nil || weight != r.weight || i > 0 && c[i-1].cohort >= r.cohort {
-				t.Fatalf("rota %d of %+v is empty, out of order, or not of weight %d", i, c, weight)
+			if r.turns.head == nil || weight != r.weight || slices.ContainsFunc(c[:i], func(o rota) bool { return o.group == r.group }) {
+				t.Fatalf("rota %d of %+v is empty, repeated, or not of weight %d", i, c, weight)
 			}
 		}
 	}

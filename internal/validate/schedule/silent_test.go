@@ -13,7 +13,7 @@ import (
 func TestKnownBugChallengesWaitForASlotThatASilentSiteHas(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		bad, pressing := silent(), answering()
-		bad.cohort = 1
+		bad.group = 1
 		add(p, bad, 10_000, 0, 10_000, 0)
 		time.Sleep(time.Second)
 		add(p, pressing, 20, 0, 20, 0)

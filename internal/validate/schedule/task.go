@@ -2,8 +2,8 @@
 // busy, silent or throttling target, and no account, holds up the rest.
 //
 // The pool never cuts a task short. One that has not started costs a list node
-// and no goroutine. Accounts take turns for the pool's slots. A task whose target
-// can take no more steps aside into that target's own queue, where accounts take
+// and no goroutine. Groups and accounts take turns for the pool's slots. A task whose target
+// can take no more steps aside into that target's own queue, where they take
 // turns again. A pool only gives turns: a [Starter], here or on another machine,
 // runs the tasks as its CPU allows.
 package schedule
@@ -34,13 +34,8 @@ type Task interface {
 // A Ticket is a task's place in a pool.
 type Ticket struct {
 	Target, Account uint64 // hashes that outsiders cannot predict
-	// An earlier Cohort goes first, and accounts take turns within one.
-	Cohort uint32
-	// Fallback, if it is later, is the task's cohort once many of its account's tasks linger at the target.
-	Fallback uint32
-	// Rolling tasks all take turns with each other, in the latest Cohort that any of them has.
-	// No other task may have that Cohort.
-	Rolling bool
+	// Groups take turns, and accounts take turns within each.
+	Group uint8
 	// Weight is how many tasks at the target this one stands for, itself included.
 	Weight uint8
 }

@@ -274,18 +274,3 @@ func TestWorkerChecksProofs(t *testing.T) {
 		t.Errorf("got %v", errs)
 	}
 }
-
-func TestAWorkerOfAnEarlierReleaseIsKnownToBeCredulous(t *testing.T) {
-	c := newCore(t)
-	c.hire("new", c.address)
-	transport := link.NewTransport(c.address, c.admit("old", credential.Check).TLS())
-	defer transport.CloseIdleConnections()
-	c.background(func(ctx context.Context) {
-		l := link.Dial[task, report](ctx, transport, Path)
-		l.Send(&report{Room: &validate.Room{Sockets: 1}})
-		_ = l.Run(ctx, func(*task) error { return nil })
-	})
-	if c.await("it is known", func() bool { return c.Credulous("old") }); c.Credulous("new") {
-		t.Error("a worker of this release is called credulous")
-	}
-}

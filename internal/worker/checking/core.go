@@ -80,7 +80,6 @@ func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
 			if r.room.Swap(news.Room) == nil {
 				w.mu.Lock()
 				r.allowances = slices.Clone(news.Allowances[:min(len(news.Allowances), maxAllowances)])
-				r.credulous = !news.Wary
 				w.mu.Unlock()
 				dismiss = w.validator.Hire(r)
 			}
@@ -107,13 +106,6 @@ func (w *Workers) Allowances() (all []string) {
 	return all
 }
 
-// Credulous reports whether a worker of that name would believe a permissive resolver.
-func (w *Workers) Credulous(name string) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return slices.ContainsFunc(w.present, func(r *remote) bool { return r.name == name && r.credulous })
-}
-
 // A remote is a worker, for the life of one link.
 type remote struct {
 	name    string
@@ -124,7 +116,6 @@ type remote struct {
 
 	// These are under the lock of Workers.
 	allowances []string
-	credulous  bool
 
 	mu     sync.Mutex
 	last   uint64             // ID
@@ -165,7 +156,7 @@ func (r *remote) Take(s *validate.Step, c validate.Caller) {
 	r.last++
 	id := r.last
 	r.steps[id] = pending{
-		Caller: c, due: r.age + s.Timeout + maxOverrun, needsAddress: s.Kind == validate.LookUp && !s.CAAOnly && s.Method != request.DNS01,
+		Caller: c, due: r.age + s.Timeout + maxOverrun, needsAddress: s.Kind == validate.LookUp && s.Method != request.DNS01,
 	}
 	r.mu.Unlock()
 	r.link.Send(&task{ID: id, Step: s})

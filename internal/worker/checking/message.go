@@ -14,7 +14,7 @@ package checking
 import "github.com/lantern-trust/lantern/internal/validate"
 
 // Path is where a worker opens its link. Its number changes with the meaning of the messages.
-const Path = "/lantern.worker.v2/Check"
+const Path = "/lantern.worker.v3/Check"
 
 // A task is from the core. The first is a setup, and each has one of the fields after ID.
 type task struct {
@@ -45,6 +45,4 @@ type report struct {
 	Room   *validate.Room   `cbor:"4,keyasint,omitempty"`
 	// Allowances come with a Room: the worker's settings that only a lab should have.
 	Allowances []string `cbor:"5,keyasint,omitempty"`
-	// Wary comes with a Room, from a release that tests whether its resolver refuses what is bogus.
-	Wary bool `cbor:"6,keyasint,omitempty"`
 }

@@ -94,7 +94,7 @@ func (s *shift) reportRoom() {
 		room := s.prober.Room()
 		if room.Ahead *= distance; room != told {
 			told = room
-			s.link.Send(&report{Room: &room, Allowances: allowances, Wary: true})
+			s.link.Send(&report{Room: &room, Allowances: allowances})
 			allowances = nil
 		}
 	}

@@ -1,0 +1,244 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var noSite = request.Refusal(request.DNS, 0, "no such name")
+
+// pending gives an office whose request "a" has had its turn and no verdict, and has used up its source's allowance.
+func pending(t *testing.T, test func(*office)) {
+	inOffice(t, 1, func(o *office) {
+		set(o, &o.silent, true)
+		o.allow(10)
+		o.want(o.call(o.t.Context(), time.Second, o.entries("a")), "[pending]", time.Second)
+		test(o)
+	})
+}
+
+// say has some operators give a verdict on the first request that was checked.
+func (o *office) say(v request.Verdict, operators ...int) {
+	job := locked(o, &o.jobs)[0]
+	for _, operator := range operators {
+		if operator == 1 {
+			job.Done(v)
+		} else {
+			o.Receive(operator, native.Marshal(native.Answer{ID: job.ID, Verdict: v}))
+		}
+	}
+}
+
+func TestACallWaitsForTheVerdicts(t *testing.T) {
+	for want, verdict := range map[string]request.Verdict{"[certificate]": {}, "[rejected]": noSite} {
+		pending(t, func(o *office) {
+			again := o.call(o.t.Context(), time.Minute, o.entries("a"))
+			time.Sleep(30 * time.Second)
+			o.say(verdict, 1, 2, 3, 4, 5, 6, 7)
+			o.want(again, want, 0)
+			if g, err := o.Recognize(o.t.Context(), o.entries("a", "b")); err != nil || g[0].Err != nil || g[1].Err == nil {
+				o.t.Fatalf("with no allowance left, got %+v, %v", g, err)
+			}
+			o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), want, 0)
+			if o.wantChecked("after three calls", "a"); len(o.cases)+len(locked(o, &o.issued)) > 0 {
+				o.t.Error("the desk or the core still has the request")
+			}
+		})
+	}
+}
+
+func TestOnlyTheSameBytesAreSparedTheirProof(t *testing.T) {
+	pending(t, func(o *office) {
+		list := o.entries("a", "a")
+		list[1].Ticket[0]++
+		if g, _ := o.Recognize(o.t.Context(), list); !g[0].Known || g[1].Known {
+			o.t.Errorf("got %+v", g)
+		}
+	})
+}
+
+func TestPassingNoesAreReportedAsProgress(t *testing.T) {
+	pending(t, func(o *office) {
+		held := o.call(o.t.Context(), time.Minute, o.entries("a"))
+		o.say(request.Verdict{Problem: request.Connection, Detail: "refused"}, 1, 2, 3)
+		o.want(held, "[pending]", newsPause)
+		if s := o.Status(o.entries("a")[0].ID); len(s.Verdicts) != 3 || s.Verdicts[2].Final || s.Verdicts[2].Detail != "refused" {
+			o.t.Errorf("got %+v", s)
+		}
+	})
+}
+
+func TestARejectionEndsTheCheckAndWakesThoseWhoWatch(t *testing.T) {
+	pending(t, func(o *office) {
+		rejections := o.Rejections()
+		o.say(noSite, 2, 3, 4)
+		<-rejections
+		if locked(o, &o.jobs)[0].Need() != validate.Unwanted || o.load(true, 20)[1].Room != 20 {
+			o.t.Error("the check goes on, or takes room")
+		}
+	})
+}
+
+func TestAShortEntryIsAcknowledgedAndMended(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.stage, slicer.Included)
+		list := o.entries("a")
+		o.reach(list[0].ID, slicer.Included) // through another door, and this one's line stands still
+		o.want(o.call(o.t.Context(), time.Minute, list), "[included]", newsPause)
+		o.wantChecked("to pack it again", "a")
+		again := o.call(o.t.Context(), time.Minute, list)
+		o.reach(list[0].ID, slicer.Complete)
+		o.want(again, "[certificate]", 0)
+	})
+}
+
+func TestACertificateOfAnotherDoorNeedsNoTurnAndNoCheck(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.reach(o.entries("a")[0].ID, slicer.Complete)
+		o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[certificate]", 0)
+		o.wantChecked("in the end")
+	})
+}
+
+func TestACallDoesNotWaitForTheClose(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
+		set(o, &o.policy, p)
+		set(o, &o.stage, slicer.Included)
+		o.allow(1)
+		for range 2 {
+			o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[included]", 0)
+		}
+	})
+}
+
+// A silent site would keep its calls open for minutes, in the room of ACME's polls.
+func TestCallThatOnlyWaitsForVerdictsLeavesTheRoomToPolls(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		relay := serve.NewRelay("test", serve.NewMonitor(slog.New(slog.DiscardHandler), prometheus.NewRegistry()))
+		relay.Resize(1 << 30)
+		letter, _ := relay.Accept(o.t.Context(), "192.0.2.1:4000", 0, serve.Fair, nil)
+		crowded := letter.Context(o.t.Context())
+		set(o, &o.silent, true)
+		o.want(o.call(crowded, 20*time.Second, o.entries("a")), "[in line]", 20*time.Second)
+		o.allow(1)
+		o.want(o.call(crowded, 20*time.Second, o.entries("a")), "[pending]", newsPause)
+
+		began := time.Now()
+		results, _ := o.Enter(crowded, o.entries("a"), 4*time.Second)
+		if held, s := time.Since(began), results[0].Status; held != crowdedHold || s.State != api.Pending || held.Seconds()+s.RetryAfter != 4 {
+			o.t.Errorf("after %v it gets %+v", held, s)
+		}
+		o.say(request.Verdict{}, 1, 2, 3, 4, 5, 6, 7)
+		o.want(o.call(crowded, 20*time.Second, o.entries("a")), "[certificate]", 0)
+	})
+}
+
+func TestARequestOutlivesACallThatIsCancelled(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.allow(1)
+		gone, cancel := context.WithCancel(o.t.Context())
+		o.call(gone, time.Minute, o.entries("a", "in line"))
+		cancel()
+		o.wantChecked("in the first call", "a")
+		o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[certificate]", 0)
+	})
+}
+
+func TestADoorThatIsCutOffSendsItsCallersElsewhere(t *testing.T) {
+	pending(t, func(o *office) {
+		held := o.call(o.t.Context(), time.Minute, o.entries("a"))
+		set[error](o, &o.closed, &api.RetryError{Reason: "no quorum"})
+		o.Shut()
+		o.want(held, "[refused]", 0)
+	})
+}
+
+func TestSubmitStandsInNoLineAndEndsAtTheAcknowledgement(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		submit := func(names ...string) ([]*request.Receipt, error) {
+			var requests []*request.Request
+			for _, e := range o.entries(names...) {
+				requests = append(requests, e.Request)
+			}
+			ctx, cancel := context.WithTimeout(o.t.Context(), time.Minute)
+			defer cancel()
+			return o.Submit(ctx, requests)
+		}
+		began := time.Now()
+		set(o, &o.stage, slicer.Included)
+		if receipts, err := submit("a", "b"); err != nil || len(receipts) != 2 || receipts[1].Index != 9 {
+			o.t.Errorf("got %v, %v", receipts, err)
+		}
+		set(o, &o.verdict, noSite)
+		_, err := submit("a", "c")
+		if rejected, ok := errors.AsType[*native.RejectedError](err); !ok || len(rejected.Status.Verdicts) < 3 || time.Since(began) > time.Second {
+			o.t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		set(o, &o.silent, true)
+		if _, err := submit("d"); !errors.As(err, new(*api.RetryError)) {
+			o.t.Errorf("with no verdicts: %v", err)
+		}
+	})
+}
+
+func TestAnEndorsementHasOnlyThisOperatorsOwnPass(t *testing.T) {
+	pending(t, func(o *office) {
+		item := seal.Item{ID: o.entries("a")[0].ID}
+		if o.say(request.Verdict{}, 2, 3, 4, 5, 6, 7); o.Facts(o.policy, item).Pass.Known {
+			o.t.Error("the others' passes count as its own")
+		}
+		if o.say(request.Verdict{Checked: 77}, 1); o.Facts(o.policy, item).Pass.Verdict.Checked != 77 {
+			o.t.Error("its own pass is missing, or has no date")
+		}
+	})
+}
+
+func TestALyingDoorCannotSpoilAnAccountsStanding(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.silent, true)
+		e := o.entries("a")[0]
+		o.Receive(7, native.Marshal(native.Ask{Request: e.Request}))
+		o.wantChecked("for the liar", "a")
+		if o.say(noSite, 1); o.Standing(e.Owner) != line.Unknown {
+			o.t.Error("a request with no proof counts against its account")
+		}
+	})
+	pending(t, func(o *office) {
+		if o.say(noSite, 1); o.Standing(o.entries("a")[0].Owner) != line.Failed {
+			o.t.Error("a failure at this door does not count")
+		}
+	})
+	pending(t, func(o *office) {
+		if o.say(noSite, 2, 3, 4); o.Standing(o.entries("a")[0].Owner) != line.Failed {
+			o.t.Error("a rejection that came before this operator's verdict does not count")
+		}
+	})
+}
+
+func TestTheRoomDoesNotDependOnThePeriod(t *testing.T) {
+	for _, period := range []time.Duration{2 * time.Second, time.Hour} {
+		inOffice(t, 0, func(o *office) {
+			p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: period}, 7)
+			if set(o, &o.policy, p); o.load(false, 1000)[2].Room != 480 {
+				o.t.Errorf("at %v there is room for %d", period, o.load(false, 1000)[2].Room)
+			}
+		})
+	}
+}
