@@ -83,10 +83,11 @@ func (d *Desk) logged(ctx context.Context, id request.ID) *api.Status {
 
 // Enter implements frontdoor.Line.
 func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.Duration) ([]frontdoor.Result, error) {
-	c, room := newCall(entries), serve.RoomFor(ctx)
+	c := newCall(entries)
+	c.brief = serve.RoomFor(ctx) < serve.Ample
 	shut := d.begin(ctx, c)
 	var away time.Duration
-	if len(c.places) == 0 && room < serve.Ample && hold > crowdedHold {
+	if len(c.places) == 0 && c.brief && hold > crowdedHold {
 		hold, away = crowdedHold, min(hold-crowdedHold, fullPause)
 	}
 	if d.operator.Closed() == nil {

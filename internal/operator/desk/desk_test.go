@@ -190,7 +190,7 @@ func TestBothDoorsShareTheSocketsByStanding(t *testing.T) {
 			o.sockets[line.Unknown] = max(o.sockets[line.Unknown], 1) + 1
 			o.allow(0)
 		}
-		if o.wantChecked("with four, one at a time", "d", "e"); len(turns) != 2 {
+		if o.wantChecked("with four, one for each source", "d"); len(turns) != 3 {
 			o.t.Errorf("%d orders have had turns", len(turns))
 		}
 	})

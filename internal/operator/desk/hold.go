@@ -27,7 +27,9 @@ type call struct {
 	results []frontdoor.Result
 	places  []*place
 	// inside says that the operator itself is calling, and waits only for acknowledgements.
-	inside    bool
+	inside bool
+	// brief says that the listener's room is needed for others, so a turn is news enough.
+	brief     bool
 	dismissed bool
 
 	progress []progress
@@ -56,7 +58,7 @@ func (c *call) signal() {
 	if c.news {
 		c.some.raise()
 	}
-	if c.news && c.at[inLine] == 0 {
+	if (c.news || c.brief) && c.at[inLine] == 0 {
 		c.through.raise()
 	}
 	if c.at[done] == len(c.entries) {

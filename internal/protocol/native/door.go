@@ -220,7 +220,9 @@ func (m *Machine) Issued(a slicer.Answer) {
 			}
 		}
 		m.giveUp(in)
-	default:
+	case slicer.Forgotten:
+		m.end(in, Abandoned)
+	case slicer.Complete, slicer.Granted, slicer.Stranded:
 		m.include(in)
 		m.end(in, Settled)
 	}

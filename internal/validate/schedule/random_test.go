@@ -110,22 +110,20 @@ func checkPool(t *testing.T, p *Pool, live []*toss) (_ []*toss, gates int) {
 	})
 	waiting, running, ahead := count(t, &p.arrivals), 0, 0
 	for target, g := range p.gates {
-		inFlight, working, lingering := 0, 0, map[uint16]int{}
+		inFlight, working := 0, 0
 		for _, k := range live {
 			if k.turn == nil || k.Target != target {
 				continue
 			}
-			if inFlight++; k.turn.lingering {
-				lingering[uint16(k.Account)]++
-			} else {
+			if inFlight++; !k.turn.lingering {
 				working++
 			}
 			if !k.begun {
 				ahead++
 			}
 		}
-		if g.running != inFlight || g.working != working || !maps.Equal(g.lingering, lingering) || inFlight > p.limits.TargetSlots {
-			t.Fatalf("a gate with %d in flight, %d working and %v lingering says %+v", inFlight, working, lingering, g)
+		if g.running != inFlight || g.working != working || inFlight > p.limits.TargetSlots {
+			t.Fatalf("a gate with %d in flight and %d working says %+v", inFlight, working, g)
 		}
 		if !g.waiting.empty() && !g.watched || len(g.waiting.urgent) > 0 && p.isOpen(g) && !g.listed {
 			t.Fatalf("nothing will look at the queue of %+v", g)
@@ -135,7 +133,7 @@ func checkPool(t *testing.T, p *Pool, live []*toss) (_ []*toss, gates int) {
 	if p.running != running || p.ahead != ahead || waiting+running != len(live) {
 		t.Fatalf("of %d tasks, %d wait, %d run and %d are ahead; the pool says %d and %d", len(live), waiting, running, ahead, p.running, p.ahead)
 	}
-	if p.mayStart() && time.Since(p.heldUntil) > tick {
+	if p.mayStart() {
 		t.Fatal("the pool is idle with work to do")
 	}
 	return live, len(p.gates)

@@ -1,0 +1,371 @@
+package native
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/passes"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var (
+	consortium, _ = policytest.New(policy.Policy{Instant: true}, 7)
+
+	yes     request.Verdict
+	finalNo = request.Refusal(request.DNS, 0, "no such name")
+	notYet  = request.Verdict{Problem: request.Connection, Detail: "refused"}
+)
+
+func keyOf(text string) []byte {
+	hash := sha256.Sum256([]byte(text))
+	return append([]byte("\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00"), hash[:]...)
+}
+
+func ask(n int, edits ...func(*request.Request)) Ask {
+	r := &request.Request{Method: request.HTTP01, Names: []string{fmt.Sprintf("n%d.test", n)}, Account: keyOf("account"), Key: keyOf("subject")}
+	for _, edit := range edits {
+		edit(r)
+	}
+	return Ask{r.ID(consortium), r}
+}
+
+var longProof = make([]byte, request.MaxProofSize)
+
+func large(r *request.Request) { r.Proof = longProof }
+
+func revoking(r *request.Request) {
+	r.Method, r.Revocation = request.Signature, (&api.Origin{Indexes: []uint64{1}}).Revocation()
+}
+
+// A bench is operator 1's machine by itself.
+type bench struct {
+	*Machine
+	t *testing.T
+	a Ask
+}
+
+func newBench(t *testing.T) *bench {
+	return &bench{New(1, World{Policy: consortium, Up: consortium.Members(), Able: consortium.Members()}), t, ask(0)}
+}
+
+func opened(t *testing.T) *bench {
+	b := newBench(t)
+	b.Open(b.a.ID, b.a.Request)
+	return b
+}
+
+func (b *bench) say(v request.Verdict, operators ...int) {
+	for _, operator := range operators {
+		b.Receive(operator, Answer{b.a.ID, v})
+	}
+}
+
+func (b *bench) wait(d time.Duration) {
+	for end := b.now + d; b.now < end; {
+		b.Advance(min(b.now+100*time.Millisecond, end))
+	}
+}
+
+func (b *bench) reach(stage slicer.Stage, reasons ...slicer.Reason) {
+	b.Issued(slicer.Answer{ID: b.a.ID, Stage: stage, Entry: new(slicer.Entry), Reasons: reasons})
+}
+
+func (b *bench) want(when string, want ...Event) []News {
+	b.t.Helper()
+	news := b.News()
+	if !slices.EqualFunc(news, want, func(n News, e Event) bool { return n.Event == e }) {
+		b.t.Fatalf("%s: got %+v, want %v", when, news, want)
+	}
+	return news
+}
+
+// sent returns the messages of one kind that are ready, and to whom.
+func sent[M Message](b *bench) (all []M, whom policy.Set) {
+	for _, p := range b.Ready().Packets {
+		messages, err := Parse(b.Policy, p.Data)
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		for _, m := range messages {
+			if m, ok := m.(M); ok {
+				all, whom = append(all, m), whom.With(p.To)
+			}
+		}
+	}
+	return all, whom
+}
+
+func TestTheRestHaveTwoSecondsAfterTheFifthPass(t *testing.T) {
+	b := opened(t)
+	b.say(yes, 1, 2, 3, 4, 4, 8)
+	b.wait(10 * time.Second)
+	b.want("with four passes")
+	b.say(yes, 5, 6)
+	b.wait(passes.Grace - time.Millisecond)
+	b.want("within the grace")
+	b.wait(time.Millisecond)
+	b.want("after it", Passed)
+	if b.say(yes, 7); b.want("at a later pass", Passed)[0].Passers != consortium.Members() {
+		t.Error("the core is not told of all seven")
+	}
+}
+
+func TestNobodyWaitsForThoseThatAreDownOrHaveSaidNo(t *testing.T) {
+	b := opened(t)
+	b.Able &^= only(7)
+	b.say(notYet, 6)
+	b.say(yes, 1, 2, 3, 4, 5)
+	b.want("at the fifth pass", Passed)
+}
+
+func TestThreeFinalNoesReject(t *testing.T) {
+	b := opened(t)
+	b.say(finalNo, 6, 7, 7)
+	b.say(request.Refusal(request.ServerInternal, 0, "a full disk"), 5)
+	b.want("with two about the site")
+	b.Ready()
+	b.say(request.Refusal(request.CAA, 0, "forbidden"), 2)
+	b.want("with three", Rejected)
+	if s := b.Status(b.a.ID); s.State != api.Rejected || len(s.Verdicts) != 4 || s.Verdicts[0].Problem != "caa" || s.Verdicts[3].Name != "n0.test" {
+		t.Errorf("got %+v", s)
+	}
+	if _, whom := sent[Drop](b); whom != only(3)|only(4)|only(5) {
+		t.Errorf("%v are told to stop", whom)
+	}
+	b.wait(keepTime)
+	if !b.Knows(b.a.ID) {
+		t.Error("the rejection is gone within its lifetime")
+	}
+	b.Batch = consortium.Lifetime
+	if b.wait(time.Second); b.Knows(b.a.ID) || b.rejectedBytes != 0 {
+		t.Error("the rejection stays")
+	}
+}
+
+func TestTheDeadlineRejectsOnlyOnAnHonestNo(t *testing.T) {
+	for name, pass := range map[string]func(*bench){
+		"a period":     func(b *bench) { b.wait(consortium.Period + maxAskGap) },
+		"its lifetime": func(b *bench) { b.Batch = consortium.Lifetime; b.wait(maxAskGap) },
+	} {
+		b := opened(t)
+		b.say(finalNo, 6, 7)
+		pass(b)
+		if b.want("two noes, after "+name, Abandoned); b.Knows(b.a.ID) {
+			t.Error("it cannot be sent again")
+		}
+		b = opened(t)
+		b.say(notYet, 1, 2, 3)
+		b.want("three passing noes", Failing)
+		pass(b)
+		b.want("after "+name, Rejected)
+	}
+}
+
+func TestAYesMayFollowAPassingNo(t *testing.T) {
+	b := opened(t)
+	b.say(notYet, 1, 2, 3, 4, 5, 6, 7)
+	b.wait(11 * time.Minute)
+	b.say(yes, 1, 2, 3, 4, 5)
+	b.want("in the end", Failing, Passed)
+}
+
+func TestOnlyTheCoreEndsWhatItHas(t *testing.T) {
+	listed := request.Refusal(request.BadPublicKey, 0, "listed")
+	for _, c := range []struct {
+		stage   slicer.Stage
+		reasons []slicer.Reason
+		want    []Event
+	}{
+		{slicer.Complete, nil, []Event{Acknowledged, Settled}},
+		{slicer.Forgotten, nil, []Event{Abandoned}},
+		{slicer.Rejected, []slicer.Reason{{Operator: 1, Verdict: request.Refusal(request.ServerInternal, 0, "expired")}}, []Event{Abandoned}},
+		{slicer.Rejected, []slicer.Reason{{Operator: 1, Verdict: listed}}, []Event{Rejected}},
+	} {
+		b := opened(t)
+		b.say(finalNo, 6, 7)
+		b.say(yes, 1, 2, 3, 4, 5)
+		b.say(finalNo, 5) // It has restarted, and the response is down. The log may have the entry.
+		b.want("before the core answers", Passed)
+		b.reach(c.stage, c.reasons...)
+		b.want(c.stage.String(), c.want...)
+	}
+}
+
+func TestQuestionsAreRepeatedEverLessOften(t *testing.T) {
+	b := opened(t)
+	b.say(yes, 1, 2, 3)
+	b.say(finalNo, 4)
+	b.say(notYet, 5)
+	b.Up &^= only(7)
+	b.Ready()
+	b.wait(10 * time.Minute)
+	if asks, whom := sent[Ask](b); whom != only(5)|only(6) || len(asks) < 2*20 || len(asks) > 2*30 {
+		t.Errorf("%v are asked %d times", whom, len(asks))
+	}
+}
+
+func TestPassersAreAskedAgainWhileTheLogLacksTheRequest(t *testing.T) {
+	b := opened(t)
+	b.say(yes, 1, 2, 3, 4, 5, 6, 7)
+	b.Ready()
+	b.wait(line.Span - time.Second)
+	if _, whom := sent[Ask](b); whom != 0 {
+		t.Errorf("%v are asked in the usual course", whom)
+	}
+	b.wait(line.Span)
+	if _, whom := sent[Ask](b); whom.Len() != 6 {
+		t.Errorf("%v are asked once it is overdue", whom)
+	}
+}
+
+func TestNamesLagUntilAnotherIsPrompt(t *testing.T) {
+	b := opened(t)
+	want := func(when string, want int) {
+		t.Helper()
+		if b.wait(line.Span); b.Lag() != want {
+			t.Fatalf("%s: %d names lag, want %d", when, b.Lag(), want)
+		}
+	}
+	next := func(n int) {
+		b.a = ask(n)
+		b.Open(b.a.ID, b.a.Request)
+		b.say(yes, 1, 2, 3, 4, 5, 6, 7)
+	}
+	want("while its site is slow", 0)
+	b.say(yes, 1, 6, 7)
+	want("while the others are", 1)
+	next(1)
+	want("while the log is", 2)
+	b.reach(slicer.Complete)
+	want("once that is in", 1)
+	next(2)
+	b.reach(slicer.Included)
+	want("after a prompt one", 0)
+	b.a = ask(0)
+	b.say(finalNo, 2, 3, 4)
+	want("in the end", 0)
+}
+
+func TestOneCheckAnswersEveryDoor(t *testing.T) {
+	b := newBench(t)
+	b.Receive(2, b.a)
+	c := b.Ready().Checks[0]
+	b.Checked(c, notYet)
+	b.Receive(3, b.a)
+	b.Receive(7, b.a)
+	b.Receive(7, Drop{b.a.ID})
+	b.Receive(2, Drop{b.a.ID})
+	if answers, whom := sent[Answer](b); whom.Len() != 3 || answers[1].Verdict != notYet || b.Pass(b.a.ID).Known {
+		t.Errorf("%v are told %v", whom, answers)
+	}
+	b.Checked(c, yes)
+	b.Receive(4, b.a)
+	if len(b.out.Checks) > 0 || !b.Pass(b.a.ID).Holds() {
+		t.Error("the result is not kept")
+	}
+	if _, whom := sent[Answer](b); whom != only(3)|only(4) {
+		t.Errorf("%v are told of the pass", whom)
+	}
+	if b.wait(keepTime); b.Pass(b.a.ID).Known || len(b.results) > 0 {
+		t.Error("the result stays")
+	}
+}
+
+func TestALiarCannotLeaveANoForARevocation(t *testing.T) {
+	b, a := newBench(t), ask(0, revoking)
+	b.Receive(7, a) // before its owner has the warrant
+	b.Checked(b.Ready().Checks[0], finalNo)
+	if b.Receive(2, a); len(b.Ready().Checks) != 1 {
+		t.Error("it is not judged afresh")
+	}
+}
+
+func TestALiarTakesOnlyItsOwnBudget(t *testing.T) {
+	b := newBench(t)
+	for n := range 4000 {
+		b.Receive(7, ask(n, large))
+	}
+	if checks := len(b.Ready().Checks); checks*len(longProof) > peerBudget[0] {
+		t.Errorf("%d are checked", checks)
+	}
+	b.Receive(2, ask(-1, large))
+	if b.Receive(7, ask(-2, revoking, large)); len(b.Ready().Checks) != 2 {
+		t.Error("another door's request, or a revocation, is not checked")
+	}
+}
+
+func TestALiarPushesOutOnlyItsOwnResults(t *testing.T) {
+	b := newBench(t)
+	pass := func(a Ask) {
+		b.Receive(7, a)
+		b.Checked(b.Ready().Checks[0], yes)
+	}
+	pass(b.a)
+	b.Receive(2, b.a)
+	made := b.a
+	for n := range resultBytes/perResult + 10 {
+		copy(made.ID[4:], fmt.Sprintf("%8d", n))
+		pass(made)
+	}
+	if !b.Pass(b.a.ID).Holds() || len(b.results) != resultBytes/perResult+1 {
+		t.Errorf("%d results are kept, and the honest door's is %v", len(b.results), b.Pass(b.a.ID))
+	}
+}
+
+func TestADoorPaysForTheEvidenceOfWhatItNeverPacks(t *testing.T) {
+	b := newBench(t)
+	b.Rations = ration.Open(nil)
+	b.Rations.Turn(consortium, 0, 0)
+	for n := range 40_000 {
+		b.Receive(7, ask(n))
+		for _, c := range b.Ready().Checks {
+			b.Checked(c, yes)
+		}
+	}
+	b.Ready()
+	b.Receive(7, ask(-1))
+	if answers, _ := sent[Answer](b); len(answers) != 1 || !strings.Contains(answers[0].Verdict.Detail, "disk") || answers[0].Verdict.Final {
+		t.Errorf("after %d bytes it is told %+v", b.Rations.Spent(7), answers)
+	}
+}
+
+func TestFailingRequestsMakeWayAtAFullDoor(t *testing.T) {
+	b := newBench(t)
+	open := func(a Ask) bool {
+		defer b.Ready()
+		return b.Open(a.ID, a.Request)
+	}
+	for n := 0; open(ask(n, large)); n++ {
+		if n*len(longProof) > peerBudget[0] {
+			t.Fatal("the door takes more than its peers would")
+		}
+	}
+	b.a = ask(5, large)
+	if b.say(notYet, 6, 7); open(ask(-1, large)) || !open(ask(-2, revoking, large)) {
+		t.Error("two liars make room, or a revocation has none")
+	}
+	if b.say(notYet, 2); !open(ask(-1, large)) {
+		t.Error("junk keeps the door full")
+	}
+	b.want("in the end", Failing, Rejected)
+}
+
+func TestARequestOfAnotherTimeIsNotChecked(t *testing.T) {
+	b := newBench(t)
+	b.Batch = 100
+	for batch, want := range map[uint64]int{100 - consortium.Lifetime: 0, 101 - consortium.Lifetime: 1, 101: 1, 102: 0} {
+		if b.Receive(2, ask(0, func(r *request.Request) { r.Batch = batch })); len(b.Ready().Checks) != want {
+			t.Errorf("batch %d does not get %d checks", batch, want)
+		}
+	}
+}
