@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// claimLookup bounds what a claim can add to the time for a receipt.
+	// claimLookup bounds what a claim can add to a wait in line.
 	claimLookup = time.Second
 	// maxClaimed is how many of a request's domains are looked up.
 	maxClaimed = 4
@@ -23,7 +23,7 @@ const (
 func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() }
 
 // Claim asks whether the hosts and name servers of a request's names will get to
-// them within some time, before anything is promised. It returns zero if so, and otherwise
+// them within some time, before they have a turn. It returns zero if so, and otherwise
 // how long to wait. No front door knows yet what the others have let in, so it
 // takes each of its own names to stand for one at each of so many doors.
 func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doors int, within time.Duration) (wait time.Duration) {

@@ -149,7 +149,8 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 
 // Vouch gives the verdict on a finalized ACME order whose challenges this operator
 // has passed, the oldest of them with a CAA check at the given Unix time. Its
-// evidence ties the request and its key to those challenges. It never blocks.
+// evidence ties the request and its key to those challenges. The caller must have used [Validator.CheckKey]
+// on its RSA keys. It never blocks, and a no comes before it returns.
 func (v *Validator) Vouch(job Job, of mtc.Hash, checked int64) {
 	v.counters.pending.Add(1)
 	o, verdict := v.orderOf(&job)
@@ -159,5 +160,5 @@ func (v *Validator) Vouch(job Job, of mtc.Hash, checked int64) {
 	}
 	o.link = &observe.Observation{Request: o.id, Order: of, Time: observationTime(), Account: o.account, Key: o.key}
 	o.began = time.Unix(checked, 0)
-	o.approve()
+	v.observations.Keep(o)
 }

@@ -155,9 +155,9 @@ func (d *Desk) Update(s slicer.Summary) {
 	}
 	d.credit, d.fit = s.Credit()
 	d.machine.World = native.World{Policy: s.Policy, Batch: s.Batch, Up: s.Up, Able: s.Able()}
-	d.allowance.left = ration.Left{
-		Requests: int(s.Policy.At(s.Batch).Capacity) - int(s.Entries), Bytes: s.DiskLeft(), Spent: d.with.Rations.Spent(d.with.Self),
-	}
+	r, self := d.with.Rations, d.with.Self
+	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*(s.Policy.Faults()+1))
+	d.allowance.left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
 	if d.line.Len() > 0 {
 		d.turnsDue.raise()
 	}

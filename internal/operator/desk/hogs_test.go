@@ -2,12 +2,15 @@ package desk
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
 
@@ -77,5 +80,49 @@ func TestCallForARestingPlaceIsAnswered(t *testing.T) {
 		o.allow(0)
 		synctest.Wait()
 		o.want(late, "[in line]", time.Second)
+	})
+}
+
+func TestLyingDoorsSilentSitesCloseNoOtherDoor(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.visits, o.checks.trying = line.Sockets{All: 11_200, Wanted: 60_000}, line.ByDoor{3: 500, 7: 60_000}
+		for door, want := range map[int]line.ByStanding{2: {800, 1000, 400}, 3: {300, 500, 0}, 7: {}} {
+			if got := o.load(true, 1000)[door].Fit; got != want {
+				t.Errorf("door %d is told of sockets for %v, want %v", door, got, want)
+			}
+		}
+	})
+}
+
+func TestAnOperatorTellsOfRoomOnlyForWhatItCanPass(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		if o.with.DiskFull = func() bool { return true }; o.load(false, 1000)[2].Room != revokingRoom {
+			t.Error("a full disk is not kept for revocations")
+		}
+		o.with.DiskFull, o.with.Rations = func() bool { return false }, ration.Open(nil)
+		if o.load(false, 1000)[2].Room != revokingRoom {
+			t.Error("a door with no share has room for more than revocations")
+		}
+		o.with.Unable = func() bool { return true }
+		if load := o.load(false, 1000)[2]; load.Room != 0 || !load.Unable {
+			t.Errorf("one that can store no yes says %+v", load)
+		}
+	})
+}
+
+func TestAFullBatchGivesNoTurns(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.entered = o.policy.Capacity
+		o.allow(10)
+		o.want(o.call(o.t.Context(), time.Second, o.entries("a")), "[in line]", time.Second)
+	})
+}
+
+func TestADoorThatHasHeardOfNoSharesYetRefusesNobody(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.Update(slicer.Summary{Policy: o.policy, Self: slicer.Peer{Up: true}, Peers: slices.Repeat([]slicer.Peer{{Up: true}}, 6)})
+		if g, _ := o.Recognize(o.t.Context(), o.entries("a")); g[0].Err != nil {
+			t.Error(g[0].Err)
+		}
 	})
 }

@@ -38,6 +38,8 @@ type office struct {
 	names     int // that the operators have had room for
 	sockets   line.ByStanding
 	validator line.Validator
+	visits    line.Sockets
+	entered   uint64 // in the open batch
 
 	lock    sync.Mutex
 	checked []string
@@ -92,7 +94,7 @@ func (o *office) Passed(request.ID, policy.Set)       {}
 func (o *office) Sound() bool                         { return true }
 func (o *office) Queued() bool                        { return o.validator.Queued }
 func (o *office) Sockets() int                        { return o.validator.Sockets }
-func (o *office) Visits() line.Sockets                { return line.Sockets{} }
+func (o *office) Visits() line.Sockets                { return o.visits }
 func (o *office) RegisteredDomain(name string) string { return name }
 
 func (o *office) Claim(_ context.Context, names []string, _ bool, _ int, within time.Duration) time.Duration {
@@ -172,7 +174,7 @@ func (o *office) allow(names int) {
 			all[i].Load.Fit[standing] = 3 * names
 		}
 	}
-	o.Update(slicer.Summary{Policy: o.policy, Batch: o.policy.OpenBatch(time.Now()), Up: o.policy.Members(), Self: all[0], Peers: all[1:]})
+	o.Update(slicer.Summary{Policy: o.policy, Batch: o.policy.OpenBatch(time.Now()), Entries: o.entered, Up: o.policy.Members(), Self: all[0], Peers: all[1:]})
 	synctest.Wait()
 }
 

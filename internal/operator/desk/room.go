@@ -50,17 +50,17 @@ func (d *Desk) Load() slicer.Load {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c, now := &d.checks, time.Now()
-	waiting, started, floor := c.waiting, c.started.Sum(now), v.Floor(3*line.Span)
+	waiting, started := c.waiting, c.started.Sum(now)
 	if !v.Queued {
 		waiting = min(waiting, c.came.Sum(now))
-	} else if waiting > floor {
+	} else if waiting > v.Floor() {
 		c.busyAt = now
 	}
 	load, doors := slicer.Load{For: map[int]message.Load{}, Arrived: d.arrived}, len(p.Operators)
 	for door := range (p.Members() | p.At(d.machine.Batch).Members()).All() {
 		l := message.Load{Fit: visits.Fit(c.trying[door], doors), Disk: int64(d.with.Rations.Left(door)), Unable: unable}
 		if works && !unable {
-			l.Room = max(v.Room(line.Against(waiting, c.byDoor[door], doors), started, floor), 0)
+			l.Room = max(v.Room(line.Against(waiting, c.byDoor[door], doors), started), 0)
 		}
 		if l.Disk <= 0 {
 			l.Room = min(l.Room, revokingRoom)

@@ -65,6 +65,9 @@ func (d *Desk) giveTurns(ctx context.Context) {
 
 // room needs mu.
 func (d *Desk) room(now time.Time) int {
+	if d.allowance.left.Requests <= 0 { // The batch is full.
+		return 0
+	}
 	room := d.credit - d.given
 	if now.Sub(d.lastTurn) < probeEvery {
 		room -= d.lagging + d.machine.Lag()

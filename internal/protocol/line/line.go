@@ -1,4 +1,4 @@
-// Package line decides how much work an operator promises, and in what order the
+// Package line decides how much work an operator takes on, and in what order the
 // rest gets its turn. It has no I/O and no clock, and nothing in it is safe for
 // concurrent use.
 //

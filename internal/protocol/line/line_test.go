@@ -255,14 +255,13 @@ func TestLineAtRandom(t *testing.T) {
 }
 
 func TestFloor(t *testing.T) {
-	for _, c := range []struct {
-		sockets int
-		within  time.Duration
-		want    int
-	}{{10_000, 30 * time.Minute, 1024}, {20, 30 * time.Minute, 600}, {100, 30 * time.Second, 100}, {10_000, 5 * time.Second, 160}} {
-		if got := (Validator{Sound: true, Sockets: c.sockets}).Floor(c.within); got != c.want {
-			t.Errorf("%+v: got %d", c, got)
+	for v, want := range map[Validator]int{{Sound: true, Sockets: 10_000}: 480, {Sound: true, Sockets: 20}: 20, {Sound: true}: 16, {Sockets: 10_000}: 16} {
+		if got := v.Floor(); got != want {
+			t.Errorf("%+v: got %d", v, got)
 		}
+	}
+	if room := (Validator{Sockets: 10_000}).Room(0, 5000); room != 16 {
+		t.Errorf("an operator that is not sound has room for %d", room)
 	}
 }
 

@@ -12,30 +12,12 @@ import (
 const Span = 5 * time.Second
 
 const (
-	// minSpan is a few heartbeats, by which front doors learn of room.
-	minSpan = 2 * time.Second
-
-	fullFloor = 1024
 	// crawl, in names a second, is a hundredth of what one core checks.
 	crawl = 32
 	// impairedFloor is all the room that there is while the operator is not sound. One whose
 	// disk is nearly full keeps it for revocations.
 	impairedFloor = 16
 )
-
-// HoldSpan returns the Span of the rule for holds. A request has at least a period,
-// so its promise is kept even if the operator slows to a tenth of its pace. Room takes
-// about a second to become work across continents, so a short period gets a larger share.
-func HoldSpan(period time.Duration) time.Duration {
-	return max(period/30, min(period/12, 5*time.Second), minSpan)
-}
-
-// ChallengeSpan returns the Span of the rule for ACME challenges, whose clients are waiting.
-// They go before requests that have a receipt, so their queue must be a small part of a period.
-func ChallengeSpan(period time.Duration) time.Duration { return min(period/10, 5*time.Second) }
-
-// Names is a number of names at each of the two doors.
-type Names struct{ Requests, Challenges int }
 
 // ByDoor is a number of names for each front door.
 type ByDoor [policy.MaxOperator + 1]int
@@ -51,25 +33,23 @@ type Validator struct {
 	Sockets int
 }
 
-// Floor returns the names that may be promised with no work to show, and are due within
-// some time: few enough for a crawling CPU, and for sockets that each get through
-// a name a minute, as they do if every site is silent.
-func (v Validator) Floor(within time.Duration) int {
+// Floor returns the names that may wait with no work to show: few enough for a
+// crawling CPU to start in three spans, and for the sockets if every site is silent.
+func (v Validator) Floor() int {
 	if !v.Sound {
 		return impairedFloor
 	}
-	bySockets, byCPU := v.Sockets*max(int(within/time.Minute), 1), int(crawl*within.Seconds())
-	return max(min(bySockets, byCPU, fullFloor), impairedFloor)
+	return max(min(v.Sockets, int(crawl*3*Span/time.Second)), impairedFloor)
 }
 
 // Room is the rule: there may be as many names waiting as were done lately, plus a
 // floor. It returns how many more, which may be negative. The allowance grows as work
 // is done, as a TCP window does, and so needs no rate and no forecast.
-func (v Validator) Room(waiting, done, floor int) int {
+func (v Validator) Room(waiting, done int) int {
 	if !v.Sound {
 		done = 0 // Attempts that fail at once show nothing.
 	}
-	return done + floor - waiting
+	return done + v.Floor() - waiting
 }
 
 // A Recent counts what happened in the last Span, to within a sixteenth of it.

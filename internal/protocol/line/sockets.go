@@ -38,10 +38,3 @@ func (s Sockets) Fit(own, doors int) (fit ByStanding) {
 	}
 	return fit
 }
-
-// A Credit is how many names a front door may have let in so far: at each door, and
-// at both together before an owner of some standing has no turn.
-type Credit struct {
-	Names
-	Fit ByStanding
-}

@@ -38,7 +38,7 @@ func Of(r *request.Request) Cost {
 	switch {
 	case c.Issues:
 		c.Bytes += entrySize
-	case r.Method == request.Approval: // The tally has room for it beside all that the ledgers allow.
+	case r.Method == request.Approval: // A list has room for it beside all that the ledgers allow.
 	case len(r.Revocation.List.Keys()) > 0:
 		c.Keys = r.Revocation.List.Size()
 	default:
@@ -93,7 +93,7 @@ func ClaimOf(r *request.Request) Claim {
 	return c
 }
 
-// Left is what a front door can still have a quorum hold in the open batch.
+// Left is what a front door can still have a quorum endorse in the open batch.
 type Left struct {
 	Requests int // of the policy's capacity, or as large a part of it as the door has left of its quota
 	Bytes    int // of the door's own share; it may be negative

@@ -48,7 +48,7 @@ func TestOwnersCannotKeepOthersFromTheList(t *testing.T) {
 	}
 }
 
-func TestWhatGetsNoReceiptTakesNoRoom(t *testing.T) {
+func TestWhatIsRefundedTakesNoRoom(t *testing.T) {
 	g, c := NewGiven(lastLabel), revoking("here", "a.test", request.Signature)
 	g.Add(c)()
 	if got, want := g.spend(c), NewGiven(lastLabel).spend(c); got != want {
@@ -56,9 +56,7 @@ func TestWhatGetsNoReceiptTakesNoRoom(t *testing.T) {
 	}
 }
 
-// What is held has a receipt. The tally grants first what has waited, so it rejects nothing for
-// want of room unless one batch brings more than a list takes.
-func TestWhateverIsHeldFitsTheList(t *testing.T) {
+func TestWhateverIsEndorsedFitsTheList(t *testing.T) {
 	taken := func(door int) (size int) {
 		d := newDisk(100 * gb)
 		d.next()
@@ -69,8 +67,8 @@ func TestWhateverIsHeldFitsTheList(t *testing.T) {
 		}
 		return size
 	}
-	// Five honest doors, and two liars who give each of five operators other parcels to hold.
-	most := (5+2*5)*taken(1) + 5*taken(Nobody)
+	// Five honest doors, and two liars who give each of five operators other parcels to endorse.
+	most := (5 + 2*5) * taken(1)
 	if most+request.MaxDecisionSize > revocation.MaxSize/2 {
 		t.Errorf("owners can have %d bytes granted, beside the largest decision", most)
 	}

@@ -10,10 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// Nobody is the door that pays for parcels which no honest operator is known to hold. A parcel
-// is not signed, so until then the door that it names may never have seen it.
-const Nobody = 0
-
 const (
 	// A door is told that it has no room once its share of a batch is spent. What it has
 	// let in by then may take underWay more, and revocations may take Reserve beyond that.
@@ -22,18 +18,17 @@ const (
 
 	// KeyRoom is each door's Keys in a batch: about a thousand keys.
 	KeyRoom = 40 << 10
-	// EntryRoom is its Entries: about 60,000 certificates. Whatever is held within both is sure of a
-	// place in the batch's list or the next, so no verdict has to ask for room.
+	// EntryRoom is its Entries: about 60,000 certificates. All doors' together fit in a list.
 	EntryRoom = 440 << 10
 
 	// Shares are never less than those of the default policy.
 	leastCapacity, leastWindow = 1_000_000, 336
+	// A door may have one part in f+1 of a batch, so that the liars cannot fill it. In a small batch, that is one call's worth.
+	leastQuota = 1000
 	// burstBatches spreads the last of a burst, so that a door slows and does not stop.
 	burstBatches = 4
 	// remembered is how many granted requests a ledger knows, at least: minutes of them at any rate.
 	remembered = 1 << 18
-	// nobodysPart is a door's share over that of Nobody.
-	nobodysPart = 16
 )
 
 // A Ledger has what each front door has put on one operator's disk.
@@ -49,16 +44,17 @@ type Ledger struct {
 	book   book
 	steady int // in each batch
 	share  line.ByDoor
+	quota  int // of certificates, for each door in a batch
 	// granted has the requests that have lately been paid for: the newest, and then those before.
 	granted [2]map[request.ID]struct{}
 }
 
 // A book is what a Ledger must remember across a restart.
 type book struct {
-	Open                 uint64
-	Bytes, Keys, Entries line.ByDoor            // in the open batch
-	Bursts               map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
-	Slowed               map[uint64]int         // by batch: how much less that rate was, for want of disk
+	Open                               uint64
+	Bytes, Keys, Entries, Certificates line.ByDoor            // in the open batch
+	Bursts                             map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
+	Slowed                             map[uint64]int         // by batch: how much less that rate was, for want of disk
 }
 
 // Open returns a ledger that goes on from the result of Marshal, or an empty one if saved is
@@ -90,6 +86,7 @@ func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.quota = int(max(p.Capacity/uint64(p.Faults()+1), leastQuota))
 	if l.steady = whole / 3 * 2 / window; open != l.book.Open {
 		l.book.Slowed[l.book.Open] = most/3*2/window - l.steady
 		l.close(open, uint64(window))
@@ -109,7 +106,6 @@ func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 		left := min(max(whole/3-burst, 0), most/3-debts[door])
 		l.share[door] = min(l.steady+left/burstBatches, capacity/(p.Faults()+1))
 	}
-	l.share[Nobody] = l.steady / nobodysPart
 }
 
 func (l *Ledger) close(next, window uint64) {
@@ -135,6 +131,16 @@ func (l *Ledger) Left(door int) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.share[door] - l.book.Bytes[door]
+}
+
+// RequestsLeft returns how many more certificates a door may have in the open batch.
+func (l *Ledger) RequestsLeft(door int) int {
+	if l == nil {
+		return 1 << 40
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.quota - l.book.Certificates[door]
 }
 
 // Spent returns the bytes that a door has had in the open batch.
@@ -164,8 +170,11 @@ func (l *Ledger) Grant(door int, id request.ID, r *request.Request) bool {
 			return true
 		}
 	}
-	if !l.spend(door, c, false) {
+	if c.Issues && l.book.Certificates[door] >= l.quota || !l.spend(door, c, false) {
 		return false
+	}
+	if c.Issues {
+		l.book.Certificates[door]++
 	}
 	if l.granted[0] == nil || len(l.granted[0]) == remembered {
 		l.granted = [2]map[request.ID]struct{}{{}, l.granted[0]}
@@ -177,25 +186,22 @@ func (l *Ledger) Grant(door int, id request.ID, r *request.Request) bool {
 // Owe charges a door for what is on the disk already.
 func (l *Ledger) Owe(door int, c Cost) { l.charge(door, c, true) }
 
-func (l *Ledger) charge(door int, c Cost, promised bool) bool {
+func (l *Ledger) charge(door int, c Cost, owed bool) bool {
 	if l == nil {
 		return true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.spend(door, c, promised)
+	return l.spend(door, c, owed)
 }
 
 // spend needs mu.
-func (l *Ledger) spend(door int, c Cost, promised bool) bool {
-	bytes, keys, entries := l.share[door]+underWay-l.book.Bytes[door], KeyRoom, EntryRoom
+func (l *Ledger) spend(door int, c Cost, owed bool) bool {
+	bytes := l.share[door] + underWay - l.book.Bytes[door]
 	if !c.Issues {
 		bytes += Reserve
 	}
-	if door == Nobody {
-		keys, entries = keys/nobodysPart, entries/nobodysPart
-	}
-	if !promised && (c.Bytes > bytes || c.Keys > max(keys-l.book.Keys[door], 0) || c.Entries > max(entries-l.book.Entries[door], 0)) {
+	if !owed && (c.Bytes > bytes || c.Keys > max(KeyRoom-l.book.Keys[door], 0) || c.Entries > max(EntryRoom-l.book.Entries[door], 0)) {
 		return false
 	}
 	l.book.Bytes[door] += c.Bytes

@@ -1,6 +1,7 @@
 package ration
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 
@@ -79,7 +80,7 @@ func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
 
 // The disk is that of docs/operator.md, less its write-ahead log, accounts, padded evidence and
 // what is kept free.
-// The liars also fill their own lanes with junk, which no ledger can refuse. The archive keeps some.
+// Each batch also leaves some that no ledger counts.
 func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
 	const junk = 88 << 20
 	for _, operators := range []int{1, 5} {
@@ -89,7 +90,6 @@ func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
 			if batch >= window {
 				d.lie(6, operators)
 				d.lie(7, operators)
-				d.lie(Nobody, 1)
 				d.keep(junk)
 			}
 			for i, percent := range []int{35, 23, 17, 14, 11} {
@@ -187,5 +187,39 @@ func TestAShortDiskPutsNoHonestDoorInDebt(t *testing.T) {
 	l = Open(l.Marshal())
 	if l.Turn(p, batch, 200e9); l.Left(1) < 88e6 {
 		t.Errorf("on a larger disk it has %d bytes", l.Left(1))
+	}
+}
+
+func numbered(n int) (id request.ID) {
+	binary.BigEndian.PutUint32(id[4:], uint32(n))
+	return id
+}
+
+func TestARequestIsChargedOnlyAtItsFirstYes(t *testing.T) {
+	d, r := newDisk(100*gb), &request.Request{Method: request.HTTP01, Names: []string{"a.test"}}
+	d.next()
+	d.Owe(1, OfChecks(r))
+	for _, door := range []int{1, 1, 2} {
+		if !d.Grant(door, numbered(1), r) || d.Spent(1) != Of(r).Bytes || d.Spent(2) != 0 {
+			t.Fatalf("the doors have paid %d and %d", d.Spent(1), d.Spent(2))
+		}
+	}
+	if d.Owe(1, Cost{Bytes: gb}); d.Grant(1, numbered(2), r) || !d.Grant(1, numbered(1), r) {
+		t.Error("a door that has spent its share gets a new yes, or cannot mend an entry")
+	}
+}
+
+func TestADoorCannotFillABatch(t *testing.T) {
+	l, r := Open(nil), &request.Request{Method: request.HTTP01}
+	p, _ := policytest.New(policy.Policy{Capacity: 9000}, 7)
+	for batch := range 2 {
+		l.Turn(p, uint64(batch), 100*gb)
+		granted := 0
+		for granted < 9000 && l.Grant(7, numbered(batch<<16+granted), r) {
+			granted++
+		}
+		if granted != 3000 || l.RequestsLeft(7) != 0 || l.RequestsLeft(1) != 3000 {
+			t.Errorf("it gets %d in batch %d", granted, batch)
+		}
 	}
 }

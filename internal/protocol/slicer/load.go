@@ -45,11 +45,11 @@ func (s *Summary) Credit() (names int, fit line.ByStanding) {
 }
 
 // DiskLeft returns what a quorum has left of this front door's share of their disks.
-// A peer that is down is taken to have what this operator has.
-func (s *Summary) DiskLeft() int {
+// One that is down, or has yet to say, is taken to have what this operator has.
+func (s *Summary) DiskLeft(own int) int {
 	return s.ofQuorum(append(slices.Clip(s.Peers), s.Self), func(p Peer) int {
-		if !p.Up {
-			p = s.Self
+		if !p.Up || p.Load == (message.Load{}) {
+			return own
 		}
 		return int(p.Load.Disk)
 	})

@@ -27,15 +27,15 @@ func TestADoorHasTheRoomAndTheDiskOfAQuorum(t *testing.T) {
 	c.wait(time.Second)
 	c.op(1).report(message.Load{Room: 30, Disk: 30}, 1005) // The peers' room does not yet allow for these.
 	s := c.op(1).summary()
-	if names, fit := s.Credit(); names != 1030 || fit[0] != 1060 || s.DiskLeft() != 90 {
-		t.Errorf("the credit is %d and %v, and the disk %d", names, fit, s.DiskLeft())
+	if names, fit := s.Credit(); names != 1030 || fit[0] != 1060 || s.DiskLeft(int(s.Self.Load.Disk)) != 90 {
+		t.Errorf("the credit is %d and %v, and the disk %d", names, fit, s.DiskLeft(int(s.Self.Load.Disk)))
 	}
 	for _, a := range c.actors[4:] {
 		a.crash()
 	}
 	s = c.op(1).summary()
-	if names, _ := s.Credit(); names != 0 || s.DiskLeft() != 30 {
-		t.Errorf("without a quorum the credit is %d, and the disk %d", names, s.DiskLeft())
+	if names, _ := s.Credit(); names != 0 || s.DiskLeft(int(s.Self.Load.Disk)) != 30 {
+		t.Errorf("without a quorum the credit is %d, and the disk %d", names, s.DiskLeft(int(s.Self.Load.Disk)))
 	}
 }
 
