@@ -105,7 +105,7 @@ func TestFromOrderToPage(t *testing.T) {
 		out, _ := exec.Command(lab.Lantern, "verify", "--policy", lab.PolicyPath, filepath.Join(stolen, stolenSite, "cert.pem")).CombinedOutput()
 		return bytes.Contains(out, []byte("lists its key as compromised"))
 	})
-	heads(t, lab, profile, "1 compromised keys")
+	heads(t, lab, profile, "2 compromised keys") // with its negation
 	browse(t, profile, server, map[string]string{revokedSite: "ERR_CERT_REVOKED", stolenSite: "ERR_CERT_REVOKED", narrowSite: ""})
 }
 

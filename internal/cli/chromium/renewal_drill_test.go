@@ -22,8 +22,8 @@ import (
 // of docs/acme.md, and the other serves certbot's own files, which no browser takes.
 func TestStockRenewalKeepsTheSiteUp(t *testing.T) {
 	requireVersion(t)
-	const naiveSite, day = "naive.example.com", 51 * time.Second
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nlifetime = 12\nwindow = 336"})
+	const naiveSite, day = "naive.example.com", 26 * time.Second
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nlifetime = 12\nwindow = 168"})
 	var good, naive string
 	var orders sync.WaitGroup
 	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}, 1) })
