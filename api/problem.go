@@ -26,9 +26,6 @@ type RetryError struct {
 	// InLine says that the request has a place in this operator's line, which the same
 	// request takes up when it is sent here again. Another operator is no quicker.
 	InLine bool
-	// Checking goes with InLine, and says that the request has had its turn. Its receipt waits
-	// for the verdicts. It has an outcome even if it gets no receipt.
-	Checking bool
 }
 
 func (e *RetryError) Error() string { return "try later: " + e.Reason }
@@ -37,7 +34,6 @@ func (e *RetryError) Error() string { return "try later: " + e.Reason }
 const (
 	TypeUnknown  = "unknownRequest"
 	TypeExpired  = "expired"
-	TypeLapsed   = "lapsed"
 	TypeTryLater = "tryLater"
 	TypeTooLarge = "tooLarge"
 )
@@ -50,9 +46,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// RetryAfter is in seconds, and goes with TypeTryLater.
 	RetryAfter float64 `json:"retry_after,omitempty"`
-	// InLine and Checking are those of a RetryError.
-	InLine   bool `json:"in_line,omitempty"`
-	Checking bool `json:"checking,omitempty"`
+	// InLine is that of a RetryError.
+	InLine bool `json:"in_line,omitempty"`
 }
 
 func (p *Problem) Error() string {
@@ -69,7 +64,7 @@ func NewProblem(err error) *Problem {
 		return p
 	}
 	if retry, ok := errors.AsType[*RetryError](err); ok {
-		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds(), InLine: retry.InLine, Checking: retry.Checking}
+		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds(), InLine: retry.InLine}
 	}
 	switch {
 	case errors.Is(err, ErrUnknown):
@@ -90,7 +85,7 @@ func (p *Problem) Err() error {
 		return ErrExpired
 	case TypeTryLater:
 		seconds := min(max(p.RetryAfter, 0), math.MaxInt32)
-		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second)), InLine: p.InLine, Checking: p.Checking}
+		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second)), InLine: p.InLine}
 	}
 	return p
 }
