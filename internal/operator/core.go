@@ -116,7 +116,11 @@ func (o *Operator) followCore(ctx context.Context) error {
 }
 
 func (o *Operator) follow(old, now *slicehost.View) {
-	o.desk.Update(now.Summary)
+	if now.At.IsZero() { // The core is closed.
+		o.desk.Update(slicer.Summary{})
+	} else {
+		o.desk.Update(now.Summary)
+	}
 	if now.Closed() != nil && old.Closed() == nil {
 		o.desk.Shut()
 	}
@@ -154,7 +158,7 @@ func (in inbox) Receive(from int, raw []byte) {
 }
 
 func (in inbox) Disconnected(peer int) {
-	if in.started.Load() {
+	if in.hasStarted() {
 		in.acme.Accounts.Disconnected(peer)
 	}
 	if h := in.host.Load(); h != nil {

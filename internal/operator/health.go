@@ -76,7 +76,7 @@ func (o *Operator) currentHealth() api.Health {
 	if o.store.Progress().Forks > 0 {
 		health.Problems = append(health.Problems, "the log has forked: a quorum has signed windows that conflict; see log/forks/ in the data directory")
 	}
-	if o.started.Load() {
+	if o.hasStarted() {
 		o.describeFailing(&health)
 	} else if waiting := o.upgrade.Waiting(); waiting != "" {
 		health.Problems = append(health.Problems, waiting)

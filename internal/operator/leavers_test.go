@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -35,23 +35,10 @@ func TestALeaverSignsNothingAgainstItsDecision(t *testing.T) {
 		founding, size := l.Policy(), map[bool]int{true: 1}[forked]
 		decided := l.Fork().Append(size, logtest.Everyone)
 		o := afterLeaving(t, l, 1)
-		s := &session{Operator: o, ctx: t.Context(), queries: make(chan func())}
-		saved := node.Saved{Decision: &message.Decision{Window: decided, Policy: founding}, History: tally.History{&tally.List{}}}
-		var err error
-		s.node, err = node.Restore(node.Config{Policy: founding, Self: 1, Keys: o.keys, Log: o.log}, founding.Start, saved,
-			func(uint64, func(*message.Message)) error { return nil })
-		logtest.Must(t, err)
-		s.view.Store(&node.Summary{Recovering: true, Policy: founding})
-		o.session.Store(s)
-		go func() {
-			for query := range s.queries {
-				query()
-			}
-		}()
-		err = o.signMissedNow(t.Context())
-		close(s.queries)
+		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Recovering: true, Policy: founding, Window: decided}, At: time.Now()})
+		err := o.signMissedNow(t.Context())
 		want := map[bool]int{true: 3}[forked]
-		if unsigned := o.store.Unsigned(1, o.store.Latest().Window); len(unsigned) != want || errors.Is(err, node.ErrFork) != forked {
+		if unsigned := o.store.Unsigned(1, o.store.Latest().Window); len(unsigned) != want || errors.Is(err, slicer.ErrDiverged) != forked {
 			t.Errorf("forked is %t: windows %v are unsigned: %v", forked, unsigned, err)
 		}
 	}

@@ -20,7 +20,7 @@ func idleOperator(t *testing.T, p *policy.Policy, resolver string, windows uint6
 	o.space.level.Store(int32(roomy))
 	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Windows: windows}})
 	logtest.Must(t, o.openACME())
-	o.started.Store(true)
+	close(o.started)
 	return o
 }
 

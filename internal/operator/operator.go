@@ -82,12 +82,12 @@ type Operator struct {
 	link   Link
 	public http.Handler
 
-	// These are set before started is: see issue.
+	// These are set before started is closed: see issue.
 	acme       *runner.Runner
 	acmeServer *acme.Server
 	judge      *revoke.Judge
 	checker    Validator // the judge, wrapped
-	started    atomic.Bool
+	started    chan struct{}
 
 	host     atomic.Pointer[slicehost.Host]  // nil while the core is closed
 	standing atomic.Pointer[slicehost.View]  // likewise
@@ -118,7 +118,8 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 	}
 	o := &Operator{
 		config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry(), parts: with.orDefaults(), keys: id.Keyring(),
-		tickets: newTickets(), proven: recent.New[mtc.Hash, struct{}](provenKept), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
+		started: make(chan struct{}), tickets: newTickets(),
+		proven: recent.New[mtc.Hash, struct{}](provenKept), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {

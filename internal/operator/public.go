@@ -37,7 +37,7 @@ func (o *Operator) publicHandler() http.Handler {
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	o.page = statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
-		Revoking: func(index uint64) bool { return o.started.Load() && o.judge.Revoking(index) },
+		Revoking: func(index uint64) bool { return o.hasStarted() && o.judge.Revoking(index) },
 	})
 	mux.Handle(statuspage.Pattern, o.page)
 	mux.Handle(nameindex.Pattern, o.names)
@@ -55,10 +55,20 @@ func (o *Operator) publicHandler() http.Handler {
 	return mux
 }
 
-// whenStarted has callers try later until slice 0 is known.
+// startPatience is how long a call is held for the start. Stock ACME clients give up at a 503, and after 30 s.
+const startPatience = 20 * time.Second
+
+// whenStarted holds calls until slice 0 is known.
 func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if o.started.Load() {
+		if !o.hasStarted() {
+			select {
+			case <-o.started:
+			case <-r.Context().Done():
+			case <-time.After(startPatience):
+			}
+		}
+		if o.hasStarted() {
 			serve(w, r)
 			return
 		}
@@ -74,7 +84,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 }
 
 func (o *Operator) keyOf(index uint64) []byte {
-	if !o.started.Load() {
+	if !o.hasStarted() {
 		return nil
 	}
 	return o.judge.KeyOf(index)

@@ -43,7 +43,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	if err := o.openACME(); err != nil {
 		return err
 	}
-	o.started.Store(true)
+	close(o.started)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runCore(ctx, start) })
 	g.Go(func() error { return o.followCore(ctx) })
@@ -61,10 +61,19 @@ func (o *Operator) issue(ctx context.Context) error {
 	return g.Wait()
 }
 
+func (o *Operator) hasStarted() bool {
+	select {
+	case <-o.started:
+		return true
+	default:
+		return false
+	}
+}
+
 // onceStarted drops the packets that come before slice 0 is known.
 func (o *Operator) onceStarted(receive func(from int, packet []byte)) func(int, []byte) {
 	return func(from int, packet []byte) {
-		if o.started.Load() {
+		if o.hasStarted() {
 			receive(from, packet)
 		}
 	}

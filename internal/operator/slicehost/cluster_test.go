@@ -282,7 +282,7 @@ func (c *cluster) ask(door int, passers policy.Set, requests ...*request.Request
 		case a := <-news:
 			answers[places[a.ID]] = a
 		case <-patience:
-			return nil, fmt.Errorf("door %d has not answered, and stands at %+v", door, c.node(door).Summary())
+			return nil, fmt.Errorf("door %d has not answered, and stands at %+v", door, c.node(door).View())
 		}
 	}
 	return answers, nil

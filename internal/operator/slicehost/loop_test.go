@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -42,8 +41,7 @@ func TestOnePeerQueuesOnlySoManyBytes(t *testing.T) {
 }
 
 func TestOnlyWellSignedMessagesReachTheCore(t *testing.T) {
-	ca := policytest.NewCA(policy.Policy{})
-	ca.Slice(1)
+	ca := afterOneSlice()
 	var logged bytes.Buffer
 	h := &Host{ctx: t.Context(), urgent: make(chan func(), 2), verifier: newMemo(message.NewVerifier())}
 	h.config.Logger = slog.New(slog.NewTextHandler(&logged, nil))

@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 type counter struct {
@@ -46,9 +47,16 @@ func TestAMemoVouchesOnlyForTheSameKeyMessageAndSignature(t *testing.T) {
 	}
 }
 
-func TestAMemoVouchesOnlyForTheSameHeadAndSigner(t *testing.T) {
+func afterOneSlice() *policytest.CA {
 	ca := policytest.NewCA(policy.Policy{Instant: true})
-	ca.Slice(1)
+	ca.Format = window.Format3
+	r := sealtest.Item(ca.Policy, 1, 0).Request
+	ca.Slice(policytest.Subject{Key: r.Key, Names: r.Names, Validators: ca.Policy.Members()})
+	return ca
+}
+
+func TestAMemoVouchesOnlyForTheSameHeadAndSigner(t *testing.T) {
+	ca := afterOneSlice()
 	m, signed := newMemo(message.NewVerifier()), ca.SignSlice(1)
 	other, stolen := *signed.Slice, signed.Signatures[0]
 	other.Number, stolen.Operator = 2, 2

@@ -28,7 +28,7 @@ func TestCoresGoOnFromFormat2AndAreAmended(t *testing.T) {
 		source := t.TempDir()
 		past, err := history.Build(t.Context(), source, o.policy, keys, history.Spec{Batches: earlier, Entries: 300, Revoked: 1})
 		logtest.Must(t, err)
-		o.first = apply.After(o.policy, past.Latest.Window, past.Lists.Last().Edge, 0)
+		o.first = apply.After(o.policy, past.Latest.Window, past.Lists[len(past.Lists)-1].Edge, 0)
 		for number := range o.policy.Members().All() {
 			logtest.Must(t, history.Plant(source, filepath.Join(o.dirs[number], "log")))
 			o.start(number)

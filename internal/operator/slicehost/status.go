@@ -3,6 +3,7 @@ package slicehost
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -110,8 +111,12 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		return nil, indexError{err}
 	}
 	s.Names, s.LastChancePassed = record.Request.Names, r.view.Batch > id.Batch()+r.view.Policy.At(id.Batch()).Lifetime
+	// A signature on another head makes an entry verify, but the public log then gives it no standalone form.
+	preferred := max(0, slices.IndexFunc(entries, func(e origins.Entry) bool {
+		return (e.Validators & r.store.WindowSigners(e.Batch)).Len() >= r.view.Policy.Quorum
+	}))
 	for i := 0; i < len(entries) && s.Certificate == nil && err == nil; i++ {
-		err = r.prove(s, entries[i], record.Request.Key)
+		err = r.prove(s, entries[(preferred+i)%len(entries)], record.Request.Key)
 	}
 	switch {
 	case errors.Is(err, logstore.ErrPruned):
