@@ -19,13 +19,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/config"
-	"github.com/lantern-trust/lantern/internal/operator/driver"
-	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/window"
 )
 
 func must(t *testing.T, err error) {
@@ -67,8 +64,9 @@ func plant(t *testing.T, c *config.Config, names ...string) {
 }
 
 // spoilWAL changes an entry of a kind that a start does not read.
-func spoilWAL(t *testing.T, c *config.Config) {
-	dir := datadir.Layout(c.Data).WAL
+func spoilWAL(t *testing.T, c *config.Config, folder string) {
+	dir := filepath.Join(c.Data, folder)
+	must(t, os.MkdirAll(dir, 0o700))
 	log, err := wal.Open(wal.Dir(dir), wal.Skip)
 	must(t, err)
 	must(t, log.Stage([]wal.Entry{{Key: [32]byte{1}, Data: []byte("good")}}))
@@ -80,13 +78,6 @@ func spoilWAL(t *testing.T, c *config.Config) {
 		must(t, err)
 		must(t, os.WriteFile(path, []byte(strings.Replace(string(data), "good", "evil", 1)), 0o600))
 	}
-}
-
-// decideWithoutOutcomes leaves a log as a copy does that has missed the file staged at a close.
-func decideWithoutOutcomes(t *testing.T, c *config.Config) {
-	p, err := policy.Load(c.Policy)
-	must(t, err)
-	must(t, driver.Seed(wal.Dir(datadir.Layout(c.Data).WAL), &window.Signed{Window: tallytest.New(p).Close().Window}, nil))
 }
 
 // amend gives the operator a policy file with one amendment, which is not in force yet.
@@ -132,8 +123,11 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { plant(t, c, "evidence/1-votes-2.evidence") }, Warn, "1-votes-2.evidence"},
 		{func(c *config.Config) { must(t, os.Remove(datadir.Layout(c.Data).ACME)) }, Warn, "acme is missing"},
 		{func(c *config.Config) { c.Peers[0].Address = firstRelease.Listener.Addr().String() }, Warn, "runs a release that cannot talk to this one"},
-		{func(c *config.Config) { spoilWAL(t, c) }, Fail, "stored data is damaged"},
-		{func(c *config.Config) { decideWithoutOutcomes(t, c) }, Fail, "stored data is damaged: outcome list"},
+		{func(c *config.Config) { spoilWAL(t, c, "wal") }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { spoilWAL(t, c, "wal/earlier") }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { spoilWAL(t, c, "wal/held") }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { spoilWAL(t, c, "recent") }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { spoilWAL(t, c, "requests") }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { amend(t, c, policytest.Rotate(1)) }, Fail, "from batch 2 the policy has other keys"},
 		{func(c *config.Config) {
 			amend(t, c, policytest.Rotate(1))

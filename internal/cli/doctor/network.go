@@ -193,9 +193,9 @@ func (e *exam) peers(ctx context.Context) {
 	otherRelease := 0
 	for i, o := range p.Operators {
 		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
-		if speaksAnotherProtocol(errs[i]) {
+		if errors.Is(errs[i], peer.ErrOtherProtocol) {
 			otherRelease++
-			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see CHANGELOG.md")
+			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see docs/upgrading.md")
 		} else if errs[i] != nil {
 			e.note(Warn, subject, errs[i], peerFix(errs[i]))
 		} else if o.Number != e.Number {
@@ -216,14 +216,6 @@ func (e *exam) clock(offsets []time.Duration) {
 	} else {
 		e.ok("clock", "%s", detail)
 	}
-}
-
-// speaksAnotherProtocol reports whether a peer ended the handshake for want of a
-// common ALPN name. crypto/tls gives a remote alert no type.
-func speaksAnotherProtocol(err error) bool {
-	const noApplicationProtocol = tls.AlertError(120)
-	remote, ok := errors.AsType[*net.OpError](err)
-	return ok && remote.Err.Error() == noApplicationProtocol.Error()
 }
 
 func peerFix(err error) string {

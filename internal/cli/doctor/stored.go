@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
@@ -36,9 +37,12 @@ func (e *exam) stored(context.Context) {
 		return // It is reported with the machine.
 	}
 	const runbook = `; see "Damaged files" in docs/runbooks.md`
+	const refetch = "stop the operator, delete the folders recent and requests, and start it: it fetches them again" + runbook
 	in := datadir.Layout(e.config.Data)
 	folders := []folder{
-		{in.WAL, wal.Check, Fail, `see "Lost disk" in docs/runbooks.md`},
+		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/runbooks.md`},
+		{in.Recent, checkIndex, Fail, refetch},
+		{in.Requests, checkIndex, Fail, refetch},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
 		{in.ACME, runner.Check, Fail, "the operator fetches accounts and finalized orders again by itself" + runbook},
@@ -79,6 +83,20 @@ func (e *exam) absent(logDir, runbook string) {
 	if lists := archive.Absent(filepath.Join(e.config.Data, archive.Folder), e.Policy, store.Latest().Window); len(lists) > 0 {
 		e.note(Warn, "files", fmt.Sprintf("the outcomes of %d live batches are missing, from %d on", len(lists), lists[0]), fix)
 	}
+}
+
+func (e *exam) checkWAL(dir string) error {
+	if err := wal.Check(dir); err != nil {
+		return err
+	}
+	return upgrade.Check(e.config.Data, e.Policy, e.Number)
+}
+
+func checkIndex(dir string) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil // This release has never run.
+	}
+	return wal.Check(dir)
 }
 
 func (e *exam) checkLog(dir string) error {

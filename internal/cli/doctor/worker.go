@@ -143,9 +143,6 @@ func (e *exam) roster(context.Context) {
 // workers passes on what a running core sees of its workers.
 func (e *exam) workers(h *api.Health) {
 	for _, w := range h.Workers {
-		if w.Credulous {
-			e.note(Fail, "worker", w.Name+" is of an earlier release, and would believe a resolver that passes forged records", "upgrade it: see docs/workers.md")
-		}
 		if w.State == api.WorkerOK {
 			e.ok("worker", "%s is connected, to %s", w.Name, strings.Join(w.Roles, " and "))
 		} else {

@@ -97,9 +97,3 @@ func TestALeaversWorkerIsExamined(t *testing.T) {
 	must(t, os.WriteFile(path, fmt.Appendf(nil, "core = %q\ncredential = 'server'\nlisten.public = '127.0.0.1:0'", core), 0o600))
 	expectFinding(t, ExamineWorker(t.Context(), path), OK, "operator 6 answers")
 }
-
-func TestACredulousWorkerFailsItsCore(t *testing.T) {
-	var e exam
-	e.workers(&api.Health{Workers: []api.Worker{{Name: "old", State: api.WorkerOK, Credulous: true}}})
-	expectFinding(t, e.findings, Fail, "old is of an earlier release")
-}

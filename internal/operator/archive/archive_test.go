@@ -23,7 +23,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -115,11 +114,10 @@ func (w *world) outcomes(t uint64, count int) (outcomes []tally.Outcome) {
 			w.serial++
 			requests = append(requests, lanetest.Request(t, w.serial))
 		}
-		body := lanetest.Parcel(t, w.serial, requests...)
-		parcel := lanetest.Parse(w.policy, body)
-		w.stored[parcel.Name] = message.Join(message.Parcel, body)
-		for i, id := range parcel.IDs {
-			o := tally.Outcome{ID: id, State: tally.Included, FirstChance: true, Parcel: parcel.Name, Position: i, Entry: uint64(i)}
+		name, body := lanetest.Parcel(t, requests...)
+		w.stored[name] = body
+		for i, r := range requests {
+			o := tally.Outcome{ID: r.ID(w.policy), State: tally.Included, FirstChance: true, Parcel: name, Position: i, Entry: uint64(i)}
 			if o.Yes = w.policy.Members(); i%2 == 1 {
 				o.State, o.Finding = tally.Rejected, tally.Finding{No: []lane.Objection{{Operator: 3, Verdict: request.Verdict{Problem: request.CAA, Detail: "why"}}}}
 			}
@@ -135,9 +133,9 @@ func (w *world) publish(late time.Duration, outcomes ...tally.Outcome) {
 	defer w.mu.Unlock()
 	n := uint64(len(w.windows))
 	list := tally.NewList(w.policy, tally.Header{Batch: n}, outcomes)
-	w.stored[list.Name] = message.Join(message.Header, list.Marshal())
+	w.stored[list.Name] = list.Marshal()
 	for _, page := range list.Pages {
-		w.stored[page.Name] = message.Join(message.Page, page.Body)
+		w.stored[page.Name] = page.Body
 	}
 	for _, o := range outcomes {
 		w.want[o.ID] = append(w.want[o.ID], Result{n, o})
@@ -264,30 +262,46 @@ func TestWriteAheadLogIsKeptUntilTheListIsStored(t *testing.T) {
 		w.fill(make([]int, 10)...)
 		w.fill(3)
 		settle()
-		if a.Needs() != 0 || a.Err() == nil {
-			t.Errorf("with a full disk it needs batch %d, and says %v", a.Needs(), a.Err())
+		if a.Copied() || a.Err() == nil {
+			t.Errorf("with a full disk Copied is %t, and it says %v", a.Copied(), a.Err())
 		}
 		w.expect(a, ErrNotYet)
 		full.Store(false)
 		settle()
-		if a.Needs() == 0 || a.Err() != nil {
-			t.Errorf("with room it needs batch %d, and says %v", a.Needs(), a.Err())
+		if !a.Copied() || a.Err() != nil {
+			t.Errorf("with room Copied is %t, and it says %v", a.Copied(), a.Err())
 		}
 		w.expect(a, nil)
 	})
 }
 
-func TestWriteAheadLogKeepsABackdatedParcelUntilItsLastList(t *testing.T) {
+// slice adds batches of format 3, after those that have lists.
+func (w *world) slice(boundary uint64, batches int) {
+	for range batches {
+		w.publish(0)
+		last := *w.Latest()
+		last.Window = &window.Window{Format: window.Format3, Number: last.Number, Boundary3: boundary}
+		w.swap(last.Number, &last)
+	}
+}
+
+func TestListsOutliveTheirFormatForAsLongAsEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const batch = 5 // of the request, which a liar holds in the lane before, in a parcel dated before that
 		w := newWorld(t, time.Hour)
-		a, _ := w.start(Options{Self: 1, Read: w.read})
-		for range tally.LastBatch(w.policy, lanetest.Request(batch, 0).ID(w.policy)) {
-			w.publish(0)
+		w.publish(0, w.outcomes(0, 10)...)
+		w.slice(1, 100)
+		kept, _ := w.start(Options{Self: 1, Read: w.read})
+		emptied, _ := w.start(Options{Self: 2, Read: emptyWAL})
+		settle()
+		for _, a := range []*Archive{kept, emptied} {
+			w.expect(a, nil)
+			if _, results, err := find(a, request.ID{35: 1}); results != nil || err != nil || a.Missing() > 0 {
+				t.Errorf("a request that was never made gives %v and %v, and %d lists are missing", results, err, a.Missing())
+			}
 		}
-		if settle(); a.Needs() != batch-2 {
-			t.Errorf("the next list can name a parcel of batch %d, and the archive needs batch %d", batch-2, a.Needs())
-		}
+		w.slice(1, 80)
+		settle()
+		w.expect(kept, ErrGone)
 	})
 }
 

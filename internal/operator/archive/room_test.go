@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -26,10 +25,9 @@ func (w *world) junk(pages int) (outcomes []tally.Outcome) {
 		for i := range request.MaxNames - 1 {
 			r.Names = append(r.Names, fmt.Sprintf("z%03d%s.test", i, strings.Repeat("a", 240)))
 		}
-		body := lanetest.Parcel(0, 1<<20+n, r)
-		parcel := lanetest.Parse(w.policy, body)
-		w.stored[parcel.Name] = message.Join(message.Parcel, body)
-		outcomes = append(outcomes, tally.Outcome{ID: parcel.IDs[0], State: tally.Rejected, FirstChance: true, Parcel: parcel.Name})
+		name, body := lanetest.Parcel(0, r)
+		w.stored[name] = body
+		outcomes = append(outcomes, tally.Outcome{ID: r.ID(w.policy), State: tally.Rejected, FirstChance: true, Parcel: name})
 	}
 	return outcomes
 }

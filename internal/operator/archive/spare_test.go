@@ -3,25 +3,10 @@ package archive
 import (
 	"errors"
 	"os"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
-
-func TestAListThatLeavesRequestsOutBarsTheWayBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, time.Hour)
-		w.publish(0, w.junk(2)...) // It is large, and whole.
-		w.publish(0, w.junk(3)...)
-		w.fill()
-		a, _ := w.start(Options{Self: 1, Read: w.read})
-		settle()
-		if flooded, err := Flooded(a.Dir); err != nil || !slices.Equal(flooded, []uint64{1}) {
-			t.Errorf("got %v, %v", flooded, err)
-		}
-	})
-}
 
 // Release e9294e5 calls a flooded list damaged, and its doctor says to delete it. No peer may have another.
 func TestAFloodedListOutlivesItsDeletionByAnEarlierRelease(t *testing.T) {
@@ -29,6 +14,8 @@ func TestAFloodedListOutlivesItsDeletionByAnEarlierRelease(t *testing.T) {
 		w := newWorld(t, time.Hour)
 		f := w.flood(40_000)
 		a, stop := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		must(t, os.Link(pathOf(a.Dir, 0), pathOf(a.Dir, 0)+spareSuffix)) // as release 7b43e8ed does
 		restartWithout := func() {
 			settle()
 			stop()

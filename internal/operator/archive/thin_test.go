@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -90,21 +89,6 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 			t.Errorf("an entry's request is %v, %v", id, err)
 		}
 		must(t, Check(a.Dir))
-	})
-}
-
-// Release e9294e5 refuses a page that lacks a line or a request, so it never gets such a list.
-func TestKnownBugTheSecondReleaseCannotTakeAFloodedList(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, time.Hour)
-		w.flood(40_000)
-		a, _ := w.start(Options{Self: 1, Read: w.read})
-		settle()
-		flooded, err := Flooded(a.Dir)
-		if must(t, err); len(flooded) > 0 {
-			err = fmt.Errorf("the lists of batches %v leave something out", flooded)
-		}
-		knownbug.Shows(t, err)
 	})
 }
 
