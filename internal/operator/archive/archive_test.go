@@ -499,7 +499,7 @@ func TestWeekRunsFromPublication(t *testing.T) {
 		w.fill(make([]int, 8)...)
 		settle()
 		w.expect(a, ErrGone)
-		if batches, _ := batchesIn(a.Dir); len(batches) > week+2+tally.HistoryLength(w.policy, week) {
+		if batches, _ := batchesIn(a.Dir); len(batches) > week+2+int(w.policy.Lifetime)+2 {
 			t.Errorf("%d files are kept", len(batches))
 		}
 	})
