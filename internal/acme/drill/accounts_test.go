@@ -31,7 +31,7 @@ import (
 // change, a deactivation, the death of that door, and damage at two others.
 func TestAccountsOutliveTheirDoor(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{Scenario: consortium(time.Hour)})
 	ctx, name := t.Context(), "pinned.test"
 	at := func(door int) *acmeclient.Client {
 		return must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(door).ACME))
@@ -86,7 +86,7 @@ func TestAccountsOutliveTheirDoor(t *testing.T) {
 // An order is acknowledged, its account is deactivated, and every operator stops for nine hours.
 func TestADeactivationStopsNoOrderAfterALongOutage(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Hooks: true, Scenario: "consortium = { period = '1h' }"})
+	lab := startLab(t, labtest.Options{Hooks: true, Scenario: "consortium = { period = '1h' }"})
 	ctx, name, waiter := t.Context(), "closed.test", &owner{T: t, lab: lab}
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))

@@ -48,7 +48,7 @@ func apache(o *owner) *server {
 // TestApacheOrdersAndServesTheWorkingCertificate follows mod_md's recipe in docs/acme.md.
 func TestApacheOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
 	s := newApache(newOwner(t, lab, 1, "managed.test"), "apache-md.conf", "md")
 	_, httpsPort, _ := net.SplitHostPort(s.https)
 	root := s.path("root.pem")

@@ -17,7 +17,7 @@ import (
 // TestCaddyOrdersAndServesTheWorkingCertificate follows Caddy's recipe in docs/acme.md.
 func TestCaddyOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	s := newServer(newOwner(t, lab, 1, "ordering.test"), "")
 	_, order := caddy(s.owner)
 	chain := order(false)

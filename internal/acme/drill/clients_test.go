@@ -33,14 +33,14 @@ type setUp func(*owner) (names []string, run func(renew bool) string)
 // Every order waits for its close.
 func TestStockClientsWithoutInstant(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5*time.Second) + "instant = false"})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(5*time.Second) + "instant = false"})
 	tryClients(t, lab, 0)
 }
 
 // A third operator can see no site, so every certificate needs the slow one.
 func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: consortium(10 * time.Minute)})
+	lab := startLab(t, labtest.Options{TLS: true, Hooks: true, Scenario: consortium(10 * time.Minute)})
 	must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{7}}))
 	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: tomlfile.Duration{Duration: 3 * time.Second}}))
 	check(t, lab.Sites.BreakResolver(5, true))
@@ -207,7 +207,7 @@ func txtRecord(name, value string) string {
 
 func TestCertbotShowsWhatEachOperatorSaw(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	o := newOwner(t, lab, 1, "blocked.test")
 	check(t, lab.Sites.Point(sites.Host{Name: o.name, HTTP: o.address(), LieTo: policy.Set(0).With(2).With(4).With(6)}))
 	out, err := o.command(t.Context(), "certbot", o.certonly(o.name)...).CombinedOutput()

@@ -19,7 +19,7 @@ import (
 func TestStockClientsWaitInACrowd(t *testing.T) {
 	t.Parallel()
 	const crowd = 600
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"30s\"\nlifetime = 6\ninstant = false\nopen_files = 400\n"})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"30s\"\nlifetime = 6\ninstant = false\nopen_files = 400\n"})
 	door := lab.Operator(1)
 	a := must(must(acmeclient.Dial(t.Context(), newOwner(t, lab, 1, "crowd.test").trustingClient(), door.ACME)).Register(t.Context(), newKey()))
 	o := must(a.NewOrder(t.Context(), "crowd.test"))

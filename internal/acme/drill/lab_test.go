@@ -22,9 +22,12 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -32,6 +35,25 @@ import (
 // production an order lasts an hour or more, and the lab's default would give it one period.
 func consortium(period time.Duration) string {
 	return fmt.Sprintf("[consortium]\nperiod = %q\nlifetime = %d\n", period, min(12, 3*time.Hour/period))
+}
+
+// startLab returns a cluster whose first batch has just closed, so that verifiers can have a view.
+func startLab(t *testing.T, o labtest.Options) *rig.Rig {
+	o.Elapsed = must(scenario.Parse([]byte(o.Scenario))).Consortium.Period.Duration
+	lab := labtest.Start(t, o)
+	(&owner{T: t, lab: lab}).awaitWindow(0)
+	return lab
+}
+
+// awaitWindow returns once operator 2 has published a batch.
+func (o *owner) awaitWindow(batch uint64) {
+	o.eventually(func() error {
+		view, err := must(logclient.New(o.lab.Operator(2).URL, o.lab.Policy, o.trustingClient())).View(o.Context())
+		if err == nil && view[0].Number < batch {
+			err = fmt.Errorf("batch %d is not published", batch)
+		}
+		return err
+	})
 }
 
 // An owner has a folder, a name and a loopback address that stands for the name's

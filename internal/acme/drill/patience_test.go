@@ -18,7 +18,7 @@ var processing = flag.Duration("processing", 45*time.Second, "how long TestStock
 // To a client, a wait in line and a wait for slow validators are the same.
 func TestStockClientsOutlastALongWait(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = \"1h\"\ntimeout = \"2m\"\n"})
+	lab := startLab(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = \"1h\"\ntimeout = \"2m\"\n"})
 	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{1, 2, 3, 4, 5, 6, 7}, Delay: tomlfile.Duration{Duration: *processing}}))
 	var running sync.WaitGroup
 	began := time.Now()

@@ -15,7 +15,7 @@ import (
 // Certificates last for 42 s here, so the middle seventh is from 18 s to 24 s.
 func TestLegoRenewsWhenItIsTold(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(2*time.Second) + "window = 21"})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(2*time.Second) + "window = 21"})
 	o := newOwner(t, lab, 1, "renewal.test")
 	o.run(o.build("lego"), "-directory", o.directory, "-name", o.name, "-host", o.host, "-port", o.port)
 

@@ -46,7 +46,7 @@ func keepSocket(t *testing.T, door *cluster.Node) (start func() *process.Process
 // The door is told to stop while its clients' new accounts wait for three peers that are paused.
 func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	door := lab.Operator(1)
 	start := keepSocket(t, door)
 	life := start()
@@ -83,7 +83,7 @@ func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 
 func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'\ninstant = false"})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'\ninstant = false"})
 	door := lab.Operator(1)
 	start := keepSocket(t, door)
 	life, o := start(), newOwner(t, lab, 1, "restart.test")
@@ -122,7 +122,7 @@ func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 // quorum, about an order that was valid.
 func TestDoorKeepsItsWordAcrossARestart(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{Scenario: consortium(time.Hour)})
 	ctx, door, name := t.Context(), lab.Operator(1), "word.test"
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, door.ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))

@@ -56,7 +56,7 @@ func (o *owner) awaitRevoked(chain string, cert *mtc.Certificate) {
 
 func TestCertbotRevokes(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
 	story := func(name string, tell func(o *owner, chain string, cert *mtc.Certificate)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,7 +109,7 @@ func TestCertbotRevokes(t *testing.T) {
 
 func TestCertbotRevokesTheLargestStandaloneCertificate(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
 	o := newOwner(t, lab, 1, "large.test")
 	args := []string{"request", "--policy", lab.PolicyPath, "--standalone", o.address(), "--out", o.path("site")}
 	for i := range request.MaxNames {

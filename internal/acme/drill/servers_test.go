@@ -167,7 +167,7 @@ func (s *server) visit(file string) {
 func TestRecipes(t *testing.T) {
 	t.Parallel()
 	// Certificates last for 84 s, so a day is 6 s.
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(3*time.Second) + "window = 28"})
+	lab := startLab(t, labtest.Options{Scenario: consortium(3*time.Second) + "window = 28"})
 	var running sync.WaitGroup // and not t.Parallel, since they only wait
 	defer running.Wait()
 	for name, start := range map[string]func(*owner) *server{"nginx": nginx, "haproxy": haproxy, "caddy": caddyServer, "apache": apache} {
@@ -202,7 +202,7 @@ func TestRecipes(t *testing.T) {
 // nginx has only the certificate that is being renewed.
 func TestRenewalBehindItsOwnCertificate(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
 	s := nginx(newOwner(t, lab, 1, "behind.test"))
 	s.awaitPort(s.address())
 	s.run("certbot", s.certbot("certonly", "--agree-tos", "--register-unsafely-without-email", "-d", s.name,

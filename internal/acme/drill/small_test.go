@@ -69,7 +69,7 @@ func caddy(o *owner) ([]string, func(bool) string) {
 // Debian's uacme trusts only the machine's roots, so its lab speaks plain HTTP.
 func TestUacme(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: consortium(10 * time.Minute)})
+	lab := startLab(t, labtest.Options{Scenario: consortium(10 * time.Minute)})
 	o := newOwner(t, lab, 1, "uacme.test")
 	hook := o.write("hook", fmt.Sprintf(`#!/bin/sh
 [ "$2" = http-01 ] || exit 1

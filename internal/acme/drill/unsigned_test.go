@@ -18,7 +18,7 @@ import (
 // docs/threat-model.md states this limit.
 func TestALyingDoorCanHandOutACertificateThatDoesNotVerify(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "liar = [{ operator = 1, lies = ['never-sign'] }]\n" + consortium(4*time.Second)})
+	lab := startLab(t, labtest.Options{Scenario: "liar = [{ operator = 1, lies = ['never-sign'] }]\n" + consortium(4*time.Second)})
 	ctx, name := t.Context(), "unsigned.test"
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))
