@@ -29,6 +29,9 @@ type Job struct {
 	Account string
 	// Door is the front door that asks.
 	Door int
+	// LastCall, if set, is when a passing no becomes final, so that the owner hears it before the
+	// request expires. It takes no job's first retry away, nor its first half of a period.
+	LastCall time.Time
 	// Need is asked often and under locks, so it should be an atomic load.
 	Need func() Need
 	// Started, if set, is called for a name when its first visit begins, or its first
@@ -102,6 +105,9 @@ func (a *arrival) open() *order {
 		o.start()
 		o.refuse(verdict)
 		return nil
+	}
+	if last := a.job.LastCall; !last.IsZero() {
+		o.lastCall = time.Now().Add(max(time.Until(last), a.v.policy.Period/2))
 	}
 	return o
 }

@@ -36,6 +36,7 @@ type order struct {
 	door       int
 	timeout    time.Duration // of each step
 	deadline   time.Time     // zero for a job
+	lastCall   time.Time     // may be zero
 	need       func() Need
 	started    func()
 	done       func(request.Verdict)
@@ -51,7 +52,8 @@ type order struct {
 	began    time.Time  // no CAA answer is older
 	passes   []*observe.Observation
 	passing  *request.Verdict // the latest passing no
-	expiry   *time.Timer      // of a challenge
+	expiry   *time.Timer      // at its deadline or last call
+	warned   bool
 	findings findings
 }
 
@@ -94,7 +96,7 @@ func (o *order) passed(seen *observe.Observation) {
 	o.mu.Lock()
 	o.passes = append(o.passes, seen)
 	all, stale := len(o.passes) == len(o.names), time.Since(o.began) > maxSpread
-	if all {
+	if all || o.passing != nil && o.names[o.passing.Name] == seen.Name {
 		o.passing = nil
 	}
 	o.mu.Unlock()
@@ -130,25 +132,35 @@ func (o *order) Evidence() (batch uint64, seen []*observe.Observation) {
 func (o *order) Kept() { o.settle(request.Verdict{Checked: o.began.Unix()}) }
 
 // warn takes a passing no. A job hears of the first only.
-func (o *order) warn(verdict request.Verdict) {
+func (o *order) warn(verdict request.Verdict, retryIn time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	verdict.Final = false
-	if o.passing == nil && !o.isChallenge() && !o.over.Load() {
+	if !o.warned && !o.isChallenge() && !o.over.Load() {
 		o.done(verdict)
 	}
-	o.passing = &verdict
+	if o.passing, o.warned = &verdict, true; o.expiry == nil && !o.lastCall.IsZero() && !o.over.Load() {
+		o.expiry = time.AfterFunc(max(time.Until(o.lastCall), retryIn+o.v.linger()), o.callLast)
+	}
+}
+
+// callLast makes the passing no final, unless its name has passed since.
+func (o *order) callLast() {
+	o.mu.Lock()
+	passing := o.passing
+	o.expiry = nil
+	o.mu.Unlock()
+	if passing != nil {
+		o.fail(request.Refusal(passing.Problem, int(passing.Name), passing.Detail))
+	}
 }
 
 // settle gives the last verdict, unless the order is already over.
 func (o *order) settle(verdict request.Verdict) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.over.Swap(true) {
+	if o.stopTimer(); o.over.Swap(true) {
 		return
-	}
-	if o.expiry != nil {
-		o.expiry.Stop()
 	}
 	if counters := &o.v.counters; verdict.Yes() {
 		counters.end(&counters.yes)
@@ -156,6 +168,13 @@ func (o *order) settle(verdict request.Verdict) {
 		counters.end(&counters.no)
 	}
 	o.done(verdict)
+}
+
+// stopTimer lets go of the order's memory. It needs mu.
+func (o *order) stopTimer() {
+	if o.expiry != nil {
+		o.expiry.Stop()
+	}
 }
 
 // refuse settles an order that breaks a rule.
@@ -172,6 +191,11 @@ func (o *order) refuse(verdict request.Verdict) {
 func (o *order) abandon() {
 	if !o.over.Swap(true) {
 		o.v.counters.end(&o.v.counters.dropped)
+		go func() {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.stopTimer()
+		}()
 	}
 }
 

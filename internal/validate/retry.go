@@ -99,7 +99,7 @@ func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 		o.fail(c.refusal(f))
 		return
 	}
-	o.warn(c.refusal(f))
+	o.warn(c.refusal(f), wait)
 	o.v.counters.retries.Add(1)
 	time.AfterFunc(wait, c.enqueue)
 }

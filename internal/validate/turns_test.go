@@ -120,3 +120,26 @@ func TestFreshNamesDoNotKeepARetryFromItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassingNoBecomesFinalAtTheLastCall(t *testing.T) {
+	for _, c := range []struct {
+		names          []string
+		lastCall, ends time.Duration
+		yes            bool
+	}{
+		{[]string{"n.silent.test"}, 8 * time.Second, 8 * time.Second, false},
+		{[]string{"n.silent.test"}, 0, 6 * time.Second, false},                      // after its time-out, and time for a retry
+		{[]string{"a.shaky.test", "b.slow.test"}, 0, 5500 * time.Millisecond, true}, // its no no longer stands
+	} {
+		atOneHost(t, func(w *world, v *Validator, _ func(string, int, int) verdicts) {
+			began, said := time.Now(), make(verdicts, 8)
+			job := w.job(w.request(request.HTTP01, c.names...), said)
+			job.LastCall = began.Add(c.lastCall)
+			v.Submit(job)
+			<-said
+			if last := <-said; last.Yes() != c.yes || last.Final == c.yes || (time.Since(began)-c.ends).Abs() > 300*time.Millisecond {
+				t.Errorf("%+v: got %+v after %v", c, last, time.Since(began))
+			}
+		})
+	}
+}

@@ -216,7 +216,7 @@ func (d *Desk) job(c *native.Check) validate.Job {
 	w := d.watch(c.Door, names)
 	c.Runner = w
 	return validate.Job{
-		ID: c.ID, Request: c.Request, Door: c.Door, Started: func() { d.started(w) },
+		ID: c.ID, Request: c.Request, Door: c.Door, LastCall: d.lastCall(c.Request), Started: func() { d.started(w) },
 		Need: func() validate.Need {
 			if w.dropped.Load() {
 				return validate.Unwanted
@@ -232,6 +232,16 @@ func (d *Desk) job(c *native.Check) validate.Job {
 			})
 		},
 	}
+}
+
+// lastCall leaves an owner a quarter of a period to hear of a rejection at several doors, before none takes its request.
+func (d *Desk) lastCall(r *request.Request) time.Time {
+	p := d.machine.Policy
+	last := r.Batch
+	for !r.Expired(p, last+1) {
+		last++
+	}
+	return time.Now().Add(p.Close(last).Sub(d.with.Now()) - p.Period/4)
 }
 
 // note adds this operator's verdict to its owner's record. A lying door can ask in any account's name, so a

@@ -124,10 +124,14 @@ func (d *Desk) letIn(turns ...*place) {
 // claim uses a turn, unless its host has a queue. One host that takes few checks would
 // otherwise fill everyone's room.
 func (d *Desk) claim(ctx context.Context, p *place, names []string, doors int) {
-	wait := d.with.Validator.Claim(ctx, names, p.Value.visited, doors, p.Standing().Part(hostQueue))
+	within := hostQueue
+	if !isOrder(p) { // It may have only a period to live.
+		within = min(within, d.operator.Newest().Period/4)
+	}
+	wait := d.with.Validator.Claim(ctx, names, p.Value.visited, doors, p.Standing().Part(within))
 	d.step(func() {
 		if wait > 0 {
-			d.rest(p, min(wait, hostQueue/4))
+			d.rest(p, min(wait, within/4))
 		} else {
 			d.letIn(p)
 		}
