@@ -14,8 +14,8 @@ import (
 
 func TestRealRecordPasses(t *testing.T) {
 	r := must(Run(must(record.Find("testdata")), Options{Deadline: time.Minute}))
-	if len(r.Violations) > 0 || r.Counts["log entries"] != 12 || r.Counts["certificates"] < 12 ||
-		r.Counts["receipts"] < 13 || r.Counts["receipts of ACME orders"] == 0 || r.Counts["roots of the whole log"] < 3 {
+	if len(r.Violations) > 0 || r.Counts["log entries"] != 12 || r.Counts["standalone certificates"] < 12 || r.Counts["compact certificates"] < 12 ||
+		r.Counts["acknowledgements by a signed slice"]+r.Counts["ACME orders whose finalize said valid"] != 12 || r.Counts["roots of the whole log"] < 8 {
 		t.Error(r)
 	}
 }
@@ -51,6 +51,9 @@ func TestValidatedAndSigned(t *testing.T) {
 		{"P1/unvalidated", "a validator asked after signing", func(d *doctor) {
 			change(d.all("shown", "site", d.good, "operator", 3), "time", d.policy.Close(1))
 		}},
+		{"P1/unvalidated", "a validator asked after the slice, and before the close", func(d *doctor) {
+			change(d.all("shown", "site", d.good, "operator", 3), "time", d.first("ack", "site", d.good).time().Add(2*skew))
+		}},
 		{"P1/unvalidated", "one name of two was not checked", func(d *doctor) {
 			for _, l := range d.all("request", "expect", "issued") {
 				if names := l["names"].([]any); len(names) == 2 {
@@ -73,25 +76,39 @@ func TestValidatedAndSigned(t *testing.T) {
 			d.statuses(late)[0]["entries"] = []line{{"batch": 0, "index": 3}}
 		}},
 		{"P1/replayed", "entered after its lifetime", func(d *doctor) {
-			d.statuses(d.rejected)[0]["entries"] = []line{{"batch": d.policy.Lifetime(0) + 1, "index": 999}}
+			d.statuses(d.good)[0]["entries"] = []line{{"batch": d.policy.Lifetime(0) + 1, "index": 999}}
 		}},
 		{"P1/bad-certificate", "the proof is altered", func(d *doctor) { d.statuses(d.good)[0].flip("certificate", 3) }},
 		{"P1/bad-certificate", "it is another site's", func(d *doctor) {
 			d.add("obtained", line{"site": d.rejected, "certificate": d.statuses(d.good)[0]["certificate"]})
 		}},
 		{"P1/bad-certificate", "four signed", func(d *doctor) { d.unsign(1, 2, 3) }},
-		{"", "five signed", func(d *doctor) { d.unsign(1, 2); d.drop("seen") }},
+		{"P1/bad-certificate", "a signature in it is altered", func(d *doctor) { d.first("obtained", "site", d.good).flip("certificate", 3) }},
+		{"", "five signed", func(d *doctor) {
+			d.unsign(1, 2)
+			d.drop("seen")
+			d.drop("ack")
+			change(d.all("status"), "inclusion", nil)
+		}},
 	})
 }
 
 func TestOneHead(t *testing.T) {
 	tryEach(t, []doctoring{
 		{"P2/two-heads", "two quorums", func(d *doctor) { d.fork(0, firstHeadAt, 1, 2, 3, 4, 5) }},
-		{"P2/signed-twice", "one operator signs another window", func(d *doctor) { d.fork(1, cutAt, 2) }},
-		{"", "a liar signs another window", func(d *doctor) { d.fork(1, cutAt, 2); d.declareLiar(2) }},
+		{"P2/signed-twice", "one operator signs another window", func(d *doctor) { d.fork(1, proposalAt, 2) }},
+		{"", "a liar signs another window", func(d *doctor) { d.fork(1, proposalAt, 2); d.declareLiar(2) }},
 		{"P2/signed-twice", "a later window changes an old head", func(d *doctor) { d.replace(2, firstHeadAt) }},
 		{"P2/broken-chain", "the previous hash is wrong", func(d *doctor) { d.replace(2, previousAt) }},
-		{"P2/broken-chain", "the root is not the log's", func(d *doctor) { d.replace(2, rootAt) }},
+		{"P2/broken-chain", "the root is not the log's", func(d *doctor) { d.replace(1, rootAt); d.drop("checkpoint") }},
+		{"P2/two-heads", "two quorums for a slice", func(d *doctor) { d.forkSlice(1, proposalAt, 1, 2, 3, 4, 5) }},
+		{"P2/signed-twice", "one operator signs another slice", func(d *doctor) { d.forkSlice(1, proposalAt, 2) }},
+		{"", "a liar signs another slice", func(d *doctor) { d.forkSlice(1, proposalAt, 2); d.declareLiar(2) }},
+		{"P2/broken-chain", "a slice does not follow the last", func(d *doctor) { d.replaceSlice(1, lastSliceAt) }},
+		{"P2/broken-chain", "a slice's root is not the log's", func(d *doctor) { d.replaceSlice(1, rootAt); d.drop("obtained") }},
+		{"P2/two-heads", "a checkpoint has another root", func(d *doctor) {
+			d.add("checkpoint", line{"source": "operator-1", "raw": []byte("log\n257\n" + strings.Repeat("A", 43) + "=\n")})
+		}},
 		{"P2/not-on-disk", "signed on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), 1) }},
 		{"P2/decided-twice", "a second decision never leaves", func(d *doctor) {
 			d.add("fault", line{"operator": 1, "action": "decide", "batch": 1, "detail": "00"})
@@ -117,6 +134,7 @@ func TestNoGapsWholeOnTime(t *testing.T) {
 		}},
 		{"P3/early", "served before the close", func(d *doctor) { l, _ := d.window(2); l["time"] = d.policy.Close(1) }},
 		{"P3/early", "signed before the close", func(d *doctor) { _, w := d.window(2); d.sign(w, 1, d.policy.Close(1)) }},
+		{"P3/early", "a slice is dated ahead", func(d *doctor) { d.first("slice")["time"] = d.policy.Start.Add(-2 * time.Second) }},
 		{"P3/late", "eleven minutes", func(d *doctor) {
 			change(d.all("served", "batch", 2), "time", d.policy.Close(2).Add(11*time.Minute))
 		}},
@@ -124,26 +142,58 @@ func TestNoGapsWholeOnTime(t *testing.T) {
 	})
 }
 
-func TestSettledInTwoBatches(t *testing.T) {
+func TestAcknowledgedSoIncluded(t *testing.T) {
 	pending := func(published int) func(*doctor) {
 		return func(d *doctor) {
 			status := line{"id": d.statuses(d.good)[0]["id"], "state": "pending"}
 			d.add("status", line{"site": d.good, "operator": 1, "published": published, "status": status})
 		}
 	}
-	receipt := func(d *doctor) line { return d.receipt(d.good) }
 	tryEach(t, []doctoring{
-		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.rejected) }},
-		{"P4/unsettled", "settled in the third batch", func(d *doctor) { change(d.statuses(d.rejected), "batch", 2) }},
-		{"P4/unsettled", "pending after the second batch", pending(2)},
-		{"P4/outcomes-differ", "pending after its outcome", pending(1)},
-		{"", "pending before its outcome", pending(0)},
+		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.good) }},
+		{"P4/outcomes-differ", "pending after its batch", pending(1)},
+		{"", "pending before that", pending(0)},
 		{"P4/forgotten", "unknown after its batch", func(d *doctor) {
 			d.add("status", line{"site": d.good, "operator": 7, "published": 1, "error": "unknownRequest"})
 		}},
-		{"P4/forgotten", "unknown to a holder", func(d *doctor) {
-			d.add("status", line{"site": d.good, "operator": d.hold(d.good)[1], "error": "unknownRequest"})
+		{"P4/forgotten", "unknown to a signer", func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": d.signer(d.good), "error": "unknownRequest"})
 		}},
+		{"P4/outcomes-differ", "two operators differ", func(d *doctor) {
+			other := maps.Clone(d.statuses(d.good)[0])
+			other["batch"] = 1
+			d.add("status", line{"site": d.good, "operator": 1, "status": other})
+		}},
+		{"P4/outcomes-differ", "rejected but in the log", func(d *doctor) { change(d.statuses(d.good), "state", "rejected") }},
+		{"P4/outcomes-differ", "included but not in the log", func(d *doctor) { change(d.statuses(d.rejected), "state", "included") }},
+		{"P4/entered-twice", "entered again after its certificate", func(d *doctor) {
+			d.statuses(d.good)[0]["entries"] = []line{{"batch": 2, "index": 768, "validators": []int{1, 2, 3, 4, 5}}}
+		}},
+		{"P4/bad-receipt", "no inclusion", func(d *doctor) { delete(d.first("ack", "site", d.good), "inclusion") }},
+		{"P4/bad-receipt", "four signers", func(d *doctor) { d.inclusion(d.good)["signers"] = d.inclusion(d.good)["signers"].([]any)[:4] }},
+		{"P4/bad-receipt", "signers that never signed", func(d *doctor) { d.drop("signature", "slice", d.inclusion(d.good)["slice"]) }},
+		{"P4/bad-receipt", "other validators", func(d *doctor) { d.inclusion(d.good).inner("entry")["validators"] = []int{1, 2, 3, 4, 5} }},
+		{"P4/bad-receipt", "another request's inclusion", func(d *doctor) {
+			d.add("ack", line{"site": d.rejected, "operator": 1, "inclusion": d.inclusion(d.good)})
+		}},
+		{"P4/without-quorum", "acknowledged with three down", func(d *doctor) { d.disable("kill", d.policy.Close(1), 1, 2, 3) }},
+		{"P4/not-on-disk", "signed for on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), d.signer(d.good)) }},
+		{"P4/forgotten", "expired within its lifetime", func(d *doctor) { d.add("status", line{"site": d.good, "operator": 1, "error": "expired"}) }},
+		{"P4/forgotten", "expired after its lifetime", func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime(0))})
+		}},
+		{"P4/outcomes-differ", "an answer is about another request", func(d *doctor) { d.statuses(d.good)[0]["id"] = d.statuses(d.rejected)[0]["id"] }},
+	})
+}
+
+func TestRejections(t *testing.T) {
+	// keep leaves each rejection with the noes of so many operators.
+	keep := func(d *doctor, noes int) {
+		for _, status := range d.statuses(d.rejected) {
+			status["verdicts"] = status["verdicts"].([]any)[:noes]
+		}
+	}
+	tryEach(t, []doctoring{
 		{"P4/no-reason", "a bare rejection", func(d *doctor) { change(d.statuses(d.rejected), "detail", "") }},
 		{"P4/no-reason", "rejected with a quorum of yes", func(d *doctor) {
 			var verdicts []line
@@ -152,67 +202,49 @@ func TestSettledInTwoBatches(t *testing.T) {
 			}
 			change(d.statuses(d.rejected), "verdicts", verdicts)
 		}},
-		{"P4/outcomes-differ", "two operators differ", func(d *doctor) {
-			other := maps.Clone(d.statuses(d.rejected)[0])
-			other["batch"] = other["batch"].(float64) + 1
-			d.add("status", line{"site": d.rejected, "operator": 1, "status": other})
-		}},
-		{"P4/outcomes-differ", "rejected but in the log", func(d *doctor) { change(d.statuses(d.good), "state", "rejected") }},
-		{"P4/entered-twice", "a second entry gains nothing", func(d *doctor) {
-			d.statuses(d.good)[0]["entries"] = []line{{"batch": 2, "index": 256, "validators": []int{1, 2, 3, 4, 5}}}
-		}},
-		{"P4/bad-receipt", "four holds", func(d *doctor) { receipt(d)["holds"] = receipt(d)["holds"].([]any)[:4] }},
-		{"P4/bad-receipt", "one hold twice", func(d *doctor) { holds := receipt(d)["holds"].([]any); holds[0] = holds[1] }},
-		{"P4/bad-receipt", "a forged hold", func(d *doctor) {
-			holds := receipt(d)["holds"].([]any)
-			hold := line{"raw": holds[0]}
-			hold.flip("raw", 40)
-			holds[0] = hold["raw"]
-		}},
-		{"P4/bad-receipt", "another request's receipt", func(d *doctor) { d.first("ack", "site", d.rejected)["receipt"] = receipt(d) }},
-		{"P4/without-quorum", "acknowledged with three down", func(d *doctor) { d.disable("kill", d.policy.Close(1), 1, 2, 3) }},
-		{"P4/not-on-disk", "held on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), d.hold(d.good)[1]) }},
-		{"P4/bad-receipt", "for a batch that is not open", func(d *doctor) {
-			late := d.all("request", "expect", "issued")[11]["site"]
-			d.first("ack", "site", late)["time"] = d.policy.Start
-		}},
-		{"P4/forgotten", "expired within its lifetime", func(d *doctor) { d.add("status", line{"site": d.good, "operator": 1, "error": "expired"}) }},
-		{"P4/forgotten", "expired after its lifetime", func(d *doctor) {
-			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime(0))})
-		}},
-		{"P4/no-reason", "rejected at once on two noes", func(d *doctor) {
-			for _, status := range d.statuses(d.rejected) {
-				status["verdicts"] = status["verdicts"].([]any)[:2]
+		{"P4/no-reason", "two noes", func(d *doctor) { keep(d, 2) }},
+		{"P4/no-reason", "two noes that fault the site", func(d *doctor) {
+			for _, verdict := range d.statuses(d.rejected)[0]["verdicts"].([]any)[2:] {
+				verdict.(map[string]any)["problem"] = "serverInternal"
 			}
 		}},
-		{"P4/outcomes-differ", "two operators give different verdicts", func(d *doctor) {
-			status := d.statuses(d.rejected)[0]
-			status["verdicts"] = status["verdicts"].([]any)[1:]
+		{"", "two noes, and the others could not answer", func(d *doctor) {
+			keep(d, 2)
+			d.disable("slow-cpu", d.policy.Close(9), 1, 2, 3, 4, 5, 6, 7)
 		}},
-		{"P4/outcomes-differ", "an answer is about another request", func(d *doctor) { d.statuses(d.good)[0]["id"] = d.statuses(d.rejected)[0]["id"] }},
 		{"P4/outcomes-differ", "the owner believes a false rejection", func(d *doctor) { d.add("obtained", line{"site": d.good, "rejected": true}) }},
-		{"P4/good-failed", "a good request is rejected", func(d *doctor) { d.first("request", "site", d.rejected)["expect"] = "issued" }},
+		{"P4/good-rejected", "a good request is rejected, whatever the bounds", func(d *doctor) {
+			d.options.Failed, d.options.Refused = 1, 1
+			d.first("request", "site", d.rejected)["expect"] = "issued"
+		}},
 	})
 }
 
 func TestACMEOrders(t *testing.T) {
 	ack := func(d *doctor) line { return d.first("ack", "site", d.ordered) }
-	borrowed := func(d *doctor) { ack(d)["receipt"] = d.receipt(d.good) }
+	borrowed := func(d *doctor) { ack(d)["id"] = d.first("request", "site", d.good)["id"] }
+	// lost leaves no trace of the order's entry.
+	lost := func(state, end string) func(*doctor) {
+		return func(d *doctor) {
+			ack(d)["state"] = state
+			d.drop("entries")
+			d.drop("status", "site", d.ordered)
+			maps.Copy(d.first("obtained", "site", d.ordered), line{"certificate": nil, "error": end})
+		}
+	}
 	tryEach(t, []doctoring{
-		{"P4/bad-receipt", "another request's receipt", borrowed},
+		{"P4/bad-receipt", "another request's ID", borrowed},
 		{"", "the same from a lying door", func(d *doctor) { borrowed(d); d.declareLiar(2); ack(d)["operator"] = 2 }},
-		{"P4/bad-receipt", "another request's receipt and ID", func(d *doctor) {
-			borrowed(d)
-			ack(d)["id"] = d.first("request", "site", d.good)["id"]
-		}},
-		{"", "no receipt", func(d *doctor) { delete(ack(d), "receipt") }},
-		{"P4/unsettled", "no receipt, and pending after two more closes", func(d *doctor) {
-			delete(ack(d), "receipt")
-			d.add("status", line{"site": d.ordered, "operator": 1, "published": 2, "status": line{"id": ack(d)["id"], "state": "pending"}})
-		}},
+		{"", "processing, and then included", func(d *doctor) { ack(d)["state"] = "processing" }},
+		{"P4/bad-receipt", "valid with no entry", lost("valid", "")},
+		{"P4/unsettled", "processing for ever", lost("processing", "context deadline exceeded")},
+		{"P4/good-rejected", "processing, and then invalid", lost("processing", "the order is invalid")},
+		{"P4/outcomes-differ", "invalid before its second batch has closed", lost("processing", "the order is invalid")},
 		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.ordered) }},
-		{"P4/forgotten", "unknown to a holder", func(d *doctor) {
-			d.add("status", line{"site": d.ordered, "operator": d.hold(d.ordered)[1], "error": "unknownRequest"})
+		{"P4/early-receipt", "acknowledged on four passes", func(d *doctor) {
+			for operator := 1; operator <= 3; operator++ {
+				change(d.all("shown", "site", d.ordered, "operator", operator), "time", ack(d).time().Add(2*skew))
+			}
 		}},
 		{"P4/good-failed", "included, but its client never gets the certificate", func(d *doctor) {
 			delete(d.first("obtained", "site", d.ordered), "certificate")
@@ -262,7 +294,7 @@ func TestRefusalIsNotRejection(t *testing.T) {
 		{"P4/good-failed", "refused beyond the share", refused(0.07)},
 		{"P4/good-failed", "refused when none may be", refused(0)},
 		{"P4/good-failed", "rejected when refusals are allowed", rejected},
-		{"P4/good-failed", "refused, then acknowledged and rejected", func(d *doctor) { rejected(d); refuse(d) }},
+		{"P4/good-rejected", "refused, and then rejected", func(d *doctor) { rejected(d); refuse(d) }},
 		{"P4/good-failed", "neither refused nor acknowledged", unanswered},
 	})
 }
@@ -323,21 +355,29 @@ func TestAnotherAttemptExcusesOnlyARefusal(t *testing.T) {
 	}
 }
 
-func TestNoBoundExcusesABrokenReceipt(t *testing.T) {
-	good := func(d *doctor) {
-		d.options.Failed, d.options.Refused = 1, 1
-		d.first("request", "site", d.rejected)["expect"] = "issued"
+// Validator 5 signed a slice, and was gone by the close.
+func TestACertificateIsNotStranded(t *testing.T) {
+	for size, stranded := range map[uint64]bool{0: true, 256: true, 257: false} {
+		d := newDoctor()
+		_, w := d.window(0)
+		c := &checker{
+			Report: newReport(""), policy: d.policy, batches: map[uint64]*batch{0: {window: &window{Window: w}}},
+			signers: map[head]format.Set{{0, w.Newest()}: format.SetOf(1, 2, 3, 4, 6, 7)},
+			served:  reach{5: size}, viewed: reach{1: 1, 2: 1, 3: 1, 4: 1, 6: 1},
+		}
+		s := &site{names: []string{"a.test"}}
+		s.complete, s.completed = placement{0, 256, format.SetOf(1, 2, 3, 4, 5)}, d.policy.Start
+		if c.checkNotStranded(s); (c.Violations["P4/stranded"] != nil) != stranded {
+			t.Errorf("with a signed size of %d: %v", size, c.Report)
+		}
 	}
-	stopped := func(d *doctor) {
-		d.first("run")["stops"], d.first("run")["batches"] = true, 1
-		d.drop("status", "site", d.rejected)
+}
+
+func TestARunThatEndsInAnOpenBatch(t *testing.T) {
+	unclosed := func(open bool) func(*doctor) {
+		return func(d *doctor) { d.first("run")["batches"], d.first("run")["open"] = len(d.all("window"))+1, open }
 	}
-	tryEach(t, []doctoring{
-		{"P4/good-rejected", "rejected after its receipt", good},
-		{"", "rejected with no receipt", func(d *doctor) { good(d); d.drop("ack", "site", d.rejected) }},
-		{"P4/unsettled", "a good one is left when the run stops", func(d *doctor) { good(d); stopped(d) }},
-		{"", "a bad one is left", stopped},
-	})
+	tryEach(t, []doctoring{{"", "says so", unclosed(true)}, {"P3/gap", "does not say so", unclosed(false)}})
 }
 
 func TestOneOrderOneKey(t *testing.T) {

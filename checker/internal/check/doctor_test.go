@@ -114,7 +114,7 @@ func (d *doctor) add(kind string, members line) {
 
 // statuses returns the status members of the answers about a site.
 func (d *doctor) statuses(site any) (statuses []line) {
-	for _, l := range d.all("status", "site", site) {
+	for _, l := range d.all("status", "site", site, "status", present) {
 		statuses = append(statuses, l.inner("status"))
 	}
 	return statuses
@@ -143,12 +143,13 @@ func (d *doctor) unsign(operators ...byte) {
 	})
 }
 
-// Places in an encoded window.
+// Places in an encoded window and, but for the last two, in a slice's head.
 const (
-	rootAt      = 49
-	previousAt  = 81
-	cutAt       = 113
-	firstHeadAt = 195
+	rootAt      = 65
+	lastSliceAt = 161
+	proposalAt  = 193
+	previousAt  = 289
+	firstHeadAt = 355
 )
 
 // fork adds a copy of window n with one bit changed, properly signed.
@@ -170,16 +171,39 @@ func (d *doctor) replace(n uint64, at int) {
 }
 
 func (d *doctor) sign(w *format.Window, operator int, at time.Time) {
+	d.add("signature", line{"window": w.Hash.String(), "raw": signature(operator, at, d.policy.SignedMessages(w, operator, uint64(at.Unix())))})
+}
+
+// forkSlice is like fork, for the nth slice that the record has.
+func (d *doctor) forkSlice(nth, at int, signers ...int) {
+	raw := d.all("slice")[nth].bytes("raw")
+	raw[at] ^= 1
+	d.add("slice", line{"source": "operator-1", "raw": raw})
+	s := must(d.policy.ParseSlice(raw))
+	for _, operator := range signers {
+		d.add("signature", line{"slice": s.Hash.String(), "raw": signature(operator, s.Time, d.policy.SliceMessages(s, operator, uint64(s.Time.Unix())))})
+	}
+}
+
+func (d *doctor) replaceSlice(nth, at int) {
+	d.drop("signature", "slice", must(d.policy.ParseSlice(d.all("slice")[nth].bytes("raw"))).Hash)
+	d.forkSlice(nth, at, 1, 2, 3, 4, 5, 6, 7)
+}
+
+func signature(operator int, at time.Time, messages [][]byte) string {
 	var block *pem.Block
 	rest := must(os.ReadFile("testdata/throwaway-keys.pem"))
 	for range 2*operator - 1 {
 		block, rest = pem.Decode(rest)
 	}
 	key := must(mldsa.NewPrivateKey(mldsa.MLDSA44(), block.Bytes[len(block.Bytes)-32:]))
-	messages := d.policy.SignedMessages(w, operator, uint64(at.Unix()))
-	raw := slices.Concat([]byte{byte(operator)}, must(key.Sign(nil, messages[0], &mldsa.Options{})),
-		binary.BigEndian.AppendUint64(nil, uint64(at.Unix())), must(key.Sign(nil, messages[1], &mldsa.Options{})))
-	d.add("signature", line{"window": w.Hash.String(), "raw": base64.StdEncoding.EncodeToString(raw)})
+	raw := []byte{byte(operator)}
+	for i, message := range messages {
+		if raw = append(raw, must(key.Sign(nil, message, &mldsa.Options{}))...); i == 0 {
+			raw = binary.BigEndian.AppendUint64(raw, uint64(at.Unix()))
+		}
+	}
+	return base64.StdEncoding.EncodeToString(raw)
 }
 
 // disable has operators suffer a fault from before the run until the given time.
@@ -190,12 +214,12 @@ func (d *doctor) disable(action string, until time.Time, operators ...any) {
 	}
 }
 
-// hold returns the first hold in a site's receipt.
-func (d *doctor) hold(site any) []byte {
-	return line{"raw": d.receipt(site)["holds"].([]any)[0]}.bytes("raw")
-}
+func (d *doctor) inclusion(site any) line { return d.first("ack", "site", site).inner("inclusion") }
 
-func (d *doctor) receipt(site any) line { return d.first("ack", "site", site).inner("receipt") }
+// signer returns one of those that acknowledged a site.
+func (d *doctor) signer(site any) any { return d.inclusion(site)["signers"].([]any)[0] }
+
+func (l line) time() time.Time { return must(time.Parse(time.RFC3339Nano, l["time"].(string))) }
 
 // view has operator 1 serve window n with the signatures of operators 1 to last.
 // Views that are added later are served later.
@@ -204,11 +228,8 @@ func (d *doctor) view(n uint64, last byte) line {
 	signed := binary.BigEndian.AppendUint32([]byte{0x21}, uint32(len(l.bytes("raw"))))
 	signed = append(append(signed, l.bytes("raw")...), last)
 	for operator := range last {
-		for _, signature := range d.all("signature", "window", w.Hash) {
-			if raw := signature.bytes("raw"); raw[0] == operator+1 {
-				signed = append(signed, raw...)
-			}
-		}
+		messages := d.policy.SignedMessages(w, int(operator)+1, uint64(d.policy.Close(n).Unix()))
+		signed = append(signed, line{"raw": signature(int(operator)+1, d.policy.Close(n), messages)}.bytes("raw")...)
 	}
 	d.add("view", line{"source": "operator-1", "time": d.policy.Close(uint64(10 + 10*len(d.all("view"))))})
 	added := d.lines[len(d.lines)-1]

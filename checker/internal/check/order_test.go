@@ -22,7 +22,8 @@ func TestOrders(t *testing.T) {
 				others = append(others, operator)
 			}
 		}
-		late := must(time.Parse(time.RFC3339Nano, d.first("ack", "site", d.ordered)["time"].(string))).Add(2 * skew)
+		late := d.first("ack", "site", d.ordered).time().Add(2 * skew)
+		d.first("obtained", "site", d.ordered)["time"] = late
 		for _, operator := range others[n-1:] {
 			change(d.all("shown", "site", d.ordered, "operator", operator), "time", late)
 		}
@@ -42,7 +43,7 @@ func TestOrders(t *testing.T) {
 		return func(d *doctor) {
 			ends(with, after)(d)
 			d.disable("partition", d.policy.Close(0).Add(2*life), 5, 6, 7)
-			d.drop("signature")
+			d.drop("signature", "window", present)
 			for _, l := range d.all("window") {
 				for operator := 1; operator <= 7; operator++ {
 					d.sign(must(d.policy.ParseWindow(l.bytes("raw"))), operator, d.policy.Close(0).Add(2*life))
@@ -66,11 +67,13 @@ func TestOrders(t *testing.T) {
 		{"", "five passers, and no other is sound", func(d *doctor) {
 			d.disable("slow-cpu", d.policy.Close(9), passedBy(d, 5)[4:]...)
 		}},
-		{"P4/bad-receipt", "no receipt", func(d *doctor) { place(d); delete(d.first("ack", "site", d.ordered), "receipt") }},
-		{"", "a certificate in place of the receipt", func(d *doctor) {
-			place(d)
-			ack := d.first("ack", "site", d.ordered)
-			ack["receipt"], ack["time"] = nil, d.policy.Close(0).Add(time.Second)
+		{"", "five passers, and two seconds for a sixth", func(d *doctor) {
+			passedBy(d, 5)
+			for _, l := range d.all("shown", "site", d.ordered) {
+				if _, unchanged := l["time"].(string); unchanged {
+					l["time"] = l.time().Add(-spareWait)
+				}
+			}
 		}},
 		{"P4/outcomes-differ", "invalid with its signatures there", ends("the order is invalid", life)},
 		{"P4/order-hangs", "still processing", ends("context deadline exceeded", 40*time.Second)},

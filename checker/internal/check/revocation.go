@@ -109,7 +109,7 @@ func (c *checker) readRevocation(l *record.Line) (asked, owed format.Revocations
 	}
 	owed = asked
 	if l.By == "compromised" { // A listed key fails in every entry.
-		owed = format.Revocations{Keys: []format.Hash{s.keyHash}}
+		owed = format.Revocations{Keys: format.KeyForms(s.key)}
 		asked = union(asked, owed)
 	}
 	return asked, owed

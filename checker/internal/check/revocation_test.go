@@ -14,9 +14,9 @@ func TestRevocations(t *testing.T) {
 			l["by"], l["held"] = "key", by(d, "key")["held"]
 		}},
 		{"P4/not-revoked", "a key is not listed", func(d *doctor) { by(d, "key")["by"] = "compromised" }},
-		{"P4/not-revoked", "a decision comes late", func(d *doctor) { by(d, "operators")["held"] = []int{8} }},
+		{"P4/not-revoked", "a decision comes a batch late", func(d *doctor) { by(d, "operators")["held"] = []int{9} }},
 		{"P4/not-revoked", "an owner is refused", func(d *doctor) { delete(by(d, "account"), "held") }},
-		{"P4/not-revoked", "a second receipt is no excuse", func(d *doctor) { by(d, "key")["held"] = []int{8, 10} }},
+		{"P4/not-revoked", "a second acknowledgement is no excuse", func(d *doctor) { by(d, "key")["held"] = []int{9, 10} }},
 		{"P4/not-revoked", "a later entry is spared", func(d *doctor) { d.enterAgain(by(d, "key")["site"], 12) }},
 		{"P1/listed-key", "a listed key is entered", func(d *doctor) { d.enterAgain(by(d, "compromised")["site"], 11) }},
 		{"record/inconsistent", "nothing to revoke", func(d *doctor) {
@@ -42,19 +42,4 @@ func (d *doctor) enterAgain(site any, batch int) {
 			status["entries"] = append(entries, line{"batch": batch, "index": 1 << 20, "validators": []int{1, 2, 3, 4}})
 		}
 	}
-}
-
-func TestARunThatStopsOwesNoSecondChance(t *testing.T) {
-	unsettle := func(stops bool, batches int) func(*doctor) {
-		return func(d *doctor) {
-			d.drop("status", "site", d.rejected)
-			run := d.first("run")
-			run["stops"], run["batches"] = stops, batches
-		}
-	}
-	tryEach(t, []doctoring{
-		{"", "in its last batch", unsettle(true, 1)},
-		{"P4/unsettled", "in an earlier batch", unsettle(true, 3)},
-		{"P4/unsettled", "in a run that goes on", unsettle(false, 1)},
-	})
 }

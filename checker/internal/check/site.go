@@ -21,6 +21,7 @@ type site struct {
 	names          []string
 	entry          format.Entry // with only its key and names
 	subject        format.Hash  // of those
+	key            []byte
 	keyHash        format.Hash
 	id             format.ID // zero for an ACME order that was not acknowledged, as is order
 	order          format.Hash
@@ -91,7 +92,7 @@ func (c *checker) readRequest(l *record.Line) {
 	entry := format.EntryFor(l.Key, l.Names)
 	s := &site{
 		number: l.Site, attempt: l.Attempt, class: l.Class, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
-		entry: *entry, subject: entry.Subject(), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
+		entry: *entry, subject: entry.Subject(), key: l.Key, keyHash: format.Sum(l.Key), thumbprint: thumbprint,
 	}
 	if !s.isACME() {
 		r, err := c.policy.ParseRequest(l.Raw)

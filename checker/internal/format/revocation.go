@@ -2,7 +2,11 @@ package format
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
+	"math/big"
 	"slices"
 )
 
@@ -47,6 +51,22 @@ func ParseRevocations(raw []byte) (l Revocations, err error) {
 // Covers reports whether the list revokes the entry at index, whose key has this hash.
 func (l Revocations) Covers(index uint64, key Hash) bool {
 	return slices.Contains(l.Keys, key) || slices.ContainsFunc(l.Ranges, func(r [2]uint64) bool { return r[0] <= index && index < r[1] })
+}
+
+// KeyForms returns the hashes that a list has for a compromised key: its own and, on a curve, that of its negation.
+func KeyForms(key []byte) []Hash {
+	parsed, _ := x509.ParsePKIXPublicKey(key) // One that does not parse is on no curve.
+	negated := bytes.Clone(key)
+	switch point := parsed.(type) {
+	case *ecdsa.PublicKey:
+		y := negated[len(key)-(point.Params().BitSize+7)/8:]
+		new(big.Int).Sub(point.Params().P, new(big.Int).SetBytes(y)).FillBytes(y)
+	case ed25519.PublicKey:
+		negated[len(key)-1] ^= 0x80
+	default:
+		return []Hash{Sum(key)}
+	}
+	return []Hash{Sum(key), Sum(negated)}
 }
 
 // varint reads seven bits to a byte, lowest first, in the fewest bytes and at most seven.
