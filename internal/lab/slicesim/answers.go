@@ -31,6 +31,11 @@ func (r *run) auditAnswer(u *pursuit, a slicer.Answer) {
 		}
 	case slicer.Rejected:
 		r.auditRejection(u, a.Reasons)
+	case slicer.Forgotten:
+		r.count("answers: forgotten")
+		if r.open <= r.lastBatch(s) || s.Batch >= u.door.Whole() {
+			r.violate("answer", "door %d has forgotten %v in batch %d, and its index is whole from %d", door, s, r.open, u.door.Whole())
+		}
 	case slicer.Stranded:
 		r.count("answers: stranded")
 		if len(s.entries) == 0 || r.open <= r.lastBatchOf(u) && r.barredIn(s) == 0 {
@@ -110,7 +115,7 @@ func (r *run) verifyStandalone(e *entry, signed *window.SignedSlice) {
 	}
 }
 
-// auditRejection checks that a request has no entry. The ledger checks that it gets none later.
+// auditRejection checks that a request which has run out of time has no entry. The ledger checks that it gets none later.
 func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 	s, f := u.site, u.door.fileOf(u.site)
 	r.count("answers: rejected")
@@ -120,19 +125,29 @@ func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 			objectors = objectors.With(reason.Operator)
 		}
 	}
-	// More than f noes end a native request. Liars among those can still say yes to another door.
-	if !s.isOrder() && r.open <= r.lastBatch(s) && objectors&r.liars != 0 && objectors&r.honest() != 0 {
-		r.count("rejections that rest on a liar's no")
+	if s.isNative() && r.open <= r.lastBatch(s) && r.barredIn(s) == 0 {
+		r.auditNoes(u, objectors)
 		return
 	}
 	switch {
 	case len(s.entries) > 0 && r.barredIn(s) == 0 || s.grantedIn > 0:
 		r.violate("rejected", "door %d rejects %v, which the log has", u.door.number, s)
+	case s.held && r.barredIn(s) == 0 && r.open <= r.heldStamp(r.open)+1:
+		r.violate("rejected", "door %d rejects %v, which was held, while batch %d is open", u.door.number, s, r.open)
 	case s.isOrder() && len(s.entries) == 0 && f.stamped && !s.Expired(r.newest, f.stamp) && r.open <= f.stamp+1:
 		r.violate("rejected", "door %d rejects %v, stamped %d, while batch %d is open", u.door.number, s, f.stamp, r.open)
 	}
 	if s.rejectedBy == nil {
 		s.rejectedBy, s.rejectedAt = u.door, r.now
+	}
+}
+
+// auditNoes checks what ends a native request early: more than f noes, of which the honest ones are true. Those
+// operators never say yes, so only a liar that takes its no back can help the request to an entry at another door.
+func (r *run) auditNoes(u *pursuit, objectors policy.Set) {
+	s, members := u.site, u.door.life.summary.Policy.At(u.door.life.summary.Batch).Members()
+	if (members&^objectors).Len() >= r.policy.Quorum || s.flaw == noFlaw && objectors&r.honest()&s.answers != 0 {
+		r.violate("rejected", "door %d rejects %v by the noes of %v, and its site answers %v", u.door.number, s, objectors, s.answers)
 	}
 }
 

@@ -50,6 +50,8 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 		return f
 	}
 	switch checked, passed := d.passes[s.order]; {
+	case s.isNative():
+		f.Pass = d.native.Pass(it.ID)
 	case passed:
 		f.Pass = verdict.Yes(time.Unix(checked, 0))
 	case s.refuses.Has(d.number):

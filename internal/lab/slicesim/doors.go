@@ -15,7 +15,6 @@ type pursuit struct {
 
 	came    time.Duration
 	life    *life // that has it
-	knownIn *life // that has looked it up in a whole index, and has not leapt since
 	passers policy.Set
 	quorum  time.Duration // since when a quorum has passed it; 0 if not yet
 	began   time.Duration // when a core first had it; 0 if none has
@@ -66,13 +65,14 @@ func (r *run) pursue(u *pursuit) {
 		u.done = true
 		return
 	}
-	if l != nil && u.knownIn != l && s.Batch < l.Whole() && r.open > r.endOf(u) { // Its host would have to ask the peers.
-		r.count("requests that their door can no longer answer")
-		u.withdraw()
-		return
-	}
 	r.after(r.Between(200*time.Millisecond, time.Second), func() { r.pursue(u) })
 	if l == nil {
+		return
+	}
+	if s.isNative() {
+		if r.now >= l.pausedUntil {
+			l.resend(u)
+		}
 		return
 	}
 	members := l.summary.Policy.At(l.summary.Batch).Members()
@@ -81,12 +81,18 @@ func (r *run) pursue(u *pursuit) {
 		u.quorum = r.now
 	}
 	answered := passers | s.refuses | members&^l.summary.Up&^only(l.number)
+	if u.life == l || u.quorum != 0 && (members&^answered == 0 || r.now >= u.quorum+lastPasses) {
+		l.give(u, passers)
+	}
+}
+
+// give submits a request to the core, or tells that of more passes.
+func (l *life) give(u *pursuit, passers policy.Set) {
+	r, s := l.run, u.site
 	switch {
 	case u.life == l && passers&^u.passers != 0:
 		l.post(func() { l.core.Passed(s.id, passers) })
-	case u.life == l, u.quorum == 0, members&^answered != 0 && r.now < u.quorum+lastPasses:
-		return
-	default:
+	case u.life != l:
 		r.tracef("%d submits %v, passed by %v", l.number, s, passers)
 		if u.life = l; u.began == 0 {
 			u.began = r.now
@@ -104,6 +110,14 @@ func (l *life) answered(a slicer.Answer) {
 		r.violate("answer", "operator %d answers %.16v, which it was never given", l.number, a.ID)
 		return
 	}
+	l.conclude(u, a)
+	if l.alive() && u.site.isNative() {
+		l.atDesk(func() { l.native.Issued(a) })
+	}
+}
+
+func (l *life) conclude(u *pursuit, a slicer.Answer) {
+	r := l.run
 	if l.honest() {
 		r.auditAnswer(u, a)
 	}
@@ -115,22 +129,6 @@ func (l *life) answered(a slicer.Answer) {
 	}
 	if a.Stage == slicer.Complete {
 		l.reach(answering)
-	}
-}
-
-// noteLookUps follows which requests a life can answer for.
-func (l *life) noteLookUps(task slicer.Task) {
-	switch t := task.(type) {
-	case *slicer.Prepare:
-		for _, it := range t.Items {
-			if !it.Partial {
-				l.pursuits[it.ID].knownIn = l
-			}
-		}
-	case *slicer.Follow:
-		for _, u := range l.pursuits {
-			u.knownIn = nil
-		}
 	}
 }
 

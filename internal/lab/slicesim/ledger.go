@@ -243,6 +243,9 @@ func (r *run) enter(s *slice, at *site, record apply.Record, bytes []byte) {
 		r.auditOrder(at, e)
 	}
 	r.count("entries")
+	if at.held {
+		r.count("entries for held requests")
+	}
 	if len(at.entries) > 0 {
 		r.count("entries after a request's first")
 	}

@@ -14,6 +14,12 @@ import (
 
 const maxOperators = 7 + maxAmendments
 
+// The packets of the machines around the core are framed as if they were its messages, so that the same troubles befall them.
+const (
+	nativeKind message.Kind = 60 + iota
+	pledgeKind
+)
+
 // A network keeps each stream in order and loses nothing, but for its troubles.
 type network struct {
 	paths    [maxOperators + 1][maxOperators + 1]path
@@ -113,6 +119,21 @@ func (r *run) transmit(from *process, to int, raw []byte) {
 }
 
 func (r *run) deliver(from, to int, raw []byte) {
+	switch kind, body, _ := message.Split(raw); kind {
+	case nativeKind:
+		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveNative(from, body) }) })
+	case pledgeKind:
+		for _, p := range r.processes {
+			if p.number == to && p.peers.Has(from) {
+				p.receivePledge(from, body)
+			}
+		}
+	default:
+		r.deliverToCore(from, to, raw)
+	}
+}
+
+func (r *run) deliverToCore(from, to int, raw []byte) {
 	r.atPeer(from, to, func(l *life) {
 		m, err := message.DecodeSliced(l.summary.Policy, r.verifier, raw)
 		if err != nil {

@@ -64,7 +64,8 @@ type site struct {
 	id request.ID
 	// order is the site itself, unless that is the same ACME order with another key.
 	order *site
-	door  int // of an ACME order
+	door  int  // of an ACME order
+	held  bool // by an earlier release, which gave it no outcome
 
 	answers policy.Set // are shown the right response
 	refuses policy.Set // are shown a wrong one. The rest time out.
@@ -89,10 +90,16 @@ func (s *site) String() string {
 	return fmt.Sprintf("%s %.16v", kind, s.id)
 }
 
-func (s *site) isOrder() bool { return s.Method == request.ACME && s.Revocation == nil }
+// isOrder reports whether the rules of an ACME order apply, as they do not to one that was held.
+func (s *site) isOrder() bool { return s.Method == request.ACME && s.Revocation == nil && !s.held }
 
 // lastBatch returns the last batch of the request's lifetime.
-func (r *run) lastBatch(s *site) uint64 { return s.Batch + r.newest.At(s.Batch).Lifetime - 1 }
+func (r *run) lastBatch(s *site) uint64 {
+	if s.held {
+		return r.heldStamp(max(r.open, r.policy.OpenBatch(r.time()))) + 1
+	}
+	return s.Batch + r.newest.At(s.Batch).Lifetime - 1
+}
 
 // proofOf returns a simulated owner's proof.
 func proofOf(id request.ID) []byte { return id[len(id)-8:] }
@@ -127,13 +134,16 @@ func (r *run) planRequests() {
 	}
 }
 
+func (r *run) anyKey() []byte {
+	if r.Revoke && !r.OneIn(4) {
+		return pick(r, r.keys[2:]...)
+	}
+	return r.keys[0]
+}
+
 // order has one owner ask for a certificate.
 func (r *run) order() {
-	key := r.keys[0]
-	if r.Revoke && !r.OneIn(4) {
-		key = pick(r, r.keys[2:]...)
-	}
-	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.ACME), key))
+	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.ACME), r.anyKey()))
 	r.drawSite(s)
 	members := r.newest.Members()
 	if s.isOrder() {
@@ -185,13 +195,18 @@ func (r *run) visit(s *site) (passers policy.Set) {
 			if early && s.aged.Has(p.number) {
 				now -= int64(maxCheckAge / time.Second)
 			}
-			p.passes[s.order], s.order.passed[p.number], passed = now, max(now, s.order.passed[p.number]), true
+			p.pass(s, now)
+			passed = true
 		}
 		if passed || p.liar != nil && p.life != nil && p.liar.claimsPasses {
 			passers = passers.With(p.number)
 		}
 	}
 	return passers
+}
+
+func (p *process) pass(s *site, checked int64) {
+	p.passes[s.order], s.order.passed[p.number] = checked, max(checked, s.order.passed[p.number])
 }
 
 const (

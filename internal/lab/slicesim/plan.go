@@ -32,7 +32,9 @@ type plan struct {
 	// healed are the operators of which progress is demanded. They may be any
 	// quorum, so one that has just lost its disk is often one that the others need.
 	healed policy.Set
-	farOff policy.Set // whose clocks have been wrong by more than seconds
+	// prevoted have voted under the earlier release in the first batch, and marked have given that release up.
+	prevoted, marked policy.Set
+	farOff           policy.Set // whose clocks have been wrong by more than seconds
 
 	syncTime time.Duration // the longest, on a sound disk
 	// steadyDisks take just that long for each sync.
@@ -61,6 +63,9 @@ func (r *run) drawPlan(o Options) {
 	r.found(template, pick(r, 4, 4, 7), pick(r, 0, 0, 1, 3))
 	if template.Period > time.Minute { // The run is near a close, or no close would fall in it.
 		r.began = r.policy.Close(r.firstBatch).Add(-min(r.UpTo(r.storm+r.storm/4), template.Period))
+	}
+	if r.firstBatch > 0 {
+		r.began = r.began.Add(pick[time.Duration](r, 0, 0, 1, 8) * template.Period)
 	}
 	if o.Amend {
 		r.makeRoomForAmendments()

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -27,7 +28,8 @@ type process struct {
 
 	disk *simdisk.Disk // has the write-ahead log
 	stores
-	life *life // nil while it is down
+	life    *life    // nil while it is down
+	pledger *pledger // or nil
 	ailments
 	papers
 
@@ -58,6 +60,8 @@ type life struct {
 	core    *slicer.Core
 	summary slicer.Summary // after the last step
 	wal     *wal.Log
+	native  *native.Machine
+	passed  map[request.ID]policy.Set // what that has found fit to issue
 
 	heard   policy.Set // the peers whose pulse it has had
 	inbox   []func()
@@ -97,10 +101,14 @@ func (p *process) clock() time.Time { return p.run.time().Add(p.skew) }
 
 func (p *process) start() {
 	r := p.run
-	if p.life != nil || r.stopped.Has(p.number) || r.now < p.absentUntil || !p.hasPapers() {
+	if p.life != nil || p.pledger != nil || r.stopped.Has(p.number) || r.now < p.absentUntil || !p.hasPapers() {
 		return
 	}
 	r.tracef("%d starts", p.number)
+	if !p.statement.Begun {
+		p.startPledging()
+		return
+	}
 	if p.pruned > 0 && r.OneIn(2) {
 		p.shed()
 	}
@@ -117,6 +125,7 @@ func (p *process) start() {
 		core.Learn(p.chain)
 	}
 	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, written: map[string]bool{}}
+	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
 	r.auditStart(p.life)
 	p.life.post(func() {})
 }
@@ -140,7 +149,7 @@ func (p *process) logger() *slog.Logger {
 // log and did not sync is still in the machine's memory.
 func (p *process) stop(down time.Duration) {
 	r := p.run
-	if p.life != nil {
+	if p.pledger = nil; p.life != nil {
 		r.tracef("%d stops", p.number)
 		p.life = nil
 		clear(p.unsynced)

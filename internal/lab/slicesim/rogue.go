@@ -54,7 +54,7 @@ func (a *traitor) race(c *seal.Parcel) {
 func (r *run) hijack(s *site) {
 	for _, p := range r.processes {
 		if a := p.liar; a != nil && a.hijacks && a.life != nil && s.good && s.Method == request.HTTP01 {
-			r.visit(s)
+			a.solicit(s)
 			c := a.Offer([]seal.Item{a.itemOf(s)}, r.everyone)
 			r.after(r.policy.Tick()/4+4*r.paths[1][2].latency, func() { a.Show(c) })
 		}
@@ -88,7 +88,7 @@ func (a *traitor) chooseSite() *site {
 		return a.newSite(pick(r, request.HTTP01, request.ACME))
 	case choice < 5:
 		s := pick(r, a.own...)
-		if r.visit(s); s.isOrder() && r.OneIn(3) {
+		if a.solicit(s); s.isOrder() && r.OneIn(3) {
 			return a.rivalOf(s)
 		}
 		return s
@@ -106,7 +106,7 @@ func (a *traitor) newSite(method request.Method) *site {
 		s.door = a.number
 	}
 	a.own = append(a.own, s)
-	r.visit(s)
+	a.solicit(s)
 	return s
 }
 
@@ -128,6 +128,9 @@ func (a *traitor) itemOf(s *site) seal.Item {
 	it := seal.Item{Request: s.Request, ID: s.id, Stamp: r.open}
 	if s.isOrder() && r.OneIn(2) || r.OneIn(8) {
 		it.Stamp = pick(r, s.Batch, s.Batch, s.Batch, r.open+1)
+	}
+	if s.held && !r.OneIn(3) || r.OneIn(16) {
+		it.Held, it.Stamp = true, pick(r, r.heldStamp(r.open), r.heldStamp(r.open), it.Stamp)
 	}
 	var earlier []revocation.Range
 	for _, e := range s.entries {

@@ -11,6 +11,8 @@
 //	network.go   delay, loss, reordering and cuts
 //	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
 //	owners.go    requests and their sites; doors.go takes them to a core
+//	native.go    the native door and its checks
+//	upgrade.go   the pledges, and requests that an earlier release held
 //	revoke.go    revocations of requests and keys
 //	amend.go     amendments; handover.go has policy files, and the faults of a handover
 //	liar.go      the world of package liar; rogue.go chooses what a lying door packs
@@ -73,6 +75,7 @@ func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
 		r.addProcesses()
 		r.splitTwins()
 		r.planFaults()
+		r.planUpgrade()
 		r.planRequests()
 		if o.Amend {
 			r.planAmendments()

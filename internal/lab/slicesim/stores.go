@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -36,6 +37,8 @@ type stores struct {
 	gaps     [][2]uint64 // the first and last slice that each leap passed over
 	gap      apply.Gap   // what they have yet to copy of that. No batch expires here.
 	horizon  uint64      // the first batch for which they keep those
+
+	statement pledge.Statement // the last that it has kept
 
 	noted  uint64 // the last slice that the write-ahead log has as decided
 	pruned uint64 // the first that it must keep

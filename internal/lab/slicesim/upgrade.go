@@ -1,0 +1,120 @@
+package slicesim
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/pledge"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Each run begins with the real machine of package pledge. One whose log has batches of format 2 is an
+// upgrade: issuance may have paused for some periods, and the earlier release has left requests that it held.
+
+// pledgeEvery is how often an operator that has not begun repeats its statement.
+const pledgeEvery = 500 * time.Millisecond
+
+// A pledger is a process from its start until it knows slice 0.
+type pledger struct {
+	*process
+	machine *pledge.Machine
+	said    string
+}
+
+func (p *process) startPledging() {
+	r := p.run
+	c := pledge.Config{Self: p.number, Keys: keyring{r.verifier, p}, Kept: p.statement}
+	if r.prevoted.Has(p.number) {
+		c.Past.Prevoted = r.firstBatch + 1
+	}
+	p.pledger = &pledger{process: p, machine: pledge.New(c, p.given(), pledge.After(r.start.Window()))}
+	p.pledger.repeat()
+}
+
+func (g *pledger) repeat() {
+	if g.pledger != g {
+		return
+	}
+	g.said = ""
+	g.run.after(pledgeEvery, g.repeat)
+	g.step()
+}
+
+func (g *pledger) step() {
+	r := g.run
+	step, _ := g.machine.Advance() // A simulated key cannot fail.
+	if step.Keep != nil {
+		g.statement, r.marked = *step.Keep, r.marked.With(g.number)
+	}
+	if said := string(step.Say.Marshal()); said != g.said {
+		g.said = said
+		for to := range r.everyone.All() {
+			g.state(to, step.Say)
+		}
+	}
+	if !step.Say.Begun {
+		return
+	}
+	if g.honest() && (step.Say.Point != pledge.After(r.start.Window()) || (r.marked|r.liars).Len() < r.policy.Quorum) {
+		r.violate("upgrade", "operator %d begins at batch %d, and only %v have given up the earlier release", g.number, step.Say.Batch, r.marked)
+	}
+	g.statement, g.pledger = step.Say, nil
+	g.start()
+}
+
+// state sends a statement. A liar tells its targets that slices have begun elsewhere.
+func (p *process) state(to int, s pledge.Statement) {
+	if p.liar != nil && p.liar.Targets.Has(to) {
+		s = pledge.Statement{Point: pledge.Point{Batch: s.Batch + 1}, Begun: true}
+	}
+	p.run.transmit(p, to, message.Join(pledgeKind, s.Marshal()))
+}
+
+func (p *process) receivePledge(from int, body []byte) {
+	switch s, err := pledge.Parse(body); {
+	case err != nil:
+		p.run.violate("bad message", "from operator %d: %v", from, err)
+	case p.pledger != nil:
+		p.pledger.machine.Receive(from, s)
+		p.pledger.step()
+	case p.life != nil && !s.Begun:
+		p.state(from, p.statement)
+	}
+}
+
+// planUpgrade has every operator pack each held request, as it is bound to.
+func (r *run) planUpgrade() {
+	if r.firstBatch == 0 {
+		return
+	}
+	r.prevoted = r.subset() &^ r.healed
+	for range r.IntN(6) {
+		q := r.newRequest(pick(r, request.HTTP01, request.ACME), r.anyKey())
+		q.Batch = r.Uint64N(r.firstBatch + 1)
+		s := r.addSite(q)
+		s.held = true
+		r.drawSite(s)
+		for door := range r.policy.Members().All() {
+			r.take(s, door)
+		}
+	}
+}
+
+// heldStamp returns the stamp of held requests in a batch: the first batch of slices that granted
+// anything or closed on time, or else that one.
+func (r *run) heldStamp(batch uint64) uint64 {
+	for _, s := range r.slices {
+		late := s.Change.Time.Sub(r.policy.Close(s.head.Batch))
+		if len(s.Change.Records) > 0 || s.head.Closes() && late < min(time.Minute, r.policy.Period/2) {
+			return min(batch, s.head.Batch)
+		}
+	}
+	return batch
+}
+
+func (r *run) wasHeld(id request.ID, batch uint64) (stamp uint64, held bool) {
+	if s := r.byID[id]; s == nil || !s.held {
+		return 0, false
+	}
+	return r.heldStamp(batch), true
+}
