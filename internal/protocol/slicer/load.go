@@ -34,9 +34,6 @@ func (s *Summary) Able() (able policy.Set) {
 // one part in f+1 of the room that a quorum has told it of since. fit is the same for sockets.
 func (s *Summary) Credit() (names int, fit line.ByStanding) {
 	present, parts := s.present(), s.Policy.Faults()+1
-	if len(present) < s.Policy.Quorum {
-		return 0, fit
-	}
 	part := func(names int) int { return (names + parts - 1) / parts }
 	for standing := range fit {
 		fit[standing] = s.ofQuorum(present, func(p Peer) int { return p.Arrived + part(p.Load.Fit[standing]) })
@@ -61,6 +58,9 @@ func (s *Summary) present() []Peer {
 
 // ofQuorum returns the most that a quorum of the operators reach, which liars cannot raise or lower past the honest.
 func (s *Summary) ofQuorum(operators []Peer, measure func(Peer) int) int {
+	if len(operators) < s.Policy.Quorum {
+		return 0
+	}
 	values := make([]int, len(operators))
 	for i, p := range operators {
 		values[i] = measure(p)

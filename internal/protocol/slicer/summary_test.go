@@ -85,3 +85,10 @@ func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
 		t.Errorf("after a yes of 6's, %v are doubted", c.op(1).summary().Doubted)
 	}
 }
+
+func TestASummaryWithNoPeersHasNoRoom(t *testing.T) {
+	s := Summary{Policy: newIdleCast(t, instant, 7).founding}
+	if names, _ := s.Credit(); names != 0 || s.DiskLeft() != 0 {
+		t.Errorf("the credit is %d, and the disk %d", names, s.DiskLeft())
+	}
+}
