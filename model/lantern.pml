@@ -1,5 +1,5 @@
 /*
- * One number of Lantern, of a batch or of a slice: agreement, signing once, and recovery.
+ * One slice of Lantern: agreement, signing once, and recovery.
  * README.md says what is left out, and check.sh runs the cases.
  *
  * The model allows more than the program does, so that what holds here holds
@@ -51,7 +51,7 @@ typedef Operator {
 	unsigned signedSet : 2;  /* all that its key has ever signed */
 	unsigned older : 2;      /* what was proposed before its restart, for EARLY_TRUST */
 	unsigned holds : 1;      /* it has the published window on disk */
-	unsigned reported : 1;   /* it has ever had it, and so may have reported in the next batch */
+	unsigned reported : 1;   /* it has ever had it, and so may have prevoted in the next slice */
 	unsigned recovering : 1;
 	unsigned forgetful : 1   /* it counts against the fault limit */
 }
@@ -263,9 +263,8 @@ inline recover() {
 	}
 }
 
-/* It stops counting as forgetful when it signs the next window, whose cut has
- * the reports of a quorum that saw this one published; for a slice, their
- * prevotes stand for the reports. EARLY_TRUST is a rule
+/* It stops counting as forgetful when it signs the next head, which has
+ * the prevotes of a quorum that saw this one published. EARLY_TRUST is a rule
  * that looks sufficient: signing this window, if it was first proposed after
  * the restart. */
 #ifdef EARLY_TRUST

@@ -29,6 +29,7 @@ func (a *accomplice) Policy() *policy.Policy           { return a.newest() }
 func (a *accomplice) Now() time.Time                   { return a.now() }
 func (a *accomplice) After(d time.Duration, do func()) { time.AfterFunc(d, do) }
 func (a *accomplice) Send(to int, raw []byte)          { a.link.Send(to, slicedriver.ClassOf(raw), raw) }
+func (a *accomplice) Ask(to int, packet []byte)        { a.link.Send(to, peer.Native, packet) }
 
 func (a *accomplice) Submit(requests []*request.Request) {
 	var submission api.Submission

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -131,7 +132,9 @@ func (s *Script) flood() {
 	}
 	s.floodDue = s.operator.Now().Add(floodInterval)
 	for range floodParcels {
-		s.liar.Abandon(s.items(s.junk(seal.MaxItems, 1)), s.liar.Everyone)
+		junk := s.junk(seal.MaxItems, 1)
+		s.ask(junk)
+		s.liar.Abandon(s.items(junk), s.liar.Everyone)
 	}
 	s.liar.Noise()
 }
@@ -149,7 +152,23 @@ func (s *Script) fillMemory(bait seal.Item) {
 	for range floodParcels {
 		s.liar.Abandon(append([]seal.Item{bait}, s.ballast...), s.liar.Everyone)
 	}
-	s.liar.Foretell(1)
+	s.liar.Foretell()
+	s.ask(s.junk(seal.MaxItems, request.MaxNames))
+}
+
+// ask has the peers check some requests, with no line and no end.
+func (s *Script) ask(requests []*request.Request) {
+	const perPacket = 64
+	for some := range slices.Chunk(requests, perPacket) {
+		var asks []native.Message
+		for _, r := range some {
+			asks = append(asks, native.Ask{Request: r})
+		}
+		packet := native.Marshal(asks...)
+		for peer := range (s.liar.Everyone &^ s.liar.Ring).All() {
+			s.operator.Ask(peer, packet)
+		}
+	}
 }
 
 // junk returns well-signed requests for names that do not exist. Short names cost most memory for their bytes.

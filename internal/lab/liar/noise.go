@@ -70,15 +70,13 @@ func (l *Liar) Noise() {
 	l.world.Send(l.Everyone, message.Join(message.SliceParcel+message.Kind(l.IntN(20)), noise[:]))
 }
 
-// Foretell sends the largest bodies that there can be, for slices far ahead, which peers keep until then.
-func (l *Liar) Foretell(count int) {
+// Foretell sends the largest body that there can be, for a slice far ahead, which peers keep until then.
+func (l *Liar) Foretell() {
 	i := slices.IndexFunc(l.seals, func(s *seal.Seal) bool { return !l.Forged[s.Parcel.Name] })
 	if i < 0 {
 		return
 	}
-	for ahead := range uint64(count) {
-		body := l.emptyBody(l.world.Tip().Slice + 1<<20 + ahead)
-		body.Seals = slices.Repeat(l.seals[i:i+1], l.world.Policy().Seats()*apply.MaxDoorSeals)
-		l.world.Send(l.Everyone, frame(message.SliceBody, body))
-	}
+	body := l.emptyBody(l.world.Tip().Slice + 1<<20)
+	body.Seals = slices.Repeat(l.seals[i:i+1], l.world.Policy().Seats()*apply.MaxDoorSeals)
+	l.world.Send(l.Everyone, frame(message.SliceBody, body))
 }

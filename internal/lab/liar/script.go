@@ -37,8 +37,10 @@ type Operator interface {
 	Now() time.Time
 	// After calls do on any goroutine.
 	After(d time.Duration, do func())
-	// Send and Submit do not block. Submit has the operator's front door ask all to check some requests.
+	// The rest do not block. Send takes a message of the core, and Ask a packet of package native.
+	// Submit has the operator's front door ask all to check some requests.
 	Send(to int, raw []byte)
+	Ask(to int, packet []byte)
 	Submit([]*request.Request)
 }
 

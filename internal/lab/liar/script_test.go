@@ -28,6 +28,7 @@ type bench struct {
 	parcel    *seal.Parcel // of door 1
 	sent      []letter
 	submitted []*request.Request
+	asks      int
 	later     []func()
 	longest   time.Duration
 }
@@ -50,6 +51,7 @@ func newBench(t *testing.T, lies ...scenario.Lie) *bench {
 func (b *bench) Policy() *policy.Policy      { return b.ca.Policy }
 func (b *bench) Now() time.Time              { return b.ca.Policy.Start.Add(time.Second) }
 func (b *bench) Send(to int, raw []byte)     { b.sent = append(b.sent, letter{to, raw}) }
+func (b *bench) Ask(int, []byte)             { b.asks++ }
 func (b *bench) Submit(r []*request.Request) { b.submitted = append(b.submitted, r...) }
 func (b *bench) After(d time.Duration, do func()) {
 	b.later, b.longest = append(b.later, do), max(b.longest, d)
@@ -157,7 +159,7 @@ func TestEachLieShowsInWhatPeersGet(t *testing.T) {
 		},
 		scenario.FillMemory: func(b *bench) bool {
 			c := got[*seal.Parcel](b, 1)[0]
-			return c.Items[0].ID == b.parcel.Items[0].ID && c.Size > seal.MaxParcelSize/4
+			return b.asks > 0 && c.Items[0].ID == b.parcel.Items[0].ID && c.Size > seal.MaxParcelSize/4
 		},
 	} {
 		t.Run(string(lie), func(t *testing.T) {

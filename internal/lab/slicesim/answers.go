@@ -33,7 +33,7 @@ func (r *run) auditAnswer(u *pursuit, a slicer.Answer) {
 		r.auditRejection(u, a.Reasons)
 	case slicer.Forgotten:
 		r.count("answers: forgotten")
-		if r.open <= r.lastBatch(s) || s.Batch >= u.door.Whole() {
+		if r.open <= r.lastBatch(s) || r.since(s) >= u.door.Whole() {
 			r.violate("answer", "door %d has forgotten %v in batch %d, and its index is whole from %d", door, s, r.open, u.door.Whole())
 		}
 	case slicer.Stranded:

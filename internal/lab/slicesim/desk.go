@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
@@ -29,8 +30,11 @@ func (p *process) fileOf(s *site) file {
 	return p.files[s.order]
 }
 
-func (d desk) Stamp(order *request.Request, batch uint64) uint64 {
-	s := d.run.byID[order.ID(d.run.policy)]
+func (d desk) Stamp(q *request.Request, batch uint64) uint64 {
+	s := d.run.byID[q.ID(d.run.policy)]
+	if s.placed != nil {
+		batch, _ = d.orderer.Stamp(order.NewCase(d.run.policy, q), batch) // Its storage cannot fail.
+	}
 	f := d.fileOf(s)
 	if !f.stamped {
 		f.stamped, f.stamp = true, batch
@@ -42,11 +46,16 @@ func (d desk) Stamp(order *request.Request, batch uint64) uint64 {
 func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 	yes := verdict.Of(request.Verdict{})
 	f := verdict.Facts{Proof: yes, Rules: yes, Account: yes}
-	if !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
+	if !bytes.Contains(it.Request.Proof, proofOf(it.ID)) {
 		f.Proof = verdict.Of(request.Refusal(request.Unauthorized, 0, "bad signature"))
 	}
 	s := d.run.byID[it.ID]
-	if s == nil {
+	if s == nil || !f.Proof.Holds() && s.placed != nil {
+		return f
+	}
+	if s.placed != nil {
+		own := d.orderer.Facts(order.NewCase(d.run.policy, it.Request), it.Stamp)
+		f.Account, f.Pass, f.Order = own.Account, own.Pass, own.Order
 		return f
 	}
 	switch checked, passed := d.passes[s.order]; {
@@ -71,6 +80,11 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 // Grant need not compare the order: a simulated task runs alone.
 func (d desk) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if s := d.run.byID[it.ID]; s != nil && d.alive() {
+		if s.placed != nil {
+			if _, err := d.orderer.Grant(order.NewCase(d.run.policy, it.Request), it.Stamp); err != nil {
+				return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
+			}
+		}
 		f := d.fileOf(s)
 		if f.evidence = true; s.isOrder() {
 			f.order = was.Bind(it)
@@ -89,5 +103,6 @@ func (d desk) Sync() error {
 	return d.write(filing, func() {
 		maps.Copy(d.files, d.unsynced)
 		clear(d.unsynced)
+		d.atOrders(func() {})
 	})
 }

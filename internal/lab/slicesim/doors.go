@@ -66,15 +66,20 @@ func (r *run) pursue(u *pursuit) {
 		return
 	}
 	r.after(r.Between(200*time.Millisecond, time.Second), func() { r.pursue(u) })
-	if l == nil {
-		return
+	switch {
+	case l == nil || r.now < l.pausedUntil:
+	case s.isNative():
+		l.resend(u)
+	case s.placed != nil:
+		l.poll(u)
+	default:
+		l.gather(u)
 	}
-	if s.isNative() {
-		if r.now >= l.pausedUntil {
-			l.resend(u)
-		}
-		return
-	}
+}
+
+// gather stands in for a door's asks, where passes are made up.
+func (l *life) gather(u *pursuit) {
+	r, s := l.run, u.site
 	members := l.summary.Policy.At(l.summary.Batch).Members()
 	passers := r.visit(s)
 	if u.quorum == 0 && (passers&members).Len() >= r.policy.Quorum {
@@ -135,7 +140,7 @@ func (l *life) conclude(u *pursuit, a slicer.Answer) {
 // loseOrders ends the ACME orders that were on a disk which a door has lost.
 func (p *process) loseOrders() {
 	for _, u := range p.run.pursuits {
-		if _, kept := p.passes[u.site.order]; u.door == p && u.site.isOrder() && !kept {
+		if _, kept := p.passes[u.site.order]; u.door == p && u.site.isOrder() && u.site.placed == nil && !kept {
 			u.done = true
 		}
 	}

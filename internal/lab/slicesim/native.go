@@ -33,7 +33,7 @@ func (l *life) atDesk(event func()) {
 		l.takeNews(news)
 	}
 	for _, c := range ready.Checks {
-		l.check(c)
+		l.check(l.run.byID[c.ID], func(v request.Verdict) { l.atDesk(func() { m.Checked(c, v) }) })
 	}
 }
 
@@ -47,12 +47,9 @@ func (l *life) receiveNative(from int, packet []byte) {
 	}
 }
 
-func (l *life) check(c *native.Check) {
-	r, s := l.run, l.run.byID[c.ID]
-	say := func(v request.Verdict) {
-		r.tracef("%d has checked %v: %q", l.number, s, v.Detail)
-		l.atDesk(func() { l.native.Checked(c, v) })
-	}
+// check is the validator.
+func (l *life) check(s *site, say func(request.Verdict)) {
+	r := l.run
 	switch {
 	case l.liar != nil && l.liar.claimsPasses:
 		say(request.Verdict{Checked: l.clock().Unix()})
@@ -62,7 +59,7 @@ func (l *life) check(c *native.Check) {
 		say(request.Verdict{Problem: request.Connection, Detail: "timeout"})
 		l.after(giveUpAfter, func() { say(request.Refusal(request.Connection, 0, "timeout")) })
 	case s.slow.Has(l.number) && r.now < s.slowUntil:
-		l.after(s.slowUntil-r.now, func() { l.check(c) })
+		l.after(s.slowUntil-r.now, func() { l.check(s, say) })
 	default:
 		l.pass(s, l.clock().Unix())
 		say(request.Verdict{Checked: l.clock().Unix()})
@@ -115,7 +112,9 @@ func (l *life) reasons(id request.ID, passers policy.Set) (reasons []slicer.Reas
 // solicit has every operator check a site at once, for a lying door.
 func (a *traitor) solicit(s *site) {
 	if !s.isNative() {
-		a.run.visit(s)
+		if s.placed == nil { // Only its own door may ask about an order.
+			a.run.visit(s)
+		}
 		return
 	}
 	for _, p := range a.run.processes {

@@ -17,6 +17,7 @@ const maxOperators = 7 + maxAmendments
 // The packets of the machines around the core are framed as if they were its messages, so that the same troubles befall them.
 const (
 	nativeKind message.Kind = 60 + iota
+	orderKind
 	pledgeKind
 )
 
@@ -122,6 +123,8 @@ func (r *run) deliver(from, to int, raw []byte) {
 	switch kind, body, _ := message.Split(raw); kind {
 	case nativeKind:
 		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveNative(from, body) }) })
+	case orderKind:
+		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveOrders(from, body) }) })
 	case pledgeKind:
 		for _, p := range r.processes {
 			if p.number == to && p.peers.Has(from) {

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -20,11 +21,12 @@ type owners struct {
 	keys     [][]byte
 	sites    []*site
 	byID     map[request.ID]*site
+	byOrder  map[mtc.Hash]*site
 	pursuits []*pursuit
 }
 
 func (r *run) newOwners() owners {
-	o := owners{byID: map[request.ID]*site{}}
+	o := owners{byID: map[request.ID]*site{}, byOrder: map[mtc.Hash]*site{}}
 	for i := range int64(6) {
 		secret := big.NewInt(i + 2)
 		o.keys = append(o.keys, publicKey(secret), publicKey(new(big.Int).Sub(elliptic.P256().Params().N, secret)))
@@ -63,9 +65,10 @@ type site struct {
 	*request.Request
 	id request.ID
 	// order is the site itself, unless that is the same ACME order with another key.
-	order *site
-	door  int  // of an ACME order
-	held  bool // by an earlier release, which gave it no outcome
+	order  *site
+	door   int          // of an ACME order
+	placed *order.Order // nil unless the real machine has it
+	held   bool         // by an earlier release, which gave it no outcome
 
 	answers policy.Set // are shown the right response
 	refuses policy.Set // are shown a wrong one. The rest time out.
@@ -102,7 +105,7 @@ func (r *run) lastBatch(s *site) uint64 {
 }
 
 // proofOf returns a simulated owner's proof.
-func proofOf(id request.ID) []byte { return id[len(id)-8:] }
+func proofOf(id request.ID) []byte { return fmt.Appendf(nil, "%x", id[len(id)-4:]) }
 
 func (r *run) newRequest(method request.Method, key []byte) *request.Request {
 	return &request.Request{
@@ -143,7 +146,11 @@ func (r *run) anyKey() []byte {
 
 // order has one owner ask for a certificate.
 func (r *run) order() {
-	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.ACME), r.anyKey()))
+	if p := pick(r, r.processes...); r.OneIn(3) && p.life != nil && (r.newest.Members() &^ r.twins).Has(p.number) {
+		p.life.place(r.anyKey())
+		return
+	}
+	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.HTTP01, request.ACME), r.anyKey()))
 	r.drawSite(s)
 	members := r.newest.Members()
 	if s.isOrder() {

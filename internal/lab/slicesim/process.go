@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/native"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -60,6 +61,8 @@ type life struct {
 	core    *slicer.Core
 	summary slicer.Summary // after the last step
 	wal     *wal.Log
+	born    time.Duration
+	orderer *order.Machine
 	native  *native.Machine
 	passed  map[request.ID]policy.Set // what that has found fit to issue
 
@@ -124,8 +127,9 @@ func (p *process) start() {
 	if p.chain != nil {
 		core.Learn(p.chain)
 	}
-	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, written: map[string]bool{}}
+	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, written: map[string]bool{}}
 	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
+	p.life.openOrders()
 	r.auditStart(p.life)
 	p.life.post(func() {})
 }

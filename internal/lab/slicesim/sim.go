@@ -12,6 +12,7 @@
 //	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
 //	owners.go    requests and their sites; doors.go takes them to a core
 //	native.go    the native door and its checks
+//	acme.go      the ACME door and its challenges
 //	upgrade.go   the pledges, and requests that an earlier release held
 //	revoke.go    revocations of requests and keys
 //	amend.go     amendments; handover.go has policy files, and the faults of a handover

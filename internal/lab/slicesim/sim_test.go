@@ -18,7 +18,7 @@ func TestSeeds(t *testing.T) {
 	}{
 		{"--revoke", Options{Revoke: true}, 24, []string{
 			"answers: complete", "answers: granted", "answers: rejected", "entries after a request's first", "keys listed",
-			"disks replaced", "locks after round 0", "yeses void: entered since", "requests rejected before any parcel", "entries for held requests",
+			"disks replaced", "locks after round 0", "yeses void: entered since", "requests rejected before any parcel", "entries for held requests", "orders finalized",
 		}},
 		{"--amend", Options{Amend: true}, 8, []string{"amendments"}},
 		{"--outage", Options{Outage: true}, 6, []string{"outages"}},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
@@ -44,7 +45,8 @@ type stores struct {
 	pruned uint64 // the first that it must keep
 
 	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds
-	files, unsynced map[*site]file  // by order
+	orders          ordertest.Orders
+	files, unsynced map[*site]file // by order
 }
 
 // A reach has a size, or a number of batches, for each operator.
@@ -52,13 +54,13 @@ type reach [maxOperators + 1]uint64
 
 func (r *run) emptyStores() stores {
 	return stores{
-		windows: map[uint64]*window.Signed{}, served: r.firstBatch,
+		windows: map[uint64]*window.Signed{}, served: r.firstBatch, orders: ordertest.Orders{},
 		passes: map[*site]int64{}, files: map[*site]file{}, unsynced: map[*site]file{},
 	}
 }
 
 func (s stores) clone() stores {
-	s.signedSize = s.syncedSize
+	s.signedSize, s.orders = s.syncedSize, maps.Clone(s.orders)
 	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}
 	return s
 }

@@ -118,3 +118,11 @@ func (r *run) wasHeld(id request.ID, batch uint64) (stamp uint64, held bool) {
 	}
 	return r.heldStamp(batch), true
 }
+
+// since returns the batch from which a request's time counts.
+func (r *run) since(s *site) uint64 {
+	if s.held {
+		return r.heldStamp(r.open)
+	}
+	return s.Batch
+}

@@ -46,10 +46,13 @@ func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
 
 func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	s := r.byID[it.ID]
-	if s == nil || s.flaw != noFlaw || !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
+	if s == nil || s.flaw != noFlaw || !bytes.Contains(it.Request.Proof, proofOf(it.ID)) {
 		return "the request is not fit"
 	}
 	checked, passed := l.passes[s.order]
+	if s.placed != nil { // Its pass outlasts a disk.
+		checked, passed = s.passed[l.number], s.passed[l.number] != 0
+	}
 	f, u := l.files[s.order], l.pursuits[it.ID]
 	fromDoor := 0
 	for _, entry := range s.entries {

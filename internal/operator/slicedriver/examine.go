@@ -48,10 +48,7 @@ func (with Tools) examine(t *slicer.Examine) error {
 			if err != nil {
 				return err
 			}
-			if it.Held {
-				stamp, held := with.held(it.ID, parcel.Batch)
-				facts.Held = held && stamp == it.Stamp
-			}
+			facts.HeldStamp, facts.Held = with.held(it.ID, parcel.Batch)
 			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
 			if v.Yes() {
 				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true

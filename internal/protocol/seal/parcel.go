@@ -189,6 +189,17 @@ func readItem(p *policy.Policy, r *wire.Reader) (it Item, err error) {
 // Marshal returns the parcel's one encoding, which the caller must not change.
 func (c *Parcel) Marshal() []byte { return c.encoded }
 
+// Folded returns the parcel without its Items, which can take five times the memory of its encoding.
+func (c *Parcel) Folded() *Parcel { return &Parcel{Ref: c.Ref, Serial: c.Serial, encoded: c.encoded} }
+
+// Unfolded returns the parcel with its Items. One that was folded must have come from [ParseParcel].
+func (c *Parcel) Unfolded(p *policy.Policy) *Parcel {
+	if c.Items == nil {
+		c, _ = ParseParcel(p, c.encoded) // A later policy refuses nothing that an earlier one took.
+	}
+	return c
+}
+
 // Revokes reports whether the items are revocations.
 func (c *Parcel) Revokes() bool { return c.Items[0].revokes() }
 

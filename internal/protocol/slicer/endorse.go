@@ -10,7 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxExamined is how many of a door's requests one task decides, give or take a parcel.
+// maxExamined is how many of a door's requests one task decides, give or take a parcel. Each 4 KiB count for one at least.
 const maxExamined = 4 * seal.MaxItems
 
 // An endorser answers the doors' parcels. Each door has its own turn, so none can hold up another.
@@ -46,7 +46,7 @@ func (e *endorser) receive(from int, c *seal.Parcel) {
 		h.offered, h.until, e.queue = true, max(h.until, e.pool.lapse()), append(e.queue, h)
 	}
 	if h != nil && h.parcel == nil {
-		h.parcel = c
+		e.pool.fill(h, c)
 	}
 }
 
@@ -62,7 +62,7 @@ func (e *endorser) examine() {
 			if h.Door != door || h.Batch != e.state.Batch() || count >= maxExamined {
 				return false
 			}
-			t.Parcels, count = append(t.Parcels, h.parcel), count+h.Count
+			t.Parcels, count = append(t.Parcels, h.parcel.Unfolded(e.newest)), count+max(h.Count, h.Size>>12)
 			t.Verdicts = append(t.Verdicts, slices.Repeat([]request.Verdict{notYet("this operator has not examined the request")}, h.Count))
 			return true
 		})

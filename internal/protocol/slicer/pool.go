@@ -16,6 +16,8 @@ const (
 	// Budget is how many bytes of one door's unsettled parcels an operator takes in for endorsing.
 	// With those that others have sealed it holds twice as many.
 	Budget = 32 << 20
+	// unfolded is how many of those it keeps decoded. An honest door seldom has more.
+	unfolded = 4 << 20
 	// leastCost is what the smallest parcel counts for, which bounds their number.
 	leastCost = 16 << 10
 )
@@ -38,7 +40,7 @@ type pool struct {
 // held is a parcel, or what is known of it.
 type held struct {
 	seal.Ref
-	parcel *seal.Parcel // nil while it is being fetched
+	parcel *seal.Parcel // nil while it is being fetched; it may be folded
 	seal   *seal.Seal
 
 	since    time.Time
@@ -58,6 +60,12 @@ func (p *pool) hold(ref seal.Ref, limit int) *held {
 		p.charged[ref.Door] += cost(ref)
 	}
 	return h
+}
+
+func (p *pool) fill(h *held, c *seal.Parcel) {
+	if h.parcel = c; p.charged[c.Door] > unfolded && c.Door != p.Self {
+		h.parcel = c.Folded()
+	}
 }
 
 // pin is hold for what has a limit of its own: a proposal's parcels, and this door's.

@@ -158,5 +158,6 @@ func (c *Core) restoreParcel(parcel *seal.Parcel, until uint64) {
 		return
 	}
 	h := c.pool.pin(parcel.Ref)
-	h.parcel, h.until, h.written = parcel, max(h.until, until), max(h.written, until)
+	c.pool.fill(h, parcel)
+	h.until, h.written = max(h.until, until), max(h.written, until)
 }

@@ -88,7 +88,7 @@ func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
 
 func TestASummaryWithNoPeersHasNoRoom(t *testing.T) {
 	s := Summary{Policy: newIdleCast(t, instant, 7).founding}
-	if names, _ := s.Credit(); names != 0 || s.DiskLeft() != 0 {
-		t.Errorf("the credit is %d, and the disk %d", names, s.DiskLeft())
+	if names, _ := s.Credit(); names != 0 || s.DiskLeft(1) != 0 {
+		t.Errorf("the credit is %d, and the disk %d", names, s.DiskLeft(1))
 	}
 }

@@ -172,6 +172,9 @@ func (v *voter) evaluate(c *candidate) bool {
 	if slices.Contains(parcels, nil) {
 		return false
 	}
+	for i, parcel := range parcels {
+		parcels[i] = parcel.Unfolded(v.newest)
+	}
 	if c.result, c.err = apply.Slice(v.state, c.body, parcels, v.Keys); c.err == nil {
 		c.head = c.result.State.Head().Hash()
 	}

@@ -22,8 +22,9 @@ type Facts struct {
 	Pass Fact
 	// Order is read only for an ACME order.
 	Order Order
-	// Held says that this operator too has the request as held, with the item's stamp.
-	Held bool
+	// Held says that an earlier release held the request, and HeldStamp is then its stamp.
+	Held      bool
+	HeldStamp uint64
 
 	// Indexed says that the rest is whole, up to the slice that the endorsement will name: the operator
 	// has every listed key, and all the entries and revocations of the request's lifetime.

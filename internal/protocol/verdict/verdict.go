@@ -46,7 +46,9 @@ func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Ve
 // request keeps an earlier stamp, or one door could enter a request that the others have called expired.
 func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	switch {
-	case it.Held && !f.Held:
+	case f.Held && !it.Held:
+		return notYet("the front door does not know that the request was held")
+	case it.Held && (!f.Held || f.HeldStamp != it.Stamp):
 		return notYet("this operator does not know that the request was held")
 	case it.Stamp < parcel.Batch && !it.IsOrder() && !it.Held:
 		return notYet("the request has the stamp of an earlier batch")
