@@ -28,6 +28,8 @@ None of the options below was timed by itself.
 ## Wrong guesses
 
 - The core first doubted a withholder only once a request had fallen short, so each doubt cost an order. It now also doubts one that has endorsed nothing for 5 s after being sent what it passed.
+- Every name first had the two seconds. lego and dehydrated take names one by one, and `ci/hard-day`, with one operator 2 s late, lost 4 of 450 orders, all of ten names.
+  An operator that is always late now has them only for the first.
 - A finalize first waited only until the call's 20 s were over. One that had spent those at a crowded entrance got 503 at once, where it used to get `processing`.
   `TestOnlyACallThatStartsSomethingIsRefusedForWantOfATurn` showed it. A finalize now has five seconds more.
 

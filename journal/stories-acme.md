@@ -10,7 +10,7 @@ Tests that only lost the word "receipt" are not listed. In `internal/acme` a sta
 | An order names its request only with a receipt | The ID promises nothing now, and finalize's 200 does: `TestSlowFinalizeSaysProcessingOnlyOnceSealed` |
 | `valid` waits for every reachable operator | `TestValidWaitsTwoSecondsForTheRest` |
 | An order keeps a sixth passer; the simulator's plan `spare` | `TestLatePassersBecomeSpares`, `TestALatePasserTakesThePlaceOfOneThatDies`; the plan `laggards` |
-| Known issues: a slow sixth slows every order, and a long order misses the close | `TestWithOneDownASlowOperatorCostsTwoSeconds`, `TestASlowSixthCostsALongOrderTwoSecondsAName` |
+| Known issues: a slow sixth slows every order, and a long order misses the close | `TestWithOneDownASlowOperatorCostsTwoSeconds`, `TestASlowSixthCostsALongOrderLittle` |
 | Known issue: `replaces` at an operator that missed the request | `TestAnOperatorThatMissedARequestShowsWhatItReplaces` |
 | Known issue: a late answer is lost with its worker | `TestPollThatWaitsForTheCloseIsParkedOrAnsweredAtOnce` |
 | Known issue: a deactivation and an outage stop an acknowledged order | `TestADeactivationStopsNoOrderAfterALongOutage` |

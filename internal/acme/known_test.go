@@ -38,21 +38,23 @@ func TestAnOperatorThatMissedARequestShowsWhatItReplaces(t *testing.T) {
 	})
 }
 
-func TestASlowSixthCostsALongOrderTwoSecondsAName(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		var names []string
-		for i := range 30 {
-			names = append(names, fmt.Sprintf("n%d.test", i))
-		}
-		a := w.owner()
-		w.stop(7)
-		w.sitesShow(operators(6), request.Verdict{}, 20*time.Second)
-		began := time.Now()
-		for _, url := range must(a.NewOrder(w.ctx, names...)).Authorizations { // as lego does
-			w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
-		}
-		if each := time.Since(began) / 30; each > passes.Grace+time.Second/2 {
-			t.Errorf("each took %v", each)
-		}
-	})
+func TestASlowSixthCostsALongOrderLittle(t *testing.T) {
+	for _, slow := range []time.Duration{passes.Grace - time.Second/10, passes.Grace + time.Second/3, 20 * time.Second} {
+		onFakeTime(t, Config{}, func(w *world) {
+			var names []string
+			for i := range 30 {
+				names = append(names, fmt.Sprintf("n%d.test", i))
+			}
+			w.stop(7)
+			w.sitesShow(operators(6), request.Verdict{}, slow)
+			w.slowest(5 * time.Second) // The door learns that it is late.
+			a, began := w.owner(), time.Now()
+			for _, url := range must(a.NewOrder(w.ctx, names...)).Authorizations { // as lego does
+				w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
+			}
+			if took := time.Since(began); took > passes.Grace+30*time.Second/4 {
+				w.t.Errorf("with a sixth that takes %v, it took %v", slow, took)
+			}
+		})
+	}
 }

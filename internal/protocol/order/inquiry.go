@@ -81,6 +81,10 @@ type inquiry struct {
 	noes      []OperatorResult
 	passes    Passes
 
+	// graceless are those that are always late, if the order has given them the grace for an earlier name.
+	// Some clients take a hundred names one by one.
+	graceless policy.Set
+
 	// spared are not asked until followAt, or until the scouts show that it is needed.
 	spared   policy.Set
 	followAt time.Duration
@@ -113,6 +117,9 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
 	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
+	if o.Has(Valid) {
+		in.graceless = m.pace.late
+	}
 	m.chooseScouts(in, o)
 	return in
 }
@@ -286,7 +293,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	var (
 		awaited = counted & m.unanswered(in) &^ m.pace.silent
 		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for.
-		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited) == passes.Valid || awaited == 0 && (in.Passed&counted).Len() >= quorum
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited&^in.graceless) == passes.Valid || awaited == 0 && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
