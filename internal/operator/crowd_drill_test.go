@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -31,11 +32,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// submit gets a receipt for a request, which the lab's DNS validates if good is set.
-func submit(t *testing.T, lab *rig.Rig, good bool, names ...string) request.ID {
+// order returns a request whose challenges the lab's DNS answers, and rightly if good is set.
+func order(t *testing.T, lab *rig.Rig, account crypto.Signer, good bool, names ...string) *request.Request {
 	t.Helper()
-	c, account := client.New(lab.Policy, client.Options{}), issuertest.NewKey()
-	r, err := c.NewRequest(account.Public(), issuertest.SPKI(issuertest.NewKey()), request.DNS01, names...)
+	r, err := client.New(lab.Policy, client.Options{}).NewRequest(account.Public(), issuertest.SPKI(issuertest.NewKey()), request.DNS01, names...)
 	must(t, err)
 	challenges, err := client.Challenges(lab.Policy, r)
 	must(t, err)
@@ -47,8 +47,43 @@ func submit(t *testing.T, lab *rig.Rig, good bool, names ...string) request.ID {
 		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", name, value)))
 	}
 	must(t, request.Sign(lab.Policy, account, r))
-	must(t, c.Submit(t.Context(), 1, r)[0].Err)
-	return r.ID(lab.Policy)
+	return r
+}
+
+// submit has a good request acknowledged. If one expires while the machine stalls, it makes another.
+func submit(t *testing.T, lab *rig.Rig, names ...string) request.ID {
+	t.Helper()
+	for tries := 1; ; tries++ {
+		r := order(t, lab, issuertest.NewKey(), true, names...)
+		err := client.New(lab.Policy, client.Options{}).Submit(t.Context(), 1, r)[0].Err
+		if err == nil || tries == 3 || time.Now().Before(lab.Policy.Close(r.Batch+lab.Policy.Lifetime-2)) {
+			must(t, err)
+			return r.ID(lab.Policy)
+		}
+	}
+}
+
+// refusal returns why a request is rejected.
+func refusal(t *testing.T, lab *rig.Rig, r *request.Request) string {
+	t.Helper()
+	err := client.New(lab.Policy, client.Options{}).Submit(t.Context(), 1, r)[0].Err
+	if !errors.As(err, new(*client.RejectedError)) {
+		t.Fatalf("the request for %s is not rejected: %v", r.Names[0], err)
+	}
+	return err.Error()
+}
+
+// send calls a door until it has settled a request, or refused it.
+func send(ctx context.Context, door *client.Operator, r *request.Request) (*api.Status, error) {
+	for {
+		statuses, errs, err := door.Submit(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		if later, ok := errors.AsType[*api.RetryError](errs[0]); errs[0] == nil && statuses[0].Settled() || errs[0] != nil && (!ok || !later.InLine) {
+			return statuses[0], errs[0]
+		}
+	}
 }
 
 // peakMiB returns the most memory that a process has had.
@@ -84,21 +119,13 @@ func fetch(t *testing.T, url string) {
 
 func TestCrowdsAtTheListeners(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '4s', cores = 2, mirrors = 1 }"})
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '4s', lifetime = 15, cores = 2, mirrors = 1 }"})
 	var names []string
 	for i := range request.MaxNames {
 		names = append(names, fmt.Sprintf("%s%03d.test", strings.Repeat(strings.Repeat("a", 55)+".", 4), i))
 	}
-	id := submit(t, lab, true, names...)
-	door := client.NewOperator(lab.Operator(1).URL, http.DefaultClient)
-	status, err := door.Status(t.Context(), id, api.MaxWait)
-	if later, ok := errors.AsType[*api.RetryError](err); ok { // Its log has had the batch from a peer a moment before its node.
-		time.Sleep(later.After)
-		status, err = door.Status(t.Context(), id, api.MaxWait)
-	}
-	if err != nil || status.Certificate == nil {
-		t.Fatalf("no certificate: %v", err)
-	}
+	id := submit(t, lab, names...)
+	awaitCompact(t, lab, 1, id)
 
 	var silent []net.Conn
 	for _, url := range []string{lab.Operator(3).URL, lab.Operator(3).Admin} {
@@ -143,7 +170,7 @@ func TestCrowdsAtTheListeners(t *testing.T) {
 				}
 			})
 		}
-		submit(t, lab, true, "meanwhile.test")
+		submit(t, lab, "meanwhile.test")
 		calls.Wait()
 		t.Logf("the peak is %d MiB", peakMiB(t, lab.Operator(1)))
 		if peakMiB(t, lab.Operator(1)) > 1024 {

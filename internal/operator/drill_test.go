@@ -3,8 +3,6 @@
 package operator_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -18,45 +16,19 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The time for a receipt is some hundred times what one takes without a flood.
+// An owner at the flooded door is timed against one at another door, so a stall of the machine counts for neither.
 func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
-	const callers, patience = 800, 2 * time.Second
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '10s', cores = 2 }"})
+	const callers, patience, owners = 800, 2 * time.Second, 10
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '10s', lifetime = 12, cores = 2 }"})
 	door := client.NewOperator(lab.Operator(1).URL, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}})
-	account, key, serial := issuertest.NewKey(), issuertest.SPKI(issuertest.NewKey()), 0
-	submit := func(count int, within time.Duration) (ids []request.ID) {
-		reqs := make([]*request.Request, count)
-		for i := range reqs {
-			serial++
-			reqs[i] = &request.Request{Batch: lab.Policy.OpenBatch(time.Now()), Method: request.DNS01, Key: key, Names: []string{fmt.Sprintf("flood%d.test", serial)}}
-		}
-		if err := request.Sign(lab.Policy, account, reqs...); err != nil {
-			t.Fatal(err)
-		}
-		// Only the first must have its receipt, which follows its verdicts.
-		challenges, err := client.Challenges(lab.Policy, reqs[0])
-		must(t, err)
-		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", reqs[0].Names[0], request.TXTValue(challenges[0].KeyAuthorization))))
-		ctx, cancel := context.WithTimeout(t.Context(), within)
-		defer cancel()
-		isChecking := func(err error) bool {
-			problem, ok := errors.AsType[*api.RetryError](err)
-			return ok && problem.Checking
-		}
-		_, errs, err := door.Submit(ctx, reqs...)
-		for err == nil && isChecking(errs[0]) {
-			_, errs, err = door.Submit(ctx, reqs...)
-		}
-		if err != nil || errs[0] != nil {
-			t.Fatalf("request %d has no receipt: %v %v", serial, err, errs)
-		}
-		for _, r := range reqs {
-			ids = append(ids, r.ID(lab.Policy))
-		}
-		return ids
+	account, requests, ids := issuertest.NewKey(), make([]*request.Request, api.MaxBulk), make([]request.ID, api.MaxBulk)
+	for i := range requests { // for the flood to ask about
+		requests[i] = order(t, lab, account, true, fmt.Sprintf("flood%d.test", i))
+		ids[i] = requests[i].ID(lab.Policy)
 	}
-
-	ids := submit(api.MaxBulk, lab.Policy.Period) // for the flood to ask about
+	for _, ack := range client.New(lab.Policy, client.Options{}).Submit(t.Context(), 1, requests...) {
+		must(t, ack.Err)
+	}
 	var flood sync.WaitGroup
 	t.Cleanup(flood.Wait)
 	for range callers {
@@ -66,7 +38,21 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 			}
 		})
 	}
-	for end := time.Now().Add(lab.Policy.Period); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		submit(1, patience)
+	for owner := range owners {
+		var served [2]time.Time
+		var both sync.WaitGroup
+		for i := range served {
+			r := order(t, lab, account, true, fmt.Sprintf("owner%d-%d.test", owner, i))
+			both.Go(func() {
+				if status, err := send(t.Context(), client.NewOperator(lab.Operator(1+i).URL, nil), r); err != nil || status.State != api.Included {
+					t.Errorf("door %d gives %+v, %v", 1+i, status, err)
+				}
+				served[i] = time.Now()
+			})
+		}
+		both.Wait()
+		if late := served[0].Sub(served[1]); late > patience {
+			t.Errorf("owner %d waited %v longer at the flooded door", owner, late)
+		}
 	}
 }

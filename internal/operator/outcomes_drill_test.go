@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -17,15 +16,16 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// awaitOutcome asks an operator once a second, and fails at any answer that would make an owner give up.
+// awaitOutcome asks an operator until a request is settled, and fails at any answer that would make an owner give up.
 func awaitOutcome(t *testing.T, lab *rig.Rig, operator int, id request.ID) *api.Status {
 	t.Helper()
 	door := client.NewOperator(lab.Operator(operator).URL, http.DefaultClient)
-	for range 90 {
+	for range 900 {
 		status, err := door.Status(t.Context(), id, 0)
 		if errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) {
 			t.Fatalf("operator %d: %v", operator, err)
@@ -33,10 +33,23 @@ func awaitOutcome(t *testing.T, lab *rig.Rig, operator int, id request.ID) *api.
 		if err == nil && status.Settled() {
 			return status
 		}
-		time.Sleep(time.Second)
+		time.Sleep(100 * time.Millisecond)
 	}
 	t.Fatalf("operator %d gives no outcome", operator)
 	return nil
+}
+
+// awaitCompact is awaitOutcome, once the batches of a request's entries are published.
+func awaitCompact(t *testing.T, lab *rig.Rig, operator int, id request.ID) *api.Status {
+	t.Helper()
+	for _, e := range awaitOutcome(t, lab, operator, id).Entries {
+		awaitAnswer(t, lab.Operator(operator).URL+api.WindowPath(e.Batch), http.StatusOK, "")
+	}
+	status := awaitOutcome(t, lab, operator, id)
+	if status.Certificate == nil {
+		t.Fatalf("operator %d gives %+v", operator, status)
+	}
+	return status
 }
 
 // sameIssuance reports whether a later answer has the same certificate, or that of
@@ -59,24 +72,20 @@ func sameIssuance(later, first *api.Status) bool {
 func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '2s', lifetime = 3, cores = 2 }"})
-	time.Sleep(time.Until(lab.Policy.Close(lab.Policy.OpenBatch(time.Now()))))
-	good, bad := submit(t, lab, true, "good.test"), submit(t, lab, false, "bad.test")
+	if why := refusal(t, lab, order(t, lab, issuertest.NewKey(), false, "bad.test")); !strings.Contains(why, "bad.test") {
+		t.Errorf("the rejection says: %s", why)
+	}
+	good := submit(t, lab, "good.test")
 	for _, operator := range []int{5, 6, 7} {
 		lab.Operator(operator).Kill()
 	}
 	// Operator 7 misses the overdue batches too.
 	time.AfterFunc(10*lab.Policy.Period, func() { _, _ = lab.Operator(5).Start(), lab.Operator(6).Start() })
-	issued, rejected := awaitOutcome(t, lab, 1, good), awaitOutcome(t, lab, 1, bad)
-	if issued.Certificate == nil || rejected.State != api.Rejected || !strings.Contains(rejected.Verdicts[0].String(), "bad.test") {
-		t.Fatalf("got %+v and %+v", issued, rejected)
-	}
+	issued := awaitCompact(t, lab, 1, good)
 	same := func(operator int) {
 		t.Helper()
 		if got := awaitOutcome(t, lab, operator, good); !sameIssuance(got, issued) {
 			t.Errorf("operator %d gives %+v", operator, got)
-		}
-		if got := awaitOutcome(t, lab, operator, bad); !reflect.DeepEqual(got, rejected) {
-			t.Errorf("operator %d gives %+v, and operator 1 %+v", operator, got, rejected)
 		}
 	}
 	must(t, lab.Operator(7).Start())

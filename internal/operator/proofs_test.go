@@ -3,7 +3,10 @@ package operator
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -34,5 +37,19 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 		if spoil(r); (prove() == nil) != (name == "") || (prove() == nil) != (name == "") {
 			t.Errorf("%q: %v", name, prove())
 		}
+	}
+}
+
+func TestDoorRestsOnlyIfItHasNoCoreToLeave(t *testing.T) {
+	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for cores, want := range map[int]time.Duration{2: 0, 1: time.Millisecond} {
+		runtime.GOMAXPROCS(cores)
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			if (screen{o}).Prove(nil, nil, nil); time.Since(began) != want {
+				t.Errorf("with %d cores, proofs waited %v", cores, time.Since(began))
+			}
+		})
 	}
 }

@@ -4,7 +4,6 @@ package operator_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,21 +25,11 @@ func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
 		t.Skip("with under 25 GB free, other tests' files would move the shares")
 	}
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', cores = 2 }"})
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', lifetime = 20, cores = 2 }"})
 	c, account := client.New(lab.Policy, client.Options{}), issuertest.NewKey()
-	order := func(name string) *request.Request {
-		r, err := c.NewRequest(account.Public(), issuertest.SPKI(issuertest.NewKey()), request.DNS01, name)
-		must(t, err)
-		challenges, err := client.Challenges(lab.Policy, r)
-		must(t, err)
-		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", name, request.TXTValue(challenges[0].KeyAuthorization))))
-		must(t, request.Sign(lab.Policy, account, r))
-		return r
-	}
-	send := func(door int, r *request.Request) error {
-		_, errs, err := client.NewOperator(lab.Operator(door).URL, http.DefaultClient).Submit(t.Context(), r)
-		must(t, err)
-		return errs[0]
+	submit := func(door int, r *request.Request) error {
+		_, err := send(t.Context(), client.NewOperator(lab.Operator(door).URL, http.DefaultClient), r)
+		return err
 	}
 
 	for _, number := range []int{5, 6, 7} {
@@ -61,16 +50,19 @@ func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
 		must(t, n.Start())
 		must(t, n.AwaitReady(t.Context()))
 	}
+	for _, n := range lab.Operators {
+		awaitAnswer(t, n.Admin+"/metrics", http.StatusOK, "lantern_spare_operators 2")
+	}
 	time.Sleep(lab.Policy.Period)
 
-	if err := send(1, order("a.test")); err == nil || !strings.Contains(err.Error(), "share of the operators' disks") {
+	if err := submit(1, order(t, lab, account, true, "a.test")); err == nil || !strings.Contains(err.Error(), "share of the operators' disks") {
 		t.Errorf("door 1 says %v", err)
 	}
-	r := order("b.test")
-	must(t, send(2, r))
+	r := order(t, lab, account, true, "b.test")
+	must(t, submit(2, r))
 	revocation, err := c.NewRevocation(t.Context(), client.Revocation{Certificate: awaitOutcome(t, lab, 1, r.ID(lab.Policy)).Certificate, Signer: account})
 	must(t, err)
-	must(t, send(1, revocation))
+	must(t, submit(1, revocation))
 	must(t, c.Wait(t.Context(), revocation)[0].Err)
 	if log := lab.Operator(5).LogTail(200); !strings.Contains(log, "have used their shares") {
 		t.Errorf("the operator does not say so: %s", log)
@@ -80,7 +72,7 @@ func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
 func TestAKillForgetsNoDoorsBurst(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { operators = 4, period = '1h', cores = 1 }"})
-	submit(t, lab, true, "a.test")
+	submit(t, lab, "a.test")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	pace.Poll(ctx, 100*time.Millisecond, func() bool {

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
@@ -54,11 +53,8 @@ func TestShortDisksShedSaySoAndGoOnRevoking(t *testing.T) {
 	}
 
 	leave(5e9, "takes less from large senders")
-	good, bad := submit(t, lab, true, "good.test"), submit(t, lab, false, "bad.test")
-	certificate := awaitOutcome(t, lab, 1, good).Certificate
-	if certificate == nil || awaitOutcome(t, lab, 1, bad).State != api.Rejected {
-		t.Fatal("short disks issue nothing, or reject nothing")
-	}
+	certificate := awaitCompact(t, lab, 1, submit(t, lab, "good.test")).Certificate
+	refusal(t, lab, order(t, lab, issuertest.NewKey(), false, "bad.test"))
 	await("the failure has notes", func() bool { return has("*.notes.*") })
 
 	leave(1e9, "signs and revokes, and takes no new certificates")

@@ -31,7 +31,7 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 			t.Errorf("with %d bytes free the shortage is %d, and health says %v", free, got, o.space.Err())
 		}
 	}
-	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || o.isSound() {
+	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || !o.space.Full() {
 		t.Error("a disk that cannot be measured is taken to have room")
 	}
 }

@@ -24,7 +24,7 @@ import (
 func awaitAnswer(t *testing.T, url string, code int, text string) {
 	t.Helper()
 	var body []byte
-	for range 200 {
+	for range 600 {
 		if resp, err := http.Get(url); err == nil {
 			body, _ = io.ReadAll(resp.Body)
 			if resp.Body.Close(); resp.StatusCode == code && strings.Contains(string(body), text) {
@@ -73,7 +73,7 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 	must(t, os.WriteFile(observations, nil, 0o600)) // no yes can be stored
 
 	for i := range 8 { // so that operator 2 comes to check one
-		submit(t, lab, true, fmt.Sprintf("site%d.test", i))
+		submit(t, lab, fmt.Sprintf("site%d.test", i))
 	}
 	awaitAnswer(t, lab.Operator(2).URL+api.PathHealth, http.StatusServiceUnavailable, "its own disk is failing")
 	for _, n := range []*cluster.Node{lab.Operator(3), lab.Operator(4)} {
@@ -92,16 +92,16 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 
 func TestMissingFoldersComeBack(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1s', lifetime = 3, cores = 1 }"})
-	id, victim := submit(t, lab, true, "missing.test"), lab.Operator(1)
-	issued := awaitOutcome(t, lab, 1, id)
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1s', lifetime = 30, cores = 1 }"})
+	id, victim := submit(t, lab, "missing.test"), lab.Operator(1)
+	issued := awaitCompact(t, lab, 1, id)
 	must(t, victim.Stop())
-	for _, folder := range []string{"log", "acme", "observations"} {
+	for _, folder := range []string{"log", "acme", "observations", "recent", "requests"} {
 		must(t, os.RemoveAll(filepath.Join(victim.Data, folder)))
 	}
 	must(t, victim.Start())
 	awaitAnswer(t, victim.URL+api.PathHealth, http.StatusOK, "")
-	if got := awaitOutcome(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
+	if got := awaitCompact(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
 		t.Errorf("without its folders the status is %+v", got)
 	}
 }
@@ -109,13 +109,13 @@ func TestMissingFoldersComeBack(t *testing.T) {
 func TestDamageIsNamedAndMended(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1s', lifetime = 3, cores = 1 }"})
-	id, victim := submit(t, lab, true, "damage.test"), lab.Operator(1)
-	issued := awaitOutcome(t, lab, 1, id)
-	time.Sleep(time.Until(lab.Policy.Close(id.Batch() + 7))) // Only the archive has it now.
+	id, victim := submit(t, lab, "damage.test"), lab.Operator(1)
+	issued := awaitCompact(t, lab, 1, id)
+	awaitAnswer(t, victim.URL+api.WindowPath(id.Batch()+9), http.StatusOK, "") // It is no longer among the recent.
 	awaitAnswer(t, victim.URL+"/?q=damage.test", http.StatusOK, "?entry=")
 
 	must(t, victim.Stop())
-	lists, _ := filepath.Glob(filepath.Join(victim.Data, "outcomes", "*"))
+	lists, _ := filepath.Glob(filepath.Join(victim.Data, "requests", "*"))
 	names, _ := filepath.Glob(filepath.Join(victim.Data, "names", "*"))
 	files := append(lists, filepath.Join(victim.Data, "log", "format"), filepath.Join(victim.Data, "acme", "accounts.db"))
 	for _, path := range append(names, files...) {
@@ -124,19 +124,19 @@ func TestDamageIsNamedAndMended(t *testing.T) {
 		must(t, os.WriteFile(path, make([]byte, len(data)), 0o600))
 	}
 	report, _ := exec.Command(lab.Lantern, "doctor", "--config", victim.Config).CombinedOutput() // It exits with 1.
-	for _, path := range files {
+	for _, path := range append(files[len(lists):], filepath.Join(victim.Data, "requests")) {
 		if !strings.Contains(string(report), path) {
 			t.Errorf("doctor does not name %s:\n%s", path, report)
 		}
 	}
 
 	must(t, victim.Start())
-	if got := awaitOutcome(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
+	if got := awaitCompact(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
 		t.Errorf("after the damage the status is %+v", got)
 	}
 	awaitAnswer(t, victim.URL+"/?q=damage.test", http.StatusOK, "?entry=")
 	awaitAnswer(t, victim.URL+api.PathHealth, http.StatusOK, "")
-	if log := victim.LogTail(1000); !strings.Contains(log, `level=ERROR msg="an archived outcome list is damaged`) {
+	if log := victim.LogTail(1000); !strings.Contains(log, "moved the index of requests aside") {
 		t.Errorf("the damage is not logged:\n%s", log)
 	}
 }

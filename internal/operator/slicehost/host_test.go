@@ -255,7 +255,10 @@ func TestALostLogIsMadeAgainBeforeTheCoreSigns(t *testing.T) {
 		}
 		o.stop(7)
 		logtest.Must(t, os.RemoveAll(filepath.Join(o.dirs[7], "log")))
-		o.start(7)
+		o.heal(7)
+		if _, err := o.node(7).Store().Entry(open.Index); err != nil {
+			t.Errorf("it has recovered without its open batch: %v", err)
+		}
 		o.rely(7)
 		o.awaitClose()
 		logtest.Must(t, errors.Join(o.verifyCompact(7, closed), o.verifyCompact(7, open)))

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/verify"
 )
 
@@ -105,5 +106,21 @@ func TestAnOperatorThatIsCutOffRulesNothingOut(t *testing.T) {
 		}
 		o.cutOff.Store(0)
 		o.await("it passes the barrier", func() bool { return n.View().Confirmed >= barrier })
+	})
+}
+
+// Operator 1 completes the first entry by a slice, and misses its window.
+func TestTheCertificateIsOfAnEntryWithAStandaloneForm(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		first, second := o.obtainTwice()
+		id := sealtest.Item(o.policy, o.sites, 0).ID
+		o.await("operator 1 has signed", func() bool { return o.node(3).View().Signatures.Last().Signers().Has(1) })
+		o.stop(1)
+		o.awaitClose()
+		status, err := o.node(3).status(id)
+		logtest.Must(t, err)
+		if c, err := mtc.ParseCertificate(status.Certificate); err != nil || c.Index != second.Index || status.Entries[0].Index != first {
+			t.Errorf("of the entries %v, it gives another than %d: %v", status.Entries, second.Index, err)
+		}
 	})
 }

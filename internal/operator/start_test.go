@@ -1,0 +1,42 @@
+package operator
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestTheDeskOutlivesTheCore(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	o := open(t, configure(t, p))
+	closed := o.view()
+	o.follow(runCore(t, o).View(), closed)
+	if _, err := o.desk.Submit(t.Context(), []*request.Request{sealtest.Item(p, 1, 0).Request}); !errors.As(err, new(*api.RetryError)) {
+		t.Errorf("it answers %v", err)
+	}
+}
+
+func TestACallIsHeldThroughTheStart(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o, answer, answered := open(t, configure(t, p)), httptest.NewRecorder(), make(chan struct{})
+	logtest.Must(t, o.openACME())
+	go func() {
+		defer close(answered)
+		o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, acme.Prefix+"directory", nil))
+	}()
+	time.Sleep(50 * time.Millisecond) // for the call to come first
+	close(o.started)
+	if <-answered; answer.Code != http.StatusOK {
+		t.Errorf("it gets %d: %s", answer.Code, answer.Body)
+	}
+}
