@@ -154,7 +154,10 @@ func (w world) Start(task slicer.Task) {
 			defer w.cores.Release(1)
 		}
 		tools := w.tools
-		tools.Desk = w.config.Desk(task, w.cores)
+		switch task.(type) {
+		case *slicer.Prepare, *slicer.Examine:
+			tools.Desk = w.config.Desk(task, w.cores)
+		}
 		err := tools.Perform(task)
 		w.post(w.urgent, func() { w.core.Done(task, err) })
 	})

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
@@ -63,7 +62,6 @@ func TestSigningDoesNotWaitForTheCoresThatClientsUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &Host{ctx: t.Context(), urgent: make(chan func(), 2), cores: semaphore.NewWeighted(1), mended: make(chan struct{})}
 		close(h.mended)
-		h.config.Desk = func(slicer.Task, *semaphore.Weighted) slicedriver.Desk { return nil }
 		var signed, pruned atomic.Bool
 		h.tools.Prune = func(uint64) error { pruned.Store(true); return nil }
 		h.tools.Sign = func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error) {
