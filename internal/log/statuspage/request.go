@@ -45,7 +45,7 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 			r.Elsewhere = l.now.elsewhere(l.query.link())
 		}
 	case errors.Is(a.err, api.ErrExpired):
-		r = failure(http.StatusGone, "That request is too old", "Once it has expired, a request is known only for as long as it has a certificate that has not. Look up its name to find any entry.")
+		r = failure(http.StatusGone, "That request is too old", "One that was issued is kept for at least 7 days, and any other only until it has expired. Look up its name to find any entry.")
 	case a.err != nil:
 		r = &result{code: http.StatusServiceUnavailable, State: state{"wait", "No operator can answer just now"}, Elsewhere: l.now.elsewhere(l.query.link())}
 		r.Next = []string{"Only operators know requests. This page will ask again.", needsReceipt}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -65,8 +66,13 @@ func (o *Origins) Skip(w *window.Window, opening []byte) error {
 	return c.finish()
 }
 
-// oldest returns the first batch that may have a valid certificate.
-func (o *Origins) oldest(open uint64) uint64 { return open - min(open, uint64(o.policy.WindowLength)) }
+// Retention is the least time for which an entry's request is kept, though its certificate expires sooner.
+const Retention = 7 * 24 * time.Hour
+
+// oldest returns the first batch whose requests are kept.
+func (o *Origins) oldest(open uint64) uint64 {
+	return open - min(open, uint64(max(o.policy.WindowLength, int(Retention/o.policy.Period)+2)))
+}
 
 func (o *Origins) prune(horizon, open uint64) error {
 	if horizon <= o.horizon {
@@ -246,7 +252,7 @@ func (c *commit) write() error {
 	}
 	c.o.marks, c.o.revoked = c.marks, c.revoked
 	for _, e := range c.requests {
-		c.o.noteRepeat(e)
+		c.o.note(e)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (t idTable) bucketOf(cell uint64) uint64 { return cell >> (64 - t.bucketBit
 
 func (t idTable) key(bucket uint64) mtc.Hash { return kindBucket.at(t.batch<<placeBits | bucket) }
 
-// FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has the entries in live batches,
+// FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has the entries whose requests are kept,
 // and may have forgotten a revocation. It fails with [ErrGap] while it cannot tell. p is the newest policy.
 func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
 	f, err := o.Find(id) // first, so that what is dropped meanwhile is looked for below
@@ -134,12 +134,14 @@ func (o *Origins) Run(ctx context.Context) error {
 // MakeTables is one round of [Origins.Run].
 func (o *Origins) MakeTables(ctx context.Context) error {
 	_, open := o.Last()
-	for after := open; after > o.oldest(open); after-- {
-		if gap := o.Gap(); gap.From < after && after <= gap.To {
+	for key := range o.untabled.Range {
+		batch := key.(uint64)
+		if gap := o.Gap(); gap.From <= batch && batch < gap.To {
 			continue
 		}
-		t, made, err := o.tableOf(after - 1)
-		if err == nil && !made && t.end > 0 {
+		o.untabled.Delete(batch) // If it is skipped meanwhile, filling it puts it back.
+		t, made, err := o.tableOf(batch)
+		if err == nil && !made && t.end > 0 && batch >= o.oldest(open) {
 			err = o.makeTable(ctx, t)
 		}
 		if err != nil && !errors.Is(err, ErrGap) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
@@ -46,6 +47,21 @@ func TestARequestIsFoundForAsLongAsItsCertificateLasts(t *testing.T) {
 		}
 		s.checkOld(s.open(d))
 	})
+}
+
+func TestARequestIsFoundForAWeekThoughItsCertificateExpiresSooner(t *testing.T) {
+	s := newStory(t)
+	s.Policy().Period = 2 * time.Hour
+	o, it := s.open(newDisks(0)), s.fresh(1)[0]
+	for s.slice(it); s.Batch() < 100; {
+		s.close()
+		logtest.Must(t, errors.Join(o.Append(s.Batch(), s.slices...), o.MakeTables(t.Context())))
+		f, err := o.FindOld(s.Policy(), it.ID)
+		age := s.Time().Sub(s.Policy().Close(0))
+		if found := len(f.Entries) > 0; err != nil || !found && age <= origins.Retention || found && age > origins.Retention+2*s.Policy().Period {
+			t.Fatalf("after %v it has %+v: %v", age, f, err)
+		}
+	}
 }
 
 func TestARequestThatWasSkippedIsFoundOnceItIsFilled(t *testing.T) {

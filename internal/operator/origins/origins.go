@@ -5,7 +5,7 @@
 //
 //	recent    for a request's lifetime: each slice's head and change, each request's entries,
 //	          the revocations, and the records of an unfinished tile
-//	requests  for a certificate's: the records of each entry tile, each batch's opening,
+//	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
 //	          the indexes of each request that has several entries, and each batch's table of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
@@ -78,6 +78,7 @@ type Origins struct {
 	recent, requests table
 	parsed           atomic.Pointer[parsed]
 	batchDone        chan struct{} // wakes Run
+	untabled         sync.Map      // has the batches whose tables may be still to make
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
@@ -143,7 +144,7 @@ func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)
 	}
 	second, err := wal.Open(requests, func(e wal.Entry, _ func() ([]byte, error)) error {
-		o.noteRepeat(e)
+		o.note(e)
 		return nil
 	})
 	if err != nil {
@@ -175,7 +176,11 @@ func Inspect(p *policy.Policy, recent, requests string, read func(*Origins) erro
 	})
 }
 
-func (o *Origins) noteRepeat(e wal.Entry) {
+// note is told of each value of requests that is stored, or found at a start.
+func (o *Origins) note(e wal.Entry) {
+	if kind(e.Tag) == kindTable {
+		o.untabled.Store(e.Batch, nil)
+	}
 	if kind(e.Tag) == kindRepeats {
 		o.repeated[e.Key] = max(o.repeated[e.Key], e.Batch)
 	}

@@ -35,6 +35,7 @@ type story struct {
 
 func newStory(t testing.TB) *story {
 	p, _ := policytest.New(policy.Policy{WindowLength: 6, Instant: true}, 7)
+	p.Period = origins.Retention / 4 // longer than any may be, so that so short a window outlasts that
 	return &story{TB: t, State: apply.Found(p), entries: map[request.ID][]uint64{}}
 }
 

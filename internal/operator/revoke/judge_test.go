@@ -120,7 +120,7 @@ func (w *world) revocation(signer string, of *request.Request, index uint64, key
 
 func (w *world) submit(r *request.Request) <-chan request.Verdict {
 	verdicts := make(chan request.Verdict, 1)
-	w.Submit(validate.Job{ID: r.ID(w.Policy), Request: r, Batch: r.Batch, Need: func() validate.Need { return validate.Urgent }, Done: func(v request.Verdict) { verdicts <- v }})
+	w.Submit(validate.Job{ID: r.ID(w.Policy), Request: r, Need: func() validate.Need { return validate.Urgent }, Done: func(v request.Verdict) { verdicts <- v }})
 	return verdicts
 }
 
