@@ -13,7 +13,7 @@
 **What is left.** An operator that never judged the request takes the order from its peers, and gets only what the ID hashes. And nobody signs the field, so a liar's copy of the request can have another. It decides nothing at those operators.
 `TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces` is expected to fail.
 
-**The whole cure needs a new version of the operators' protocol.** It is [`experiments/replaces-in-the-salt.patch`](experiments/replaces-in-the-salt.patch), with which that test passes: 21 lines in, and 39 out.
+**The whole cure needs a new version of the operators' protocol.** It went in with [the switch to slices](acme-on-slices.md), and that test passes under a new name: 21 lines in, and 39 out.
 
 - An order's salt becomes `n(8) hash(32) random(16) door(1) replaces`, and `request.MaxSaltSize` 192. Its length still fits one byte.
 - The salt is in the order's ID, which the client signs at finalize, so nobody can alter it or leave it out. It is in every ask, `Found`, request and stored order, so no message or stored form gains a field.

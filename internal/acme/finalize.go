@@ -67,17 +67,20 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 	for inTime := true; ; {
 		var changed <-chan struct{}
 		stage, news := u.progress()
-		if u == nil || stage.Final() {
+		leaving := !s.newest().Members().Has(s.Self)
+		if u == nil || stage.Final() || leaving {
 			changed = s.Issuer.Changed()
 		}
 		var known outcome
-		if u == nil || stage >= slicer.Included || !inTime {
+		if u == nil || stage >= slicer.Included || !inTime || leaving {
 			known = s.outcome(c.Context(), o)
 		}
 		switch {
 		case stage == slicer.Rejected && !known.acknowledged:
 			o.Refusals = u.reasons
 			return response{}, whyUnendorsed(s.newest(), o)
+		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
+			return response{}, errLeft()
 		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage >= slicer.Sealed && stage <= slicer.Complete):
 			return s.showOutcome(c.base, o, known), nil
 		case !inTime && u == nil:

@@ -2,6 +2,7 @@ package acme
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 )
@@ -19,5 +20,19 @@ func TestDoorThatHasLeftSendsItsUnacknowledgedOwnersAway(t *testing.T) {
 		w.refused(a.Poll(w.ctx, unsent), 503, typeServerInternal, "has left")
 		w.refused(a.Finalize(w.ctx, ready, newKey()), 503, typeServerInternal, "has left")
 		w.ok(a.Poll(w.ctx, acknowledged))
+	})
+}
+
+func TestDoorThatLeavesDuringAFinalizePromisesNothing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.nextBatch()
+		o, began := w.ready(a, "a.test"), time.Now()
+		w.amend(policytest.Evict(1), policytest.Admit(8))
+		w.sliceTime.Store(int64(time.Minute))
+		time.AfterFunc(time.Second, w.publish)
+		if w.refused(a.Finalize(w.ctx, o, newKey()), 503, typeServerInternal, "has left"); time.Since(began) > 2*time.Second {
+			t.Errorf("it kept its client for %v", time.Since(began))
+		}
 	})
 }

@@ -75,7 +75,9 @@ func (r *Rig) serveAuthority() error {
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
-	o.Elapsed, _ = s.Load.Span(0, s.Consortium.Period.Duration)
+	if o.Elapsed == 0 {
+		o.Elapsed, _ = s.Load.Span(0, s.Consortium.Period.Duration)
+	}
 	// A stock client exits at a connection that is refused.
 	o.KeepSockets = slices.ContainsFunc(scenario.Clients(), func(c scenario.Client) bool { return c != scenario.Prompt && s.Load.Clients[c] > 0 })
 	if o.Progress != nil {
