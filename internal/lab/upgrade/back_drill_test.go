@@ -3,75 +3,61 @@
 package upgrade
 
 import (
-	"context"
-	"crypto/x509"
-	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"path"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/sites"
-	"github.com/lantern-trust/lantern/internal/operator/issuertest"
-	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 )
 
-// goBack has this build take orders, and every operator go back to the release before their
-// owners look again. One order is left unfinalized.
-func (b builds) goBack(t *testing.T, downgrade bool) {
-	c := b.found(t, `consortium = { operators = 4, period = "4s", lifetime = 48 }`)
-	for _, n := range c.Operators {
-		check(t, errors.Join(n.Stop(), n.Start(), n.AwaitReady(t.Context())))
-	}
-	c.awaitNextBatch()
-	accounts, orders := make([]*acmeclient.Account, 5), make([]*acmeclient.Order, 5)
-	for i := range orders {
-		accounts[i] = c.register(1 + i%4)
-		orders[i] = c.validate(accounts[i], fmt.Sprintf("back%d.test", i))
-		if i > 0 {
-			check(t, accounts[i].Finalize(t.Context(), orders[i], issuertest.NewKey()))
-		}
-	}
-	c.run(b.current, "in use by another process", "downgrade", "--config", c.Operator(1).Config)
-	shipped, err := filepath.Abs("../../../deploy/config.toml")
-	check(t, err)
-	c.run(b.release, "ok    config", "doctor", "--quick", "--config", shipped) // It fails on the policy, which is not beside it.
-	c.install(b.release)
-	for _, n := range c.Operators {
-		check(t, n.Stop())
-		if downgrade {
-			c.run(b.current, "", "downgrade", "--config", n.Config)
-		}
-		check(t, errors.Join(n.Start(), n.AwaitReady(t.Context())))
-	}
-	c.awaitNextBatch()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	check(t, accounts[0].Finalize(ctx, orders[0], issuertest.NewKey()))
-	for i, o := range orders {
-		if _, err := accounts[i].Collect(ctx, o); err != nil {
-			t.Errorf("order %d: %v", i, err)
-		}
-	}
+// cutInAClose has the release take requests, and lose its power at a step of a close. It returns that batch.
+func (b builds) cutInAClose(t *testing.T, step scenario.Step) (*owner, []receipt, uint64) {
+	const batch = 2
+	c := b.found(t, fmt.Sprintf(`
+event = [{ action = "power-cut", operators = [1, 2, 3, 4], batch = %d, when = %q }]
+consortium = { operators = 4, period = "6s", lifetime = 48 }
+load = { batches = 4 }`, batch, step))
+	o := c.newOwner()
+	receipts := o.submit(c.Operator(1))
+	c.Play(t.Context())
+	c.install(b.current)
+	c.start(c.Operators...)
+	return o, receipts, batch
 }
 
-// validate returns an order that is ready, for a site of its own.
-func (c consortium) validate(a *acmeclient.Account, name string) *acmeclient.Order {
-	key, err := x509.MarshalPKIXPublicKey(a.Key.Public())
+// wantSlicesAfter waits for a window of format 3, and wants a batch to be of an earlier one.
+func (c consortium) wantSlicesAfter(batch uint64) {
+	c.awaitWindow(c.Operator(1), c.Policy.OpenBatch(time.Now()))
+	source, err := logclient.New(c.Operator(1).URL, c.Policy, nil)
 	check(c.T, err)
-	thumbprint, err := request.Thumbprint(key)
+	view, err := source.View(c.Context())
 	check(c.T, err)
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = w.Write([]byte(request.KeyAuthorization(path.Base(r.URL.Path), thumbprint)))
-	}))
-	c.Cleanup(site.Close)
-	check(c.T, c.Sites.Point(sites.Host{Name: name, HTTP: site.Listener.Addr().String()}))
-	order, err := a.NewOrder(c.Context(), name)
-	check(c.T, err)
-	check(c.T, a.Validate(c.Context(), order, request.HTTP01))
-	return order
+	if view[0].Boundary3 <= batch {
+		c.Errorf("the release had agreed on batch %d, and format 3 begins at %d", batch, view[0].Boundary3)
+	}
+	c.awaitRun(append([]string{"audit", "--policy", c.PolicyPath}, c.URLs()...)...)
+}
+
+// goBackForAClose upgrades after all have precommitted. The batch may be decided, and only the release can tell.
+func (b builds) goBackForAClose(t *testing.T) {
+	o, receipts, batch := b.cutInAClose(t, scenario.Precommitted)
+	for _, n := range o.Operators {
+		o.awaitHealth(n, "has voted on that batch's close")
+	}
+	o.stop(o.Operators...)
+	o.install(b.release)
+	o.start(o.Operators...)
+	o.cutBetweenCloses(o.Operators, func() { receipts = append(receipts, o.submit(o.Operator(2))...) })
+	o.install(b.current)
+	o.start(o.Operators...)
+	o.wantSlicesAfter(batch)
+	o.verify(o.wantOutcomes(o.Operators, receipts))
+}
+
+// finishADecidedClose upgrades after all have recorded a window, and before any has signed it.
+func (b builds) finishADecidedClose(t *testing.T) {
+	o, receipts, batch := b.cutInAClose(t, scenario.Recorded)
+	o.wantSlicesAfter(batch)
+	o.verify(o.wantOutcomes(o.Operators, receipts))
 }

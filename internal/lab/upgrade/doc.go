@@ -2,7 +2,5 @@
 // release founded and ran goes on under this build, with nothing lost.
 //
 // The drills build each release from the repository's history, and run it. The
-// plain test needs no history: it starts from disks that a drill has saved, by
-//
-//	go test -tags drill ./internal/lab/upgrade -run TestSaveDisks -save
+// plain test needs no history: it starts from disks that the first release left.
 package upgrade
