@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -37,40 +34,14 @@ type earlier struct {
 	records []wal.Entry
 }
 
-// openEarlier returns nil if no earlier release has left anything. It finishes a move that has begun.
+// openEarlier returns nil if no earlier release has left anything.
 func (u *Upgrade) openEarlier() (*earlier, error) {
-	if err := u.finishMove(); err != nil {
+	if err := u.finishChores(); err != nil {
 		return nil, err
 	}
 	old, err := findEarlier(u.Data, u.Log.Policy(), u.Self)
 	u.earlier.Store(old)
 	return old, err
-}
-
-// finishMove goes file by file, since the write-ahead log's folder may be a mount point.
-func (u *Upgrade) finishMove() error {
-	from, to := u.path(""), u.path(earlierFolder+comingSuffix)
-	if ok, err := exists(to); !ok {
-		return err
-	}
-	names, err := wal.Dir(from).List()
-	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, ".wal") {
-			err = os.Rename(filepath.Join(from, name), filepath.Join(to, name))
-		}
-	}
-	if err := errors.Join(err, u.Disk.SyncDir(to), u.Disk.SyncDir(from)); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(to, u.path(earlierFolder)), u.Disk.SyncDir(from))
-}
-
-func exists(path string) (bool, error) {
-	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 var errNotEarlier = errors.New("the write-ahead log is this release's")
@@ -218,6 +189,9 @@ func (old *earlier) close() error {
 // any of it is bad. It changes nothing, so the operator may be running.
 func Check(data string, p *policy.Policy, self int) error {
 	for _, name := range []string{earlierFolder, heldFolder} {
+		if going, _ := exists(pathIn(data, name+goingSuffix)); going { // The check meets any error.
+			return nil
+		}
 		if err := wal.Check(pathIn(data, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

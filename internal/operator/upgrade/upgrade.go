@@ -14,7 +14,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -41,8 +40,8 @@ const (
 	startFile     = "start"
 	earlierFolder = "earlier"
 	heldFolder    = "held"
-	// A folder has another name while it is being filled or emptied, so that half of it is never read.
-	comingSuffix, goingSuffix = ".new", ".old"
+	// An empty file stands beside a folder while that is filled or emptied, so that half of it is never read.
+	comingSuffix, goingSuffix = ".coming", ".going"
 )
 
 // Options are an upgrade's surroundings.
@@ -134,10 +133,9 @@ func (u *Upgrade) Run(ctx context.Context, issuer Issuer, validator Validator) e
 
 // discard removes a folder, given the result of closing it. After a failure the next start does.
 func (u *Upgrade) discard(name string, closed error) {
-	gone := u.path(name + goingSuffix)
-	err := errors.Join(closed, os.RemoveAll(gone), os.Rename(u.path(name), gone), u.Disk.SyncDir(u.path("")))
+	err := errors.Join(closed, u.flag(name+goingSuffix))
 	if err == nil {
-		err = os.RemoveAll(gone)
+		err = u.finishChores()
 	}
 	if err != nil {
 		u.Logger.Warn("cannot remove what an earlier release left", "error", err)
