@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -52,6 +53,9 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		case e.taken.Load() != nil && ctx.Err() != nil && !e.Flood:
 			l.offered(e)
 			l.unsettled(&e.Site, "being checked at the end")
+		case e.taken.Load() != nil && tooOld(ack.Err) && good(&e.Site) && !l.mayLapse():
+			l.offered(e)
+			l.unsettled(&e.Site, "expired while it was being checked")
 		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
 			mu.Lock()
 			defer mu.Unlock()
@@ -121,6 +125,12 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 		}
 	}
 	l.keep(t)
+}
+
+// mayLapse reports whether a good request may expire after its turn, and be replaced by a new one.
+// Nothing is stored before the acknowledgement, so no door can help that if it goes down or has no quorum.
+func (l *Load) mayLapse() bool {
+	return len(l.Scenario.Liars) > 0 || slices.ContainsFunc(l.Scenario.Events, scenario.Event.Disables)
 }
 
 // tooOld reports whether a request was refused for its age alone.

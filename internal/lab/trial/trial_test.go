@@ -184,7 +184,7 @@ func try(t *testing.T, changes string, corrupt func(*fakeCA)) (report *judge.Rep
 		}
 		table := s.Consortium
 		elapsed, _ := s.Load.Span(0, table.Period.Duration)
-		template := policy.Policy{Start: time.Now().Add(-elapsed), Period: table.Period.Duration, WindowLength: table.Window, Instant: table.IsInstant()}
+		template := policy.Policy{Start: time.Now().Add(-elapsed), Period: table.Period.Duration, WindowLength: table.Window, Lifetime: table.Lifetime, Instant: table.IsInstant()}
 		ca := &fakeCA{Issuer: issuertest.NewSliced(t, template), template: template, signers: issuertest.Everyone, shown: issuertest.Everyone, grounds: sites.BadAnswer}
 		if ca.population, err = population.New(s, ca.Policy); err != nil {
 			t.Fatal(err)
@@ -248,6 +248,7 @@ func alsoEnters(change func(*request.Request)) func(*fakeCA) {
 }
 
 func breachesOfValidation() []breach {
+	neverJudges := func(ca *fakeCA) { ca.judge = func(_, _ []*request.Request) {} }
 	oneNotShown := func(ca *fakeCA) { ca.shown = issuertest.Set(1, 2, 3, 4, 5, 6) }
 	return []breach{
 		{judge.Unvalidated, "in batch 0 names", "", oneNotShown},
@@ -259,7 +260,8 @@ func breachesOfValidation() []breach {
 		{judge.OutOfBounds, "were not issued", "", func(ca *fakeCA) { ca.judge = ca.passedBy(0) }},
 		{judge.ForgedEntry, "another key", "", alsoEnters(func(r *request.Request) { r.Key = issuertest.SPKI(issuertest.NewKey()) })},
 		{judge.EnteredTwice, "and again", "", alsoEnters(func(r *request.Request) { r.Salt = []byte("again") })},
-		{judge.Unsettled, "no outcome", "", func(ca *fakeCA) { ca.judge = func(_, _ []*request.Request) {} }},
+		{judge.Unsettled, "checked at the end", "consortium.lifetime = 100", neverJudges},
+		{judge.Unsettled, "expired while", "", neverJudges},
 		{judge.NoReason, "for no reason", "", func(ca *fakeCA) {
 			ca.status = func(_ int, s *api.Status) error { s.Verdicts, s.Detail = nil, ""; return nil }
 		}},
