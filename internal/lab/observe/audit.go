@@ -188,7 +188,7 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 func (a *audit) note(n uint64, claims []claim) {
 	p := a.newest().At(n)
 	for _, c := range claims {
-		e := entering{n, c.validators, a.ledger.usable(api.Entry{Batch: n, Index: c.index, Validators: c.validators})}
+		e := entering{n, c.validators, a.ledger.usable(api.Entry{Batch: n, Index: c.index, Validators: c.validators}), c.validators&a.liars != 0}
 		if err := a.entered.add(p, c.site.Serial, c.site.Attempt, e); err != nil {
 			a.violations.Addf(judge.EnteredTwice, "%s: %v", c.site.Base(), err)
 		}

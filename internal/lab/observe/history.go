@@ -19,6 +19,7 @@ type entering struct {
 	batch      uint64
 	validators policy.Set
 	usable     time.Time // in compact form, if it was by the time of its audit
+	private    bool      // one of its validators lies, and may have shown its signature to only some
 }
 
 // A story is how a request was entered in the log: its last entry, after the
@@ -72,7 +73,7 @@ func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e
 // complete: all are its validators, so that any quorum's signatures do, or its signatures were public before the batch opened.
 func mayFollow(p *policy.Policy, entries []entering, n uint64) bool {
 	complete := func(e entering) bool {
-		return e.validators == p.Members() || !e.usable.IsZero() && e.usable.Before(p.Opening(n))
+		return e.validators == p.Members() || !e.private && !e.usable.IsZero() && e.usable.Before(p.Opening(n))
 	}
 	return n <= entries[0].batch+p.Lifetime+extraBatches && len(entries) < verdict.MaxEntries*len(p.Operators) && !slices.ContainsFunc(entries, complete)
 }

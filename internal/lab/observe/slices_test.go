@@ -43,6 +43,7 @@ func TestWhenARequestMayBeEnteredAgain(t *testing.T) {
 		"it may be short":                  {[]entering{short}, 0, true},
 		"its signatures may be on the way": {[]entering{signed}, 1, true},
 		"its signatures were public":       {[]entering{signed}, 2, false},
+		"a liar may have hidden its own":   {[]entering{{validators: signed.validators, usable: signed.usable, private: true}}, 2, true},
 		"any quorum completes it":          {[]entering{{validators: p.Members()}}, 0, false},
 		"it has expired":                   {[]entering{short}, p.Lifetime + extraBatches + 1, false},
 		"every door has had three for it":  {slices.Repeat([]entering{short}, 21), 0, false},
