@@ -67,6 +67,13 @@ func (q *queuer) next() (next *door, when time.Time) {
 	return next, when
 }
 
+// isTooLate reports whether a call to a door's line would be cut off by the end of ctx. The oldest places
+// have their turns first, so in an overload all the turns would go to owners who never hear of them.
+func (q *queuer) isTooLate(ctx context.Context, d *door, when time.Time) bool {
+	deadline, ok := ctx.Deadline()
+	return ok && !q.checking && slices.Contains(q.at, d) && min(deadline.Sub(when), time.Until(deadline)) < 2*shortWait
+}
+
 // call notes a call to d, and returns how long d may hold it. That leaves time for
 // the answer before ctx ends, or acknowledgements that were given would be lost.
 func (q *queuer) call(ctx context.Context, d *door) time.Duration {

@@ -74,6 +74,18 @@ func TestSubmitWaitsInLine(t *testing.T) {
 			t.Errorf("it took %v", time.Since(start))
 		}
 	})
+	instantly(t, "no call is made whose turn its owner would not hear of", func(t *testing.T, w *world) {
+		door := lined(nil, time.Now().Add(time.Hour))
+		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if door.ServeHTTP(rw, r); r.Context().Err() != nil {
+				t.Error("a call was cut off")
+			}
+		}), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 1200*time.Millisecond)
+		defer cancel()
+		w.client.Submit(ctx, 1, w.Requests("a.test")...)
+		time.Sleep(time.Second)
+	})
 	instantly(t, "no call is held past the deadline", func(t *testing.T, w *world) {
 		all(w, time.Hour)
 		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)

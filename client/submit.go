@@ -138,7 +138,7 @@ func (s *submission) run(ctx context.Context) {
 	for len(s.open) > 0 {
 		var ready <-chan time.Time
 		d, when := s.rota.next()
-		if d != nil {
+		if d != nil && !s.rota.isTooLate(ctx, d, when) {
 			ready = time.After(time.Until(when))
 		}
 		select {

@@ -11,6 +11,7 @@ import (
 	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -29,7 +30,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// TestRulesOnACluster shows what seven operators refuse before a receipt, what
+// TestRulesOnACluster shows what seven operators refuse at the door, what
 // they reject, and which odd sites they certify.
 func TestRulesOnACluster(t *testing.T) {
 	spki := func(key any) []byte { return must(x509.MarshalPKIXPublicKey(key)) }
@@ -50,7 +51,10 @@ func TestRulesOnACluster(t *testing.T) {
 		body.Close()
 	}))
 	defer site.Close()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Configure: func(_ int, c *config.Config) { c.Validation.BlockedKeys = []string{blocked} }})
+	lab := labtest.Start(t, labtest.Options{
+		Scenario: "consortium.period='1h'", TLS: true,
+		Configure: func(_ int, c *config.Config) { c.Validation.BlockedKeys = []string{blocked} },
+	})
 	p := lab.Policy
 	must(0, lab.Sites.Point(sites.Host{Name: "site.test", HTTP: site.Listener.Addr().String()}))
 	acme := strings.TrimSuffix(lab.Operator(2).ACME, "/acme/directory")
@@ -88,7 +92,7 @@ func TestRulesOnACluster(t *testing.T) {
 	must(0, request.Sign(p, account, requests...))
 	for i, ack := range owner.Submit(ctx, 0, requests...) {
 		c, err := cases[i], ack.Err
-		if (err != nil) != (c.refusal != "") {
+		if errors.As(err, new(*client.RefusedError)) != (c.refusal != "") {
 			t.Fatalf("%s: the door answered %v, want %q", c.name, err, c.refusal)
 		}
 		if err == nil {

@@ -112,11 +112,11 @@ func TestDNSSEC(t *testing.T) {
 	awaitProbe(ctx, t, p, settings(8), validate.ErrNoDNSSEC)
 
 	owner := client.New(p, client.Options{})
-	for _, ack := range owner.Submit(ctx, 0, requests...) {
-		must(0, ack.Err)
-	}
-	for i, outcome := range owner.Wait(ctx, requests...) {
+	for i, outcome := range owner.Submit(ctx, 0, requests...) {
 		c := cases[i]
+		if outcome.Err == nil {
+			outcome.Err = owner.Wait(ctx, requests[i])[0].Err
+		}
 		t.Logf("%s: %v", c.name, outcome.Err)
 		_, rejected := errors.AsType[*client.RejectedError](outcome.Err)
 		if rejected != (c.reason != "") || outcome.Err != nil && (!rejected || !strings.Contains(outcome.Err.Error(), c.reason)) {

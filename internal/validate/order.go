@@ -132,14 +132,21 @@ func (o *order) Evidence() (batch uint64, seen []*observe.Observation) {
 func (o *order) Kept() { o.settle(request.Verdict{Checked: o.began.Unix()}) }
 
 // warn takes a passing no. A job hears of the first only.
-func (o *order) warn(verdict request.Verdict, retryIn time.Duration) {
+func (o *order) warn(verdict request.Verdict) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	verdict.Final = false
 	if !o.warned && !o.isChallenge() && !o.over.Load() {
 		o.done(verdict)
 	}
-	if o.passing, o.warned = &verdict, true; o.expiry == nil && !o.lastCall.IsZero() && !o.over.Load() {
+	o.passing, o.warned = &verdict, true
+}
+
+// awaitLastCall leaves time for a retry that is due after a wait.
+func (o *order) awaitLastCall(retryIn time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.expiry == nil && !o.lastCall.IsZero() && !o.over.Load() {
 		o.expiry = time.AfterFunc(max(time.Until(o.lastCall), retryIn+o.v.linger()), o.callLast)
 	}
 }

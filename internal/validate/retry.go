@@ -99,7 +99,9 @@ func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 		o.fail(c.refusal(f))
 		return
 	}
-	o.warn(c.refusal(f), wait)
+	if o.warn(c.refusal(f)); f.Cause != challenge.Throttled { // A busy host is not its tenant's fault.
+		o.awaitLastCall(wait)
+	}
 	o.v.counters.retries.Add(1)
 	time.AfterFunc(wait, c.enqueue)
 }

@@ -369,3 +369,13 @@ func TestARequestOfAnotherTimeIsNotChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectionHasOnlyTheVerdictsOfThoseInForce(t *testing.T) {
+	b := opened(t)
+	b.hear(8, Answer{b.a.ID, yes}) // as from one that is about to join
+	b.say(yes, 4, 5, 6, 7)
+	b.say(finalNo, 1, 2, 3)
+	if s := b.Status(b.a.ID); s.State != api.Rejected || s.Barred(consortium.Quorum) {
+		t.Errorf("got %+v", s)
+	}
+}

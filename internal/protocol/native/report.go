@@ -41,7 +41,7 @@ func (m *Machine) Knows(id request.ID) bool { return m.inquiries[id] != nil || m
 // outranks it. What it points to must not be changed.
 func (m *Machine) Status(id request.ID) *api.Status {
 	if in := m.inquiries[id]; in != nil {
-		return in.status(api.Pending)
+		return m.describe(in, api.Pending)
 	}
 	if r := m.rejected[id]; r != nil {
 		return new(*r.status)
@@ -49,7 +49,8 @@ func (m *Machine) Status(id request.ID) *api.Status {
 	return nil
 }
 
-func (in *inquiry) status(state api.State) *api.Status {
+// describe gives only the verdicts that count.
+func (m *Machine) describe(in *inquiry, state api.State) *api.Status {
 	r := in.Request
 	s := &api.Status{ID: in.ID, State: state, Names: r.Names, Revokes: r.Revocation != nil}
 	for operator := range in.count.Passed.All() {
@@ -58,12 +59,14 @@ func (in *inquiry) status(state api.State) *api.Status {
 	for _, no := range in.noes {
 		s.Verdicts = append(s.Verdicts, api.NewVerdict(no.Operator, no.Verdict, r.Names))
 	}
+	members := m.members()
+	s.Verdicts = slices.DeleteFunc(s.Verdicts, func(v api.Verdict) bool { return !members.Has(v.Operator) })
 	slices.SortFunc(s.Verdicts, func(a, b api.Verdict) int { return a.Operator - b.Operator })
 	return s
 }
 
 func (m *Machine) reject(in *inquiry) {
-	s, members := in.status(api.Rejected), m.members()
+	s, members := m.describe(in, api.Rejected), m.members()
 	s.Detail = fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no, which settles it.",
 		(in.count.Passed & members).Len(), members.Len(), m.Policy.Quorum, (in.blaming() & members).Len())
 	r := &rejection{s, m.now + keepTime}
