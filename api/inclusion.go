@@ -19,7 +19,7 @@ type Inclusion struct {
 	// Slice is the entry's own or a later one. After decoding it is nil until [Inclusion.Parse].
 	Slice *window.SignedSlice
 	// Complete says that the slice makes the standalone certificate, which a bulk answer
-	// then leaves out. Only a [Packer] sets it.
+	// then leaves out. [Status.Lean] sets it.
 	Complete bool
 
 	received *received
@@ -144,11 +144,8 @@ func (k *Packer) Next(status *Status, err error) StatusResult {
 	case status.Inclusion == nil:
 		return StatusResult{Status: status}
 	}
-	s, in := *status, *status.Inclusion
-	s.Inclusion = &in
-	if len(s.Certificate) > 0 && in.makes(s.Certificate) {
-		s.Certificate, in.Complete = nil, true
-	}
+	s := status.Lean()
+	in := s.Inclusion
 	if k.sent == nil {
 		k.sent = map[sliceName]int{}
 	}
@@ -158,7 +155,20 @@ func (k *Packer) Next(status *Status, err error) StatusResult {
 	} else {
 		k.sent[name] = n
 	}
-	return StatusResult{Status: &s}
+	return StatusResult{Status: s}
+}
+
+// Lean returns a copy of s and its inclusion, without a certificate that can be made from that. A
+// call keeps its statuses so, since a standalone certificate is fifty times the size of its request.
+func (s *Status) Lean() *Status {
+	lean := *s
+	if s.Inclusion != nil {
+		lean.Inclusion = new(*s.Inclusion)
+		if len(s.Certificate) > 0 && s.Inclusion.makes(s.Certificate) {
+			lean.Certificate, lean.Inclusion.Complete = nil, true
+		}
+	}
+	return &lean
 }
 
 // makes reports whether der is a standalone certificate that the inclusion can stand for.

@@ -41,3 +41,9 @@ Considered and not built: look into a second and third line once, and go back to
 
 Honest doors hear different operators first, so three accounts that are equal, which the client used to demand, may never come. The commonest account of three can be that of two liars.
 The client shows each door's own verdict, and any that three doors report alike. If that makes under three noes it asks more doors, up to five. So a rejection may list fewer verdicts than there were.
+
+## Held status calls
+
+A held call looked its requests up at every change, which was once an hour and is now every slice and signature. With ten changes a second that was 300 looks in 30 s. And a rejection changes nothing in the log, so it ended no call.
+A call now rests between looks, for 50 ms and then twice as long up to 2 s, and looks every 2 s while a request is pending. `TestAHeldCallLooksRarelyButSeesARejection` has both.
+Waking only the calls whose requests changed would need a table of waiters by ID. The client waits in its submission, which has that, so few status calls are held.

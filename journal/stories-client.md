@@ -21,3 +21,4 @@ Tests that are not listed run as they did, with their stand-in consortium now in
 | The key of a dropped request | The request is killed during its check, and a copy of the site sees it through | As for `TestRenewMany` |
 | `TestFromOrderToPage` | Serves what `lantern install` and `renew` make of certbot's files. The profile has two listed keys | certbot gets the standalone form. A key is listed with its negation |
 | `TestStockRenewalKeepsTheSiteUp` | The site that serves certbot's own files never loads. Its window, and so its day, is half as long | The same |
+| `TestANoticeOutlivesAnEviction`, `TestMassRevocationRunbook`, "by account" | They wait for windows and for the notice's file, where they slept | A slow machine |

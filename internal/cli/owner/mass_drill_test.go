@@ -3,6 +3,7 @@
 package owner_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -50,6 +54,28 @@ func (u user) index(dir string) uint64 {
 	cert, err := mtc.ParseCertificate(der)
 	u.check(err)
 	return cert.Index
+}
+
+func (u user) awaitNotice(operator int) {
+	u.Helper()
+	logtest.Eventually(u, "the operator that was down fetches the notice", func() bool {
+		_, err := os.Stat(filepath.Join(u.lab.Operator(operator).Data, "notice"))
+		return err == nil
+	})
+}
+
+// awaitWindows waits until an operator has recovered, and has so many windows beyond the last that is due.
+func (u user) awaitWindows(operator int, more uint64) {
+	u.Helper()
+	ctx, cancel := context.WithTimeout(u.Context(), 2*time.Minute)
+	defer cancel()
+	want, door := u.lab.Policy.OpenBatch(time.Now())+more, client.NewOperator(u.lab.Operator(operator).URL, nil)
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		health, err := door.Health(ctx)
+		return err == nil && !health.Recovering && health.Published >= want
+	}) {
+		u.Fatalf("operator %d has under %d windows", operator, want)
+	}
 }
 
 func TestMassRevocationRunbook(t *testing.T) {
@@ -90,9 +116,7 @@ func TestMassRevocationRunbook(t *testing.T) {
 	if u.check(err); u.index("prompt.test") == old || u.index("sound.test") != sound {
 		t.Fatalf("lantern renew must renew only the site that the notice names:\n%s", out)
 	}
-	if _, err := os.Stat(filepath.Join(lab.Operator(7).Data, "notice")); err != nil {
-		t.Errorf("the operator that was down has not fetched the notice: %v", err)
-	}
+	u.awaitNotice(7)
 	u.verify("absent.test", "absent.test")
 
 	lab.Operator(2).Kill()

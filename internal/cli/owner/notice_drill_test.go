@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 )
@@ -27,11 +26,12 @@ func TestANoticeOutlivesAnEviction(t *testing.T) {
 	}
 	lab.Operator(7).Kill() // It hears of the notice only when nobody can check it.
 	u.as(2, true, `lantern revoke submit --policy policy.toml renew.decision; lantern amend submit --policy policy.toml evict.amendment`)
-	time.Sleep(3 * lab.Policy.Period)
+	u.awaitWindows(2, 3)
 	lab.Operator(2).Kill()
 	u.check(lab.Operator(2).Start())
 	u.check(lab.Operator(7).Start())
-	time.Sleep(4 * lab.Policy.Period)
+	u.awaitWindows(2, 1)
+	u.awaitNotice(7)
 
 	const show = `lantern revoke show --policy policy.toml --data "$DATA" renew.decision`
 	u.want(u.as(3, true, show), " site.test\n", "0 of their 1 sites")
@@ -39,9 +39,6 @@ func TestANoticeOutlivesAnEviction(t *testing.T) {
 	if u.check(err); u.index("site.test") == old {
 		t.Fatalf("lantern renew does not obey the notice:\n%s", out)
 	}
-	time.Sleep(lab.Policy.Period)
+	u.awaitWindows(3, 1)
 	u.want(u.as(3, true, show), "site.test (renewed)", "1 of their 1 sites")
-	if _, err := os.Stat(filepath.Join(lab.Operator(7).Data, "notice")); err != nil {
-		t.Errorf("the operator that was down has not fetched the notice: %v", err)
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
 
@@ -53,14 +52,14 @@ func TestRevokeCommand(t *testing.T) {
 	t.Run("by account", func(t *testing.T) {
 		u := user{t, lab, t.TempDir()}
 		u.request(true, "--webroot", u.webRoot("account.test", 0), "account.test")
-		time.Sleep(time.Duration(lab.Policy.Lifetime+4) * lab.Policy.Period) // until only the archives have the request
+		u.awaitWindows(4, lab.Policy.Lifetime+4) // until no slice that is replayed has the request
 		lab.Operator(3).Kill()
 		u.check(os.RemoveAll(lab.Operator(3).Data))
 		out, err := exec.CommandContext(t.Context(), lab.Lantern, "init", "--config", lab.Operator(3).Config).CombinedOutput()
 		u.Logf("%s", out)
 		u.check(err)
 		u.check(lab.Operator(3).Start())
-		time.Sleep(2 * lab.Policy.Period)
+		u.awaitWindows(3, 2)
 		lab.Operator(1).Kill()
 		lab.Operator(2).Kill()
 		u.revoke(true, "--key", "account.test/account.key", "account.test/cert.pem")

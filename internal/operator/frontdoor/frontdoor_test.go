@@ -301,3 +301,35 @@ func BenchmarkDoor(b *testing.B) {
 	measure("certificate/one", api.PathStatus, encode(api.StatusQuery{IDs: query.IDs[:1]}), 1)
 	measure("certificate/bulk", api.PathStatus, encode(query), api.MaxBulk)
 }
+
+// A restless issuer changes every so often, whatever happens, and counts the looks at it.
+type restless struct {
+	*issuertest.Issuer
+	every time.Duration
+	looks *int
+}
+
+func (i restless) Changed() <-chan struct{} {
+	*i.looks++
+	changed := make(chan struct{})
+	time.AfterFunc(i.every, func() { close(changed) })
+	return changed
+}
+
+func TestAHeldCallLooksRarelyButSeesARejection(t *testing.T) {
+	for _, every := range []time.Duration{100 * time.Millisecond, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			issuer := restless{issuertest.New(t, policy.Policy{Instant: true}), every, new(int)}
+			door, reqs := issuer.Serve(issuer), issuer.Requests("a.test")
+			if err := issuer.Submit(t.Context(), reqs); err != nil {
+				t.Fatal(err)
+			}
+			start := time.Now()
+			time.AfterFunc(30*time.Second, func() { issuer.Judge(0, "", reqs...) })
+			status := decode[api.Status](t, call(door, api.PathRequests+"/"+reqs[0].ID(issuer.Policy).String()+"?wait=60s", nil), 200)
+			if status.State != api.Rejected || time.Since(start) > 35*time.Second || *issuer.looks > 25 {
+				t.Errorf("with a change every %v: %s after %v and %d looks", every, status.State, time.Since(start), *issuer.looks)
+			}
+		})
+	}
+}

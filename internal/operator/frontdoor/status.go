@@ -151,36 +151,50 @@ func waitOf(r *http.Request) (time.Duration, error) {
 	return min(wait, api.MaxWait), nil
 }
 
-// await returns as soon as a request is settled, or after wait. A request can
-// settle only when the issuer changes, so in between a held call is a parked
-// goroutine and nothing more.
+// A held call rests between looks, for longer each time, so that a crowd is not looked up at every slice.
+const (
+	firstRest = 50 * time.Millisecond
+	maxRest   = 2 * time.Second
+)
+
+// await returns soon after a request is settled, or after wait.
 func (d *door) await(ctx context.Context, wait time.Duration, ids []request.ID) {
-	timeout := time.NewTimer(wait)
-	defer timeout.Stop()
-	for {
-		changed := d.issuer.Changed() // before looking, so that no change is missed
-		if !d.worthHolding(ctx, ids) {
-			return
-		}
+	timeout := time.After(wait)
+	until := func(changed <-chan struct{}, due <-chan time.Time) (goOn bool) {
 		select {
 		case <-changed:
-		case <-timeout.C:
-			return
+			return true
+		case <-due:
+			return true
+		case <-timeout:
 		case <-ctx.Done():
-			return
 		case <-serve.Stopping(ctx):
+		}
+		return false
+	}
+	for rest := time.Duration(0); ; rest = min(max(2*rest, firstRest), maxRest) {
+		changed := d.issuer.Changed() // before looking, so that no change is missed
+		worthHolding, pending := d.look(ctx, ids)
+		var due <-chan time.Time
+		if pending { // A rejection changes nothing in the log.
+			due = time.After(maxRest)
+		}
+		if !worthHolding || !until(nil, time.After(rest)) || !until(changed, due) {
 			return
 		}
 	}
 }
 
-// worthHolding reports whether some request is known and none is settled.
-func (d *door) worthHolding(ctx context.Context, ids []request.ID) (known bool) {
+// look reports whether some request is known and none is settled, and whether one is pending.
+func (d *door) look(ctx context.Context, ids []request.ID) (worthHolding, pending bool) {
 	for status := range d.issuer.Statuses(ctx, ids) {
-		if status != nil && status.Settled() {
-			return false
+		if status == nil {
+			continue
 		}
-		known = known || status != nil
+		if status.Settled() {
+			return false, false
+		}
+		worthHolding, pending = true, pending || status.State == api.Pending
 	}
-	return known
+	return worthHolding, pending
 }
