@@ -129,7 +129,7 @@ func TestCheckNamesTheCause(t *testing.T) {
 		"account key":  func(r *request.Request) { r.Account = nil },
 		"subject key":  func(r *request.Request) { r.Key = make([]byte, request.MaxKeySize+1) },
 		"key":          func(r *request.Request) { r.Key = []byte("not DER") },
-		"salt":         func(r *request.Request) { r.Salt = make([]byte, 65) },
+		"salt":         func(r *request.Request) { r.Salt = make([]byte, request.MaxSaltSize+1) },
 		"proof":        func(r *request.Request) { r.Proof = make([]byte, request.MaxProofSize+1) },
 		"0 names":      func(r *request.Request) { r.Names = nil },
 		"101 names":    func(r *request.Request) { r.Names = make([]string, 101) },
