@@ -13,6 +13,23 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: It will not start
 
+      # A slice takes about a second. None is made while nothing is asked for, so its age says nothing.
+      - alert: LanternStalled
+        expr: lantern_oldest_seal_seconds > 30
+        labels: {severity: page}
+        annotations:
+          summary: "Requests have waited {{ $value | humanizeDuration }} for a signed slice here."
+          runbook: Issuance has stalled
+
+      # Nothing is endorsed without a quorum, so nothing waits for a slice.
+      - alert: LanternNoQuorum
+        expr: lantern_spare_operators < 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is in touch with less than a quorum, and issues nothing."
+          runbook: Lost quorum
+
       # Half the ten minutes that are promised, by Prometheus's clock and not the operator's.
       - alert: LanternBatchLate
         expr: time() - lantern_log_next_close_timestamp_seconds{job="lantern"} > 300
@@ -28,7 +45,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests get no receipt here."
+          summary: "{{ $value | humanizePercentage }} of requests are turned away here."
           runbook: Validation is behind
 
       - alert: LanternNoSpareOperator
@@ -45,7 +62,7 @@ groups:
           and increase(lantern_peer_verdicts_total[3h]) >= 100
         labels: {severity: ticket}
         annotations:
-          summary: "Operator {{ $labels.peer }} went against the outcome in {{ $value | humanizePercentage }} of its verdicts."
+          summary: "Operator {{ $labels.peer }} said no to {{ $value | humanizePercentage }} of the requests that a quorum endorsed."
           runbook: An operator disagrees
 
       - alert: LanternValidationBacklog
@@ -127,7 +144,16 @@ groups:
         for: 2h
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot fetch {{ $value }} outcome lists. Upgrade it if its peers have a later release."
+          summary: "{{ $labels.instance }} cannot fetch {{ $value }} outcome lists."
+          runbook: Lost disk
+
+      # It signs two slices within two closes, even if nothing is asked for.
+      - alert: LanternStillForgetful
+        expr: lantern_forgetful == 1
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks part of the live log, or of its entries' requests."
           runbook: Lost disk
 
       - alert: LanternPanic

@@ -44,7 +44,7 @@ tests:
         eval_time: 190m
         exp_alerts:
           - exp_labels: {peer: "3", severity: ticket}
-            exp_annotations: {summary: "Operator 3 went against the outcome in 50% of its verdicts.", runbook: An operator disagrees}
+            exp_annotations: {summary: "Operator 3 said no to 50% of the requests that a quorum endorsed.", runbook: An operator disagrees}
   - interval: 1m
     input_series:
       - {series: 'lantern_backlog', values: '250000x5 0x4 60000x20'}
@@ -142,7 +142,7 @@ tests:
         eval_time: 125m
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
-            exp_annotations: {summary: "a cannot fetch 2 outcome lists. Upgrade it if its peers have a later release.", runbook: Lost disk}
+            exp_annotations: {summary: "a cannot fetch 2 outcome lists.", runbook: Lost disk}
   - interval: 1m
     input_series:
       - {series: 'lantern_evidence{instance="a"}', values: '0x9 1x9'}
@@ -163,7 +163,7 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "50% of requests get no receipt here.", runbook: Validation is behind}
+            exp_annotations: {summary: "50% of requests are turned away here.", runbook: Validation is behind}
   - interval: 1m
     input_series:
       - {series: 'lantern_panics_total{instance="a",listener="public"}', values: '0x9 1x9'}
@@ -186,3 +186,27 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, worker: gone, severity: ticket}
             exp_annotations: {summary: "Worker gone of a is missing or failing.", runbook: A worker is out}
+  - interval: 1m
+    input_series:
+      - {series: lantern_oldest_seal_seconds, values: '0 2 45'}
+      - {series: 'lantern_spare_operators{instance="a"}', values: '0 -1 0 -1x2'}
+      - {series: 'lantern_forgetful{instance="a"}', values: '1x200'}
+    alert_rule_test:
+      - {alertname: LanternStalled, eval_time: 1m}
+      - alertname: LanternStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Requests have waited 45s for a signed slice here.", runbook: Issuance has stalled}
+      - {alertname: LanternNoQuorum, eval_time: 2m}
+      - alertname: LanternNoQuorum
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "a is in touch with less than a quorum, and issues nothing.", runbook: Lost quorum}
+      - {alertname: LanternStillForgetful, eval_time: 130m}
+      - alertname: LanternStillForgetful
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "a still lacks part of the live log, or of its entries' requests.", runbook: Lost disk}

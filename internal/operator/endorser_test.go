@@ -3,6 +3,7 @@ package operator
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -63,7 +64,15 @@ func TestAnEndorserChecksTheProofTheRulesAndTheRation(t *testing.T) {
 		t.Errorf("it gets %+v, with %d syncs of its own desk and %d of another", v, native.synced, orders.synced)
 	}
 	o.rations.Turn(p, 0, 0)
-	if v := e.Grant(parcel.Ref, item("c.test"), verdict.Order{}); v.Yes() || v.Final {
-		t.Errorf("with no disk to spare it gets %+v", v)
+	var v request.Verdict
+	for granted := 0; v.Yes(); granted++ {
+		if granted*good.Request.Size() > 8<<20 {
+			t.Fatal("a full disk takes 8 MiB of requests")
+		}
+		binary.BigEndian.PutUint64(good.ID[16:], uint64(granted))
+		v = e.Grant(parcel.Ref, good, verdict.Order{})
+	}
+	if v.Final {
+		t.Errorf("the request is blamed: %+v", v)
 	}
 }

@@ -60,7 +60,7 @@ func TestAnOperatorWhoseCoreHasStoppedSaysWhatItHasPublished(t *testing.T) {
 func TestAnOperatorWithoutItsKeysInForceIsFailing(t *testing.T) {
 	ca := policytest.NewCA(policy.Policy{})
 	ca.Amend([]policytest.Change{policytest.Rotate(1)})
-	for windows, want := range map[uint64]string{ca.Policy.First() - 1: "", ca.Policy.First(): "signing key"} {
+	for windows, want := range map[uint64]string{ca.Policy.First() - 1: "copy of the log", ca.Policy.First(): "signing key"} {
 		if got := idleOperator(t, ca.Policy, "127.0.0.1:1", windows).currentHealth().Failing; got != want {
 			t.Errorf("after %d windows its health names %q, want %q", windows, got, want)
 		}

@@ -93,19 +93,20 @@ func (o *Operator) keyOf(index uint64) []byte {
 // servesLog reports whether the log has caught up since the process started.
 // Until then it may be an old copy, and would show readers a stale window as new.
 func (o *Operator) servesLog() bool {
-	if o.logCurrent.Load() {
-		return true
+	if !o.logCurrent.Load() && o.logHasCaughtUp() {
+		o.logCurrent.Store(true)
 	}
+	return o.logCurrent.Load()
+}
+
+func (o *Operator) logHasCaughtUp() bool {
 	v, latest := o.view(), o.store.Latest()
-	if v.Recovering {
-		// An operator that is behind must copy the earlier format's windows before it can pledge.
-		return latest != nil && latest.Format != window.Format3 && o.upgrade.Waiting() != ""
+	if !v.Recovering {
+		return v.Windows == 0 || latest != nil && latest.Number+1 >= v.Windows
 	}
-	if v.Windows > 0 && (latest == nil || latest.Number+1 < v.Windows) {
-		return false
-	}
-	o.logCurrent.Store(true)
-	return true
+	// No core runs until the pledges, and an operator that is behind must copy the log before it can give its own.
+	return latest != nil && latest.Format != window.Format3 && !o.hasStarted() &&
+		(o.upgrade.LogIsCurrent() || o.policy.OpenBatch(o.parts.Now()) == latest.Number+1)
 }
 
 // linger is how long calls under way have at an orderly stop. New ones wait for the next process meanwhile.

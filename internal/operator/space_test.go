@@ -10,7 +10,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -59,7 +58,7 @@ func TestADoorPaysForTheEvidenceOfItsChallenges(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	rations, v := ration.Open(nil), new(countingValidator)
 	rations.Turn(p, 0, 0)
-	w := watched{v, desk.New(deskOf{policy: p}, desk.Options{}), rations}
+	w := watched{v, open(t, configure(t, p)).desk, rations}
 	name, refused := strings.Repeat("a", 250), make(chan request.Verdict, 1)
 	for before := -1; v.tried > before; {
 		if before = v.tried; v.tried*len(name) > 8<<20 {
@@ -75,13 +74,6 @@ func TestADoorPaysForTheEvidenceOfItsChallenges(t *testing.T) {
 		t.Error("another door is refused")
 	}
 }
-
-type deskOf struct {
-	desk.Operator
-	policy *policy.Policy
-}
-
-func (d deskOf) Newest() *policy.Policy { return d.policy }
 
 // Some file systems give no size, and the call itself may fail.
 func TestADiskThatWasNeverMeasuredIsNotTakenToBeFull(t *testing.T) {

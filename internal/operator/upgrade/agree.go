@@ -24,6 +24,7 @@ type agreement struct {
 
 	calls   sync.WaitGroup
 	asked   policy.Set
+	level   policy.Set // the peers that have said they wait with no later window
 	answers chan answer
 }
 
@@ -112,12 +113,19 @@ func (a *agreement) receive(got answer) {
 		return
 	}
 	a.machine.Receive(got.peer, got.Statement)
+	if p := a.Log.Policy().At(a.end.Batch); !got.Begun && got.Batch <= a.end.Batch {
+		a.level = a.level.With(got.peer)
+		a.current.Store((a.level.With(a.Self) & p.Members()).Len() >= p.Quorum)
+	}
 	if w := a.unfinished(); w != nil && !w.Signers().Has(got.peer) {
 		if s, err := window.ParseSignature(got.signature); err == nil && s.Verify(a.old.policy, w.Window) == nil {
 			a.old.decided = w.Merge(s)
 		}
 	}
 }
+
+// LogIsCurrent reports whether a quorum, waiting for slice 0, have had no window that the log lacks.
+func (u *Upgrade) LogIsCurrent() bool { return u.current.Load() }
 
 // unfinished returns the window that the earlier release had decided, if the log lacks it.
 func (a *agreement) unfinished() *window.Signed {

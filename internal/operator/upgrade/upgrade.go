@@ -87,6 +87,7 @@ type Upgrade struct {
 	archive *archive.Archive
 
 	waiting atomic.Pointer[string]
+	current atomic.Bool
 	word    atomic.Pointer[word]      // for the peers
 	begun   atomic.Pointer[beginning] // set last by Start
 	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
