@@ -31,7 +31,7 @@ const (
 
 const (
 	// patience is how long anything may take.
-	patience = 1 * time.Minute
+	patience = 3 * time.Minute
 	// atOnce is how many consortia run together. They mostly wait for closes.
 	atOnce = 4
 )

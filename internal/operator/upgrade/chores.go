@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -31,17 +32,27 @@ func (u *Upgrade) finish(flag string, chore func() error) error {
 	return errors.Join(os.Remove(u.path(flag)), u.Disk.SyncDir(u.path("")))
 }
 
-// moveEarlier goes file by file, since the write-ahead log's folder may be a mount point.
+// moveEarlier goes file by file, since the write-ahead log's folder may be a mount point. After a
+// power cut a file may have both names, and a rename would then do nothing.
 func (u *Upgrade) moveEarlier() error {
 	to := u.path(earlierFolder)
 	names, err := wal.Dir(u.path("")).List()
-	err = errors.Join(err, u.Disk.MakeDir(to, 0o700))
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") })
+	if err := errors.Join(err, u.Disk.MakeDir(to, 0o700)); err != nil {
+		return err
+	}
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, ".wal") {
-			err = os.Rename(u.path(name), filepath.Join(to, name))
+		if err := os.Link(u.path(name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
 		}
 	}
-	return errors.Join(err, u.Disk.SyncDir(to))
+	if err := u.Disk.SyncDir(to); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(u.path(name)))
+	}
+	return err
 }
 
 func exists(path string) (bool, error) {

@@ -1,0 +1,158 @@
+package upgrade_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+)
+
+func TestWhatIsOwed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		included, short := w.pass(w.hold("included", 1, 2, 3), 1, 2, 3), w.pass(w.hold("short", 1, 2, 3), 1, 2, 4)
+		rejected, waiting := w.refuse(w.hold("rejected", 1, 2, 3), 2, 4), w.pass(w.hold("waiting", 1, 2, 3), 1)
+		w.leave(3) // It misses the close, and operator 4 has lost its disk.
+		w.decide(included.as(tally.Included), short.as(tally.Included), rejected.as(tally.Rejected), waiting.as(tally.Waiting))
+		w.publish(1, 2, 3)
+		passed, unchecked := w.pass(w.hold("passed", 1, 2, 4), 1, 2, 4), w.hold("unchecked", 1, 2, 4)
+		bad, lone := w.hold("bad", 1, 2, 4), w.hold("lone", 1)
+		w.leave(1, 2)
+		w.start(w.operators...)
+		for _, c := range []struct {
+			held
+			says  string
+			packs bool
+		}{
+			{included, "included", false}, {short, "included", true}, {rejected, "rejected", false}, {waiting, "pending", true},
+			{passed, "pending", true}, {unchecked, "pending", true}, {bad, "pending", false}, {lone, unknown, false},
+		} {
+			for _, o := range w.operators {
+				stored := c.Yes.Has(o.number) && o.number != 4
+				checks := c.packs && !stored || c.ID == bad.ID
+				got := fmt.Sprint(o.says(c.held), o.packs(c.held), o.pass(c.held).Holds(), o.Holds(c.ID), has(&o.checked, c.ID))
+				if want := fmt.Sprint(c.says, c.packs, c.packs, c.says != unknown, checks); got != want {
+					t.Errorf("%s at operator %d: got %s, want %s", c.request.Names, o.number, got, want)
+				}
+			}
+		}
+		if v := w.operators[3].pass(rejected); !v.Verdict.Final {
+			t.Errorf("a rejected request that is sent again gets %+v", v)
+		}
+	})
+}
+
+func TestAHeldRequestOutlastsAPauseAndEndsAlikeEverywhere(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.decide()
+		w.publish(1, 2, 3)
+		good, bad := w.hold("good", 1, 2, 3), w.refuse(w.hold("bad", 1, 2, 3), 2)
+		w.leave(1, 2, 3, 4)
+		w.start(w.operators[:3]...)
+		for late := range 5 {
+			w.closeSlices(time.Duration(5-late) * time.Hour)
+		}
+		o := w.operators[0]
+		for _, entered := range [][]held{nil, {good}} {
+			if stamp, _ := o.Held(good.ID, w.open()); stamp != 6 || !o.packs(good) || o.says(bad) != "pending" {
+				t.Fatalf("in batch %d the stamp is %d, and the bad request is %s", w.open(), stamp, o.says(bad))
+			}
+			w.closeSlices(0, entered...)
+		}
+		w.start(w.operators[3])
+		for _, o := range w.operators {
+			s, err := o.Status(bad.ID)
+			if err != nil || s.State != api.Rejected || *s.Batch != 7 || !strings.Contains(fmt.Sprint(s.Verdicts), "stored") || !o.pass(bad).Verdict.Final {
+				t.Errorf("operator %d: %+v, %v", o.number, s, err)
+			}
+			if o.says(good) == "rejected" {
+				t.Errorf("operator %d rejects a request that has an entry", o.number)
+			}
+		}
+	})
+}
+
+// The index has no slice before the stamp, so the stamp must not pass one that has an entry.
+func TestALateBatchThatHasAnEntryIsTheStamp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first, second := w.hold("first", 1, 2, 3), w.hold("second", 1, 2, 3)
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		w.closeSlices(5*time.Hour, first)
+		w.closeSlices(4 * time.Hour)
+		if stamp, held := w.operators[0].Held(second.ID, 2); stamp != 0 || !held {
+			t.Errorf("the stamp is %d, %t", stamp, held)
+		}
+	})
+}
+
+func TestAnEntryIsLookedAtAgainAfterItsClose(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, o := w.hold("a", 1, 2, 3), w.operators[0]
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		news, _ := o.issued.Load("a.test")
+		news.(func(slicer.Answer))(slicer.Answer{Stage: slicer.Included, Entry: new(slicer.Entry)})
+		if time.Sleep(time.Minute); o.packs(h) {
+			t.Error("it stays at the door, which would enter it again")
+		}
+		if w.closeSlices(0, h); !o.packs(h) {
+			t.Error("nobody sees whether its entry is short")
+		}
+	})
+}
+
+func TestAYesIsNotTakenOverIfItIsOldOrItsKeyIs(t *testing.T) {
+	for name, spoil := range map[string]func(*world, held){
+		"old": func(*world, held) { time.Sleep(verdict.MaxAge) },
+		"rotated": func(w *world, h held) {
+			var err error
+			w.Policy, err = w.Policy.Amend(policytest.Amendment(w.Policy, policytest.Rotate(1)), 0)
+			w.must(err)
+			for range 2 {
+				w.decide(h.as(tally.Waiting))
+				w.publish(2, 3, 4)
+			}
+		},
+	} {
+		inWorld(t, func(w *world) {
+			h, o := w.pass(w.hold("bad", 1, 2, 3), 1, 2, 3), w.operators[0]
+			spoil(w, h)
+			w.leave(1, 2, 3, 4)
+			if w.start(w.operators...); !has(&o.checked, h.ID) || o.pass(h).Holds() {
+				t.Errorf("%s: the pass is %+v", name, o.pass(h))
+			}
+		})
+	}
+}
+
+func TestEarlierEntriesAreARequestsEntries(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := w.pass(w.hold("twice", 1, 2, 3), 1, 2, 4)
+		var indexes []uint64
+		for i := range 2 {
+			h.FirstChance = i == 0
+			w.decide(w.pass(w.hold(fmt.Sprint("other", i), 1), 1, 2, 3).as(tally.Included), h.as(tally.Included))
+			w.publish(1, 2, 3)
+			indexes = append(indexes, w.Window.Size-1)
+		}
+		w.leave(1, 2, 3)
+		w.start(w.operators...)
+		w.closeSlices(0)
+		index := w.operators[3].Origins(sliced{world: w})
+		entries, _, err := index.Find(h.ID)
+		w.must(err)
+		repeats, err := index.Repeats(h.ID)
+		w.must(err)
+		for i, want := range indexes {
+			if id, _, err := index.RequestOf(want); id != h.ID || len(entries) != 2 || entries[i].Index != want || !repeats.HasIndex(want) {
+				t.Errorf("entry %d: %v, %v; the request has %v", want, id, err, entries)
+			}
+		}
+	})
+}

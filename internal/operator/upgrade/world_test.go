@@ -1,0 +1,329 @@
+package upgrade_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// The kinds of message in an earlier release's write-ahead log.
+const kindParcel, kindRecord, kindHeader, kindPage, kindDecided = 1, 2, 7, 8, 14
+
+// A world is four operators, of which one may fail. A test writes their past, and plays their cores.
+type world struct {
+	testing.TB
+	history.Author
+	peers     *upgradetest.Peers
+	operators []*operator
+
+	edge    mtc.Edge
+	written []wal.Entry // by the earlier release
+	serial  int
+	entered sync.Map // the request of each entry in format 3
+}
+
+type operator struct {
+	*upgrade.Upgrade
+	world  *world
+	number int
+	data   string
+	disk   disk.Disk
+	log    *logstore.Store
+	stop   func()
+
+	marked                  atomic.Bool
+	first                   atomic.Pointer[apply.State]
+	issued, checked, amends sync.Map
+}
+
+func inWorld(t *testing.T, test func(*world)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) { test(newWorld(t)) })
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{TB: t, peers: upgradetest.NewPeers()}
+	w.Policy, w.Keys = policytest.New(policy.Policy{Start: time.Now().Truncate(time.Hour).Add(-time.Hour), Period: time.Hour, Lifetime: 3}, 4)
+	for number := range w.Policy.Members().All() {
+		w.operators = append(w.operators, w.emptyOperator(number))
+	}
+	return w
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) emptyOperator(number int) *operator {
+	o := &operator{world: w, number: number, data: w.TempDir()}
+	w.must(os.Mkdir(datadir.Layout(o.data).WAL, 0o700))
+	var err error
+	o.log, err = logstore.Open(datadir.Layout(o.data).Log, w.Policy.Founding(), logstore.Config{}, slog.New(slog.DiscardHandler))
+	w.must(err)
+	return o
+}
+
+func set(operators ...int) (s policy.Set) {
+	for _, operator := range operators {
+		s = s.With(operator)
+	}
+	return s
+}
+
+func (w *world) open() uint64 {
+	if w.Window == nil {
+		return 0
+	}
+	return w.Window.Number + 1
+}
+
+func (w *world) write(kind uint8, name mtc.Hash, body []byte) {
+	w.written = append(w.written, wal.Entry{Batch: w.open(), Key: name, Tag: kind, Data: message.Join(message.Kind(kind), body)})
+}
+
+// A held is a request, and a line that names it.
+type held struct {
+	tally.Outcome
+	request *request.Request
+}
+
+// hold has some operators hold a new request. Its site passes unless its name begins with "bad".
+func (w *world) hold(name string, holders ...int) held {
+	r := lanetest.Request(w.open(), 0)
+	r.Names = []string{name + ".test"}
+	parcel, body := lanetest.Parcel(w.open(), r)
+	w.write(kindParcel, parcel, body)
+	w.record(lane.Record{Holds: []lane.ParcelRef{{Name: parcel, Batch: w.open()}}}, holders...)
+	return held{tally.Outcome{ID: r.ID(w.Policy), Parcel: parcel, FirstChance: true}, r}
+}
+
+func (w *world) record(c lane.Record, authors ...int) {
+	for _, c.Operator = range authors {
+		w.serial++
+		c.Batch, c.Seq, c.Parent = w.open(), w.serial, mtc.Hash{1}
+		body := c.Sign(w.Policy, lanetest.Unsigned)
+		w.write(kindRecord, c.Name, body)
+	}
+}
+
+func (w *world) pass(h held, operators ...int) held {
+	w.record(lane.Record{Yes: []request.ID{h.ID}, Checked: time.Now().Unix()}, operators...)
+	h.Yes |= set(operators...)
+	return h
+}
+
+func (w *world) refuse(h held, operators ...int) held {
+	no := request.Refusal(request.CAA, 0, "stored")
+	w.record(lane.Record{No: []lane.Refusal{{ID: h.ID, Verdict: no}}}, operators...)
+	for _, operator := range operators {
+		h.No = append(h.No, lane.Objection{Operator: operator, Verdict: no})
+	}
+	return h
+}
+
+func (h held) as(state tally.State) tally.Outcome {
+	h.State = state
+	return h.Outcome
+}
+
+func (w *world) bundles(format window.Format, entries int) []bundle.Bundle {
+	author := history.Author{Policy: w.Policy.Founding(), Format: format, Sites: func(uint64, int) (history.Site, bool) {
+		return history.Site{Key: lanetest.Request(0, 0).Key, Names: []string{"any.test"}, Validators: w.Policy.Members()}, true
+	}}
+	return author.Next(entries)
+}
+
+// decide has the earlier release decide a batch, and stage it.
+func (w *world) decide(outcomes ...tally.Outcome) {
+	entries := 0
+	for i := range outcomes {
+		if outcomes[i].State == tally.Included {
+			outcomes[i].Entry = uint64(entries)
+			entries++
+		}
+	}
+	bundles := w.bundles(window.Format2, entries)
+	outline := bundle.OutlineOf(bundles)
+	edge, head := window.Format2.AppendBatch(w.edge, outline.Full, outline.Last)
+	list := tally.NewList(w.Policy, tally.Header{Format: window.Format2, Batch: w.open(), Edge: edge}, outcomes)
+	next := window.Format2.Next(w.Policy, w.Window, head, edge, mtc.Hash{}, list.Name)
+	w.write(kindHeader, list.Name, list.Marshal())
+	for _, page := range list.Pages {
+		w.write(kindPage, page.Name, page.Body)
+	}
+	var decision wire.Writer
+	decision.Bytes(next.Marshal())
+	decision.Bool(false)
+	if a := w.Policy.Amendment(); a != nil {
+		decision.U64(w.Policy.First() - policy.Delay)
+		decision.Bytes(a.Marshal())
+	}
+	w.write(kindDecided, mtc.Hash{}, decision)
+	w.Window, w.edge = next, edge
+	w.stage(bundles)
+}
+
+func (w *world) stage(bundles []bundle.Bundle) {
+	for _, o := range w.operators {
+		w.must(w.Stage(o.log, w.Window, bundles))
+	}
+}
+
+func (w *world) publish(signers ...int) {
+	signed, err := w.Sign(w.Window, set(signers...))
+	w.must(err)
+	for _, o := range w.operators {
+		w.must(o.log.PublishUnder(w.Policy, signed))
+	}
+}
+
+// closeSlices publishes a batch of format 3, late by so much, with entries for some requests.
+func (w *world) closeSlices(late time.Duration, entered ...held) {
+	bundles := w.bundles(window.Format3, len(entered))
+	outline, closing := bundle.OutlineOf(bundles), w.Policy.Close(w.open())
+	f := w.edge.Open().AppendBundles(outline.Full...).Append(outline.Last...)
+	last := window.NextSlice(w.Policy, w.Window, nil, f, window.Contents{Time: closing.UnixMilli() - 1})
+	w.Window = window.Close(w.Policy, w.Window, last, f, window.Contents{Time: closing.Add(late).UnixMilli()}, nil)
+	w.Before, w.edge = w.edge, f.Edge()
+	for i, h := range entered {
+		w.entered.Store(w.Window.Head().Start+uint64(i), h.ID)
+	}
+	w.stage(bundles)
+	w.publish(1, 2, 3)
+	settle()
+}
+
+func settle() { time.Sleep(5 * time.Second) }
+
+// leave gives some operators the earlier release's write-ahead log as it is now.
+func (w *world) leave(numbers ...int) {
+	for _, number := range numbers {
+		log, err := wal.Open(wal.Dir(datadir.Layout(w.operators[number-1].data).WAL), wal.Skip)
+		w.must(err)
+		w.must(log.Commit(w.written))
+		w.must(log.Close())
+	}
+}
+
+func (w *world) start(operators ...*operator) {
+	for _, o := range operators {
+		o.start()
+	}
+	settle()
+}
+
+func (o *operator) start() {
+	w := o.world
+	u, err := w.peers.Open(upgrade.Options{
+		Self: o.number, Data: o.data, Disk: o.disk, Keys: message.NewKeyring(o.number, w.Keys[o.number-1]), Log: o.log, Logger: slog.New(slog.DiscardHandler),
+		Mark: func() error { o.marked.Store(true); return nil },
+	})
+	w.must(err)
+	ctx, cancel := context.WithCancel(w.Context())
+	var running sync.WaitGroup
+	o.Upgrade, o.stop = u, func() { cancel(); running.Wait(); _ = u.Close() }
+	running.Go(func() {
+		if first, err := u.Start(ctx); err == nil {
+			o.first.Store(first)
+			u.Origins(sliced{world: w})
+			_ = u.Run(ctx, o, o)
+		} else if ctx.Err() == nil {
+			w.Error(err)
+		}
+	})
+	w.Cleanup(o.stop)
+}
+
+func (o *operator) Summary() slicer.Summary { return slicer.Summary{Batch: o.log.Count()} }
+
+func (o *operator) Issue(r *request.Request, _ policy.Set, news func(slicer.Answer)) func() {
+	o.issued.Store(r.Names[0], news)
+	return func() { o.issued.Delete(r.Names[0]) }
+}
+
+func (o *operator) Amend(_ context.Context, a *policy.Amendment) error {
+	o.amends.Store(a.Hash(), true)
+	return nil
+}
+
+func (o *operator) Submit(job validate.Job) {
+	if o.checked.Store(job.ID, true); strings.HasPrefix(job.Request.Names[0], "bad") {
+		job.Done(request.Refusal(request.Unauthorized, 0, "fresh"))
+	} else {
+		job.Done(request.Verdict{Checked: time.Now().Unix()})
+	}
+}
+
+func has(m *sync.Map, key any) bool {
+	_, ok := m.Load(key)
+	return ok
+}
+
+func (o *operator) packs(h held) bool { return has(&o.issued, h.request.Names[0]) }
+
+func (o *operator) pass(h held) verdict.Fact {
+	return o.Desk(nil).Facts(o.log.Policy(), seal.Item{Request: h.request, ID: h.ID, Held: true}).Pass
+}
+
+// says returns a request's state, or else the error.
+func (o *operator) says(h held) string {
+	s, err := o.Status(h.ID)
+	if err != nil {
+		return err.Error()
+	}
+	return string(s.State)
+}
+
+var unknown = api.ErrUnknown.Error()
+
+// sliced is an index of format 3 that knows only each entry's request.
+type sliced struct {
+	slicedriver.Origins
+	world *world
+}
+
+func (sliced) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false, nil }
+func (sliced) Repeats(request.ID) (*revocation.List, error)  { return nil, nil }
+func (sliced) Gap() apply.Gap                                { return apply.Gap{} }
+
+func (s sliced) RequestOf(index uint64) (request.ID, bool, error) {
+	found, _ := s.world.entered.Load(index)
+	id, ok := found.(request.ID)
+	return id, ok, nil
+}
