@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -76,7 +75,6 @@ func (k kind) at(n uint64) mtc.Hash { return k.key(binary.BigEndian.AppendUint64
 type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
-	parsed           atomic.Pointer[parsed]
 	batchDone        chan struct{} // wakes Run
 	untabled         sync.Map      // has the batches whose tables may be still to make
 

@@ -1,9 +1,7 @@
 package origins
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -33,50 +31,45 @@ func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ erro
 }
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].
-// The caller must not change its request.
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
 	if o.Gap().Hides(index) {
 		return apply.Record{}, fmt.Errorf("%w: index %d", ErrGap, index)
 	}
-	_, records, err := o.Tile(index / bundle.Width)
-	if records == nil && err == nil {
-		records, err = o.runAt(index)
-	}
+	runs, err := o.runsAt(index)
 	if err != nil {
 		return apply.Record{}, err
 	}
-	if i := slices.IndexFunc(records, func(r apply.Record) bool { return r.Index == index }); i >= 0 {
-		return records[i], nil
+	for r := wire.NewReader(runs); r.Len() > 0; {
+		records, err := apply.FindRecords(o.policy, r.Bytes(), index)
+		if err != nil {
+			return apply.Record{}, damaged(err)
+		}
+		if len(records) > 0 {
+			return records[0], nil
+		}
 	}
 	return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
 }
 
-// runAt returns the last run of an unfinished tile that begins at an index or before.
-func (o *Origins) runAt(index uint64) ([]apply.Record, error) {
+// runsAt returns those of an index's tile, or if that is unfinished, the last run that begins at the index or before.
+func (o *Origins) runsAt(index uint64) ([]byte, error) {
+	if tile, err := read(o.requests, kindTile.at(index/bundle.Width)); tile != nil || err != nil {
+		return tile[min(len(tile), mtc.HashSize):], err
+	}
 	for first := index; ; first-- {
 		run, err := read(o.recent, kindRun.at(first))
 		switch {
 		case err != nil:
 			return nil, err
 		case first%bundle.Width == 0:
-			return o.parseRuns(run[min(len(run), mtc.HashSize):])
+			return run[min(len(run), mtc.HashSize):], nil
 		case run != nil:
-			return o.parseRuns(run)
+			return run, nil
 		}
 	}
 }
 
-// parsed is some runs, and their records.
-type parsed struct {
-	runs    []byte
-	records []apply.Record
-}
-
-// parseRuns remembers its last answer, since a revocation's entries are looked up in order.
 func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
-	if last := o.parsed.Load(); last != nil && bytes.Equal(last.runs, runs) {
-		return last.records, nil
-	}
 	for r := wire.NewReader(runs); r.Len() > 0; {
 		records, err := apply.ParseRecords(o.policy, r.Bytes())
 		if err != nil {
@@ -84,7 +77,6 @@ func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
 		}
 		all = append(all, records...)
 	}
-	o.parsed.Store(&parsed{runs, all})
 	return all, nil
 }
 

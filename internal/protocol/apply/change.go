@@ -119,20 +119,46 @@ func ParseRecords(p *policy.Policy, body []byte) ([]Record, error) {
 	return records, nil
 }
 
+// FindRecords is [ParseRecords] for only the record with an index, if there is one. It costs little to pass the others.
+func FindRecords(p *policy.Policy, body []byte, index uint64) (found []Record, _ error) {
+	r := wire.NewReader(body)
+	for i := range r.Count(r.Len()) {
+		before := *r
+		r.Bytes()
+		r.Raw(1 + 8 + 8) // the door, the stamp and the validators
+		if r.U64() != index {
+			r.Bytes()
+			continue
+		}
+		*r = before
+		found = append(found, readRecord(p, r, i))
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("records: %w", err)
+	}
+	return found, nil
+}
+
 func readRecords(p *policy.Policy, r *wire.Reader) (records []Record) {
 	for i := range r.Count(r.Len()) {
-		q, err := request.Parse(r.Bytes())
-		if err != nil {
-			r.Fail("request %d: %w", i, err)
+		if records = append(records, readRecord(p, r, i)); records[i].Request == nil {
 			break
 		}
-		record := Record{Request: q, ID: q.ID(p), Door: r.U8(), Stamp: r.Batch(), Validators: policy.Set(r.U64()), Index: r.U64()}
-		if q.Revocation == nil {
-			record.Related = seal.ReadEarlier(r)
-		} else if record.Revoked = seal.ReadList(r, MaxChangeSize); record.Revoked == nil {
-			r.Fail("revocation %d revokes nothing", i)
-		}
-		records = append(records, record)
 	}
 	return records
+}
+
+func readRecord(p *policy.Policy, r *wire.Reader, i int) Record {
+	q, err := request.Parse(r.Bytes())
+	if err != nil {
+		r.Fail("request %d: %w", i, err)
+		return Record{}
+	}
+	record := Record{Request: q, ID: q.ID(p), Door: r.U8(), Stamp: r.Batch(), Validators: policy.Set(r.U64()), Index: r.U64()}
+	if q.Revocation == nil {
+		record.Related = seal.ReadEarlier(r)
+	} else if record.Revoked = seal.ReadList(r, MaxChangeSize); record.Revoked == nil {
+		r.Fail("revocation %d revokes nothing", i)
+	}
+	return record
 }
