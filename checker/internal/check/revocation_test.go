@@ -21,6 +21,7 @@ func TestRevocations(t *testing.T) {
 		{"P1/listed-key", "a listed key is entered", func(d *doctor) { d.enterAgain(by(d, "compromised")["site"], 11) }},
 		{"record/inconsistent", "nothing to revoke", func(d *doctor) {
 			d.drop("entries")
+			d.drop("ack")
 			d.drop("status")
 			d.drop("obtained")
 		}},
