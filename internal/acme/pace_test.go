@@ -49,8 +49,47 @@ func TestDoubtedPassesCountWhenNobodyElseCanAnswer(t *testing.T) {
 		w.stop(6)
 		w.stop(7)
 		w.doubted.Store(uint64(operators(5, 6, 7)))
-		if time.Sleep(3 * time.Second); w.slowest(time.Second) > 2*time.Second {
+		if time.Sleep(time.Minute); w.slowest(time.Second) > 2*time.Second {
 			t.Error("orders waited for operators that are down")
+		}
+	})
+}
+
+func TestAnOperatorThatRestartsIsAwaitedInPlaceOfTheDoubted(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.doubted.Store(uint64(operators(6, 7)))
+		w.stop(5)
+		if time.Sleep(3 * time.Second); w.slowest(time.Second) < 10*time.Second {
+			t.Error("orders went ahead on four sound passes")
+		}
+	})
+}
+
+func TestAnOperatorThatNeverAnswersIsNotAwaited(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.doubted.Store(uint64(operators(5, 6)))
+		w.sitesShow(operators(7), request.Verdict{}, 30*time.Minute)
+		w.slowest(time.Second)
+		if got := w.slowest(time.Second); got > passes.Grace {
+			t.Errorf("orders waited %v for one that has let a whole deadline pass", got)
+		}
+		w.sitesShow(operators(7), request.Verdict{}, 10*time.Second)
+		w.slowest(12 * time.Second)
+		if got := w.slowest(time.Second); got < 10*time.Second {
+			t.Errorf("orders waited only %v, once it answered again", got)
+		}
+	})
+}
+
+func TestTheWaitForASpareLeavesAnOrderTimeToEnd(t *testing.T) {
+	under(t, policy.Policy{Period: 10 * time.Second}, Config{}, func(w *world) {
+		w.doubted.Store(uint64(operators(5, 6)))
+		w.sitesShow(operators(7), request.Verdict{}, 40*time.Second)
+		for w.operators[1].server.published() < w.policy.OpenBatch(time.Now()) {
+			w.publish()
+		}
+		if time.Sleep(time.Second); w.slowest(time.Second) > 10*time.Second {
+			t.Error("orders waited for half of their life")
 		}
 	})
 }

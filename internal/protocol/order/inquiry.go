@@ -90,6 +90,7 @@ type inquiry struct {
 	followAt time.Duration
 
 	began, nextAsk time.Duration
+	lastCall       time.Duration // after which any quorum will do, or the order would expire
 	passedHere     time.Duration // when, if it has
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
@@ -113,7 +114,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	in := &inquiry{
 		id: AuthzID{o.ID, name}, method: o.Authzs[name].Method, siblings: s, passes: make(Passes, passesSize(m.Policy)),
-		began: m.now,
+		began: m.now, lastCall: m.now + m.spareTime(o),
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
 	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
@@ -122,6 +123,17 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	m.chooseScouts(in, o)
 	return in
+}
+
+// spareTime returns one name's share of what an order can spend on waiting for more than a quorum.
+func (m *Machine) spareTime(o *Order) time.Duration {
+	names := 1
+	for _, authz := range o.Authzs {
+		if authz.State == Pending {
+			names++
+		}
+	}
+	return o.Expiry(m.Policy).Sub(m.clock) / 3 / time.Duration(names)
 }
 
 func (d *door) find(id AuthzID) *inquiry {
@@ -185,6 +197,10 @@ func (m *Machine) discount(stall time.Duration) {
 
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
+	if a.Tried {
+		m.pace.operators[from].answeredAt = m.now
+		m.pace.mute &^= policy.Set(0).With(from)
+	}
 	in := m.door.find(a.Authz)
 	if in == nil || !m.unanswered(in).Has(from) {
 		return
@@ -291,9 +307,11 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		counted = m.serving &^ in.lost
 	}
 	var (
-		awaited = counted & m.unanswered(in) &^ m.pace.silent
-		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for.
-		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited&^in.graceless) == passes.Valid || awaited == 0 && (in.Passed&counted).Len() >= quorum
+		hopedFor = counted & m.unanswered(in) &^ (m.pace.gone | m.pace.mute)
+		awaited  = hopedFor &^ m.pace.silent
+		noMore   = hopedFor == 0 || m.now >= max(in.lastCall, in.overdue+passes.Grace-lateBy)
+		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for, or no time.
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited&^in.graceless) == passes.Valid || noMore && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)

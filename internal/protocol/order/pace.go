@@ -18,10 +18,15 @@ type pace struct {
 	operators [policy.MaxOperator + 1]conduct
 	// These are worked out at each review. None of them is a scout, and the silent are not waited for.
 	late, silent, doubted policy.Set
+	// gone have been silent for a site's time-out. Until then they may only be restarting, and are awaited in place of the doubted.
+	gone policy.Set
+	// mute are up, but have given no result for as long as a challenge may take. They are not waited for either.
+	mute policy.Set
 }
 
 type conduct struct {
-	late habit // of answering after the others
+	late             habit // of answering after the others
+	answeredAt, upAt time.Duration
 
 	wasAway      bool // and has not been asked again since
 	nextAskAgain time.Duration
@@ -72,16 +77,29 @@ func (m *Machine) learnFrom(in *inquiry) (done bool) {
 			m.pace.operators[operator].late.note(unheard.Has(operator), m.now)
 		}
 	}
-	return in.scored && (unheard&^m.pace.silent == 0 || m.now-in.began >= m.patience())
+	if m.now-in.began < m.patience() {
+		return in.scored && unheard&^m.pace.silent == 0
+	}
+	for operator := range (unheard &^ m.pace.silent).All() {
+		if m.pace.operators[operator].answeredAt < in.began {
+			m.pace.mute = m.pace.mute.With(operator)
+		}
+	}
+	return in.scored
 }
 
 func (m *Machine) reviewPace() {
 	p := &m.pace
-	p.late, p.silent, p.doubted = 0, m.members&^m.up(), m.members&m.Doubted()
+	p.late, p.gone, p.silent, p.doubted = 0, 0, m.members&^m.up(), m.members&m.Doubted()
 	for operator := range m.members.All() {
 		c := &p.operators[operator]
 		if c.late.since != 0 && m.now-c.late.since >= lateFor {
 			p.late = p.late.With(operator)
+		}
+		if !p.silent.Has(operator) {
+			c.upAt = m.now
+		} else if m.now-c.upAt >= m.Timeout {
+			p.gone = p.gone.With(operator)
 		}
 		if p.silent.Has(operator) {
 			c.wasAway = true
