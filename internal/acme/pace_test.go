@@ -88,8 +88,8 @@ func TestTheWaitForASpareLeavesAnOrderTimeToEnd(t *testing.T) {
 		for w.operators[1].server.published() < w.policy.OpenBatch(time.Now()) {
 			w.publish()
 		}
-		if time.Sleep(time.Second); w.slowest(time.Second) > 10*time.Second {
-			t.Error("orders waited for half of their life")
+		if time.Sleep(time.Second); w.slowest(time.Second) > 18*time.Second {
+			t.Error("orders waited until they expired")
 		}
 	})
 }

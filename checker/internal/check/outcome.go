@@ -193,8 +193,8 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 			c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
 		}
 	}
-	// A yes counts only in its own batch, and those who know of a complete entry say no.
-	needless := !s.completed.IsZero() && entries[len(entries)-1].batch > c.policy.OpenBatch(s.completed.Add(skew))
+	// A yes counts only in its own batch, and those who know of a complete entry say no. A liar may hide its signature from them.
+	needless := (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && entries[len(entries)-1].batch > c.policy.OpenBatch(s.completed.Add(skew))
 	if needless || len(entries) > entriesForADoor*c.policy.Highest() {
 		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}

@@ -18,6 +18,8 @@ const (
 	askAfter = 2 * time.Second
 	// maxAskGap is the longest between two questions.
 	maxAskGap = 8 * time.Second
+	// leastShare is what any name may wait for a spare, so that one which is only busy is not left out.
+	leastShare = 10 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
 )
@@ -133,7 +135,8 @@ func (m *Machine) spareTime(o *Order) time.Duration {
 			names++
 		}
 	}
-	return o.Expiry(m.Policy).Sub(m.clock) / 3 / time.Duration(names)
+	left := o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4
+	return min(max(left/time.Duration(names), leastShare), left)
 }
 
 func (d *door) find(id AuthzID) *inquiry {
@@ -311,7 +314,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		awaited  = hopedFor &^ m.pace.silent
 		noMore   = hopedFor == 0 || m.now >= max(in.lastCall, in.overdue+passes.Grace-lateBy)
 		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for, or no time.
-		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), awaited&^in.graceless) == passes.Valid || noMore && (in.Passed&counted).Len() >= quorum
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), hopedFor&^in.graceless) == passes.Valid || noMore && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
