@@ -40,7 +40,11 @@ func (s *sealer) noteReneging(k *pack) {
 func (s *sealer) suspects() (set policy.Set) {
 	var owing policy.Set
 	for operator := range s.inForce().Members().All() {
-		if since := s.owed[operator]; !since.IsZero() && s.now.Sub(since) >= patientWait {
+		wait := patientWait
+		if !s.proven.Has(operator) { // It may have been doubted before this core opened.
+			wait = s.tick
+		}
+		if since := s.owed[operator]; !since.IsZero() && s.now.Sub(since) >= wait {
 			owing = owing.With(operator)
 		}
 	}

@@ -86,6 +86,18 @@ func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
 	}
 }
 
+// A door that has just started has forgotten whom it doubted.
+func TestOneThatHasNeverEndorsedIsDoubtedAfterATick(t *testing.T) {
+	c := newCast(t, hourly, 7)
+	c.op(7).refuses = notYet("not yet")
+	c.op(1).issue()
+	c.op(6).refuses = notYet("not yet")
+	c.op(1).submit(c.order())
+	if c.wait(2 * time.Second); c.op(1).summary().Doubted != set(7) {
+		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
+	}
+}
+
 func TestASummaryWithNoPeersHasNoRoom(t *testing.T) {
 	s := Summary{Policy: newIdleCast(t, instant, 7).founding}
 	if names, _ := s.Credit(); names != 0 || s.DiskLeft(1) != 0 {
