@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -57,19 +58,23 @@ func (yesMan) SubmitChallenge(c validate.Challenge) {
 func newPlot(t *testing.T) *plot {
 	p := &plot{lab: labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"3s\"\nlifetime = 8"})}
 	for _, n := range p.lab.Operators[:2] {
-		check(t, n.Stop())
-		liar := must(operator.Open(must(config.Load(n.Config)), slog.New(slog.DiscardHandler), operator.Parts{
+		p.liars = append(p.liars, takeOver(t, n, operator.Parts{
 			Now:        func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 			Validator:  func(operator.Validator) operator.Validator { return yesMan{} },
 			Challenges: func(v runner.Validator) runner.Validator { return yesMan{v} },
 		}))
-		done := make(chan error)
-		go func() { done <- liar.Run(t.Context()) }()
-		t.Cleanup(func() { check(t, <-done) })
-		pace.Poll(t.Context(), 50*time.Millisecond, func() bool { return !liar.Health().Recovering })
-		p.liars = append(p.liars, liar)
 	}
 	return p
+}
+
+// takeOver runs an operator inside the test, with other parts.
+func takeOver(t *testing.T, n *cluster.Node, parts operator.Parts) *operator.Operator {
+	check(t, n.Stop())
+	liar, done := must(operator.Open(must(config.Load(n.Config)), slog.New(slog.DiscardHandler), parts)), make(chan error)
+	go func() { done <- liar.Run(t.Context()) }()
+	t.Cleanup(func() { check(t, <-done) })
+	pace.Poll(t.Context(), 50*time.Millisecond, func() bool { return !liar.Health().Recovering })
+	return liar
 }
 
 // mendClocks ends the skew. The jump makes the liars' peers look silent, and
@@ -217,15 +222,15 @@ func TestLyingFrontDoor(t *testing.T) {
 	t.Run("revive-record", func(t *testing.T) { reviveRecord(p.newVictim(t, "revive-record.test")) })
 }
 
-// Each drill also pushes an untouched request, which shows that pushing works.
+// Each drill also pushes an untouched request, which shows that pushing works. No two
+// forgeries are of one order, since that ends with its stamp.
 
 func swapKey(v *victim) {
-	genuine, key := v.validated(), newKey()
-	v.push(genuine)
+	v.push(v.validated())
 	impostor := &acmeclient.Account{Client: v.account.Client, Key: newKey(), URL: v.account.URL}
 	v.rejected(
-		altered(genuine, func(r *request.Request) { r.Key = spki(key) }),
-		v.signed(impostor, order.TermsOf(genuine), key),
+		altered(v.validated(), func(r *request.Request) { r.Key = spki(newKey()) }),
+		v.signed(impostor, order.TermsOf(v.validated()), newKey()),
 	)
 	v.logHas(1)
 }
@@ -235,6 +240,7 @@ func addName(v *victim) {
 	v.push(genuine)
 	wider := altered(genuine, func(r *request.Request) { r.Names = []string{v.name, "bank.test"} })
 	v.rejected(wider)
+	wider = altered(genuine, func(r *request.Request) { r.Names = []string{v.name, "shop.test"} })
 	v.rejected(v.signed(v.account, order.TermsOf(wider), v.key)) // even with the owner's help
 	v.logHas(1)
 }

@@ -5,6 +5,7 @@ package drill
 import (
 	"crypto/tls"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -190,8 +191,15 @@ func TestRecipes(t *testing.T) {
 				s.run(lab.Lantern, append(renew, "--force", "--new-key")...)
 				s.visit(s.pair)
 				newest := s.path("sites", s.name, "cert.pem")
-				pace.Until(t.Context(), s.verify(newest, s.name).NotBefore.Add(7*time.Second))
-				s.run(lab.Lantern, renew...)
+				renewed := s.verify(newest, s.name)
+				s.awaitWindow(lab.Policy.OpenBatch(time.Now()))
+				s.eventually(func() error {
+					s.run(lab.Lantern, renew...)
+					if s.visit(s.pair); s.verify(s.pair, s.name).Index != renewed.Index {
+						return errors.New("the first certificate is still served")
+					}
+					return nil
+				})
 				s.visit(newest)
 			})
 		})
