@@ -53,7 +53,7 @@ func spoilCertificates(door http.Handler) http.Handler {
 // One of only five passers says yes, and signs nothing.
 func TestAnOrderWithAShortEntryStaysProcessing(t *testing.T) {
 	t.Parallel()
-	lab := startLab(t, labtest.Options{Scenario: "liar = [{ operator = 5, lies = ['never-sign'] }]\n" + consortium(time.Hour)})
+	lab := startLab(t, labtest.Options{Scenario: "liar = [{ operator = 5, lies = ['never-sign'] }]\n" + consortium(time.Hour) + "timeout = '5s'"})
 	ctx, name := t.Context(), "unsigned.test"
 	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
 	o := must(a.NewOrder(ctx, name))

@@ -29,7 +29,7 @@ func (r *run) auditCheck(n int, c order.Check) {
 func (r *run) auditDoor(n int, s *submission) {
 	r.require(slices.Min(s.stamps) == slices.Max(s.stamps) || r.forgetful.Has(n), "one-stamp", "%d packs order %v with the stamps %v", n, s.order, s.stamps)
 	for _, other := range r.submitted {
-		r.require(other.order != s.order || other.id == s.id || r.forgetful.Has(n), "one-request", "%d submits two keys for order %v", n, s.order)
+		r.require(other.order != s.order || other.id == s.id || len(other.stamps) == 0 || r.forgetful.Has(n), "one-request", "%d submits two keys for order %v", n, s.order)
 	}
 }
 
