@@ -40,6 +40,8 @@ func marshal(r apply.Record) []byte { return apply.MarshalRecords([]apply.Record
 
 func lacks(g apply.Gap, e *entry) bool { return g.From <= e.batch && e.batch < g.To && e.index < g.End }
 
+func (origins) MayRepeat(uint64) bool { return true }
+
 func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
 	if o.gap.Hides(index) {
 		o.run.count("look-ups of an entry that is not yet copied")

@@ -78,6 +78,10 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 // hear gets the witness's view and tip, with as much patience as an exam has.
 func (w *witness) hear(ctx context.Context, o *Options) error {
 	e := &exam{Options: o, client: w.client, result: Result{Verdict: OK}}
+	if time.Now().Before(o.Policy.Close(0)) { // No view is on its way.
+		e.Options = new(*o)
+		e.Grace = 0
+	}
 	var slow error
 	err := e.ask(ctx, func(ctx context.Context) (err error) {
 		if slow != nil {

@@ -80,7 +80,7 @@ func (o *Origins) prune(horizon, open uint64) error {
 	}
 	o.mu.Lock()
 	o.horizon, o.revoked = horizon, o.revoked.from(horizon)
-	maps.DeleteFunc(o.repeated, func(_ mtc.Hash, batch uint64) bool { return batch < o.oldest(open) })
+	maps.DeleteFunc(o.repeated, func(_ uint64, r *repeat) bool { return r.batch < o.oldest(open) })
 	o.mu.Unlock()
 	if err := o.recent.Prune(horizon); err != nil {
 		return err

@@ -3,10 +3,8 @@ package origins
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -58,28 +56,7 @@ func (f Found) marshal() []byte {
 // Repeats returns the entries of a request that has several, for as long as one is valid, or else nil.
 // It has them all if [Origins.RequestOf] finds any of them.
 func (o *Origins) Repeats(id request.ID) (*revocation.List, error) {
-	return o.repeatsAt(kindRepeats.key(id[:]))
-}
-
-// Repeated returns the indexes of each request that has several entries, of which one may be valid.
-func (o *Origins) Repeated() (groups [][]uint64, _ error) {
-	o.mu.RLock()
-	keys := slices.Collect(maps.Keys(o.repeated))
-	o.mu.RUnlock()
-	for _, key := range keys {
-		list, err := o.repeatsAt(key)
-		if err != nil {
-			return nil, err
-		} else if list != nil {
-			groups = append(groups, slices.Collect(list.Indexes()))
-		}
-	}
-	slices.SortFunc(groups, slices.Compare)
-	return groups, nil
-}
-
-func (o *Origins) repeatsAt(key mtc.Hash) (*revocation.List, error) {
-	data, err := read(o.requests, key)
+	data, err := read(o.requests, kindRepeats.key(id[:]))
 	if data == nil {
 		return nil, err
 	}
@@ -88,6 +65,25 @@ func (o *Origins) repeatsAt(key mtc.Hash) (*revocation.List, error) {
 		return nil, damaged(err)
 	}
 	return list, nil
+}
+
+// MayRepeat reports whether an entry's request may have another. It reads no disk.
+func (o *Origins) MayRepeat(index uint64) bool {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.repeated[index] != nil || o.gap.Hides(index)
+}
+
+// Repeated returns the indexes of each request that has several entries.
+func (o *Origins) Repeated() (groups [][]uint64) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for index, r := range o.repeated {
+		if index == r.indexes[0] {
+			groups = append(groups, slices.Clone(r.indexes))
+		}
+	}
+	return groups
 }
 
 // Find returns all that the slices since the horizon did for a request.

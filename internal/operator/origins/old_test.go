@@ -128,6 +128,17 @@ func BenchmarkOld(b *testing.B) {
 			logtest.Must(b, o.MakeTables(b.Context()))
 		}
 	})
+	b.Run("request of", func(b *testing.B) {
+		for i := range uint64(b.N) {
+			_, err := o.RequestOf(256 + i*101%250_000)
+			logtest.Must(b, err)
+		}
+	})
+	b.Run("may repeat", func(b *testing.B) {
+		for i := range uint64(b.N) {
+			o.MayRepeat(256 + i*101%250_000)
+		}
+	})
 	b.Run("miss", func(b *testing.B) {
 		for i := range b.N {
 			_, err := o.FindOld(s.Policy(), request.ID{9: byte(i)})

@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -84,7 +85,13 @@ type Origins struct {
 	mu sync.RWMutex
 	marks
 	revoked  Revoked
-	repeated map[mtc.Hash]uint64 // the batch of each value of kindRepeats
+	repeated map[uint64]*repeat // by each of its indexes
+}
+
+// A repeat is the entries of a request that has several, and the batch of the last.
+type repeat struct {
+	batch   uint64
+	indexes []uint64
 }
 
 // marks are how far the tables have come. Each commit ends with them.
@@ -136,14 +143,17 @@ func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 var errTorn = damaged(errors.New("the entries' requests are older than the recent slices"))
 
 func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
-	o := &Origins{policy: p, repeated: map[mtc.Hash]uint64{}, batchDone: make(chan struct{}, 1)}
+	o := &Origins{policy: p, repeated: map[uint64]*repeat{}, batchDone: make(chan struct{}, 1)}
 	first, err := wal.Open(recent, o.replay)
 	if err != nil {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)
 	}
-	second, err := wal.Open(requests, func(e wal.Entry, _ func() ([]byte, error)) error {
+	second, err := wal.Open(requests, func(e wal.Entry, load func() ([]byte, error)) (err error) {
+		if kind(e.Tag) == kindRepeats {
+			e.Data, err = load()
+		}
 		o.note(e)
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
@@ -180,7 +190,11 @@ func (o *Origins) note(e wal.Entry) {
 		o.untabled.Store(e.Batch, nil)
 	}
 	if kind(e.Tag) == kindRepeats {
-		o.repeated[e.Key] = max(o.repeated[e.Key], e.Batch)
+		list, _ := revocation.Parse(e.Data) // It is what Marshal gave.
+		group := &repeat{e.Batch, slices.Collect(list.Indexes())}
+		for _, index := range group.indexes {
+			o.repeated[index] = group
+		}
 	}
 }
 

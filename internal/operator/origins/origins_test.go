@@ -141,6 +141,11 @@ func (s *story) checkRepeats(o *origins.Origins, id request.ID, upTo uint64) {
 	s.Helper()
 	got, err := o.Repeats(id)
 	all := s.entries[id]
+	for _, index := range all {
+		if o.MayRepeat(index) != (got.HasIndex(index) || o.Gap().Hides(index)) {
+			s.Fatalf("entry %d of %v is said to repeat: %t", index, all, o.MayRepeat(index))
+		}
+	}
 	due := slices.DeleteFunc(slices.Clone(all), func(index uint64) bool { return index > upTo })
 	if err != nil || got == nil && len(due) > 1 || got != nil && (got.Count() < uint64(len(due)) || got.Hash() != sealtest.Entries(all[:got.Count()]...).Hash()) {
 		s.Fatalf("a request with the entries %v has %v: %v", due, slices.Collect(got.Ranges()), err)

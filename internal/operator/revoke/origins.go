@@ -172,17 +172,16 @@ func (t *tracer) repeated() (groups [][]uint64, unread []uint64, err error) {
 			return nil, nil, err
 		}
 	}
-	return withSliced(t.window, t.slices, groups, unread)
+	return append(groups, t.slices.Repeated()...), withGap(t.window, t.slices, unread), nil
 }
 
-// withSliced adds format 3 to what the archive said.
-func withSliced(w *window.Window, o *origins.Origins, groups [][]uint64, unread []uint64) ([][]uint64, []uint64, error) {
-	unread = slices.DeleteFunc(slices.Clone(unread), func(n uint64) bool { return n >= firstSliced(w) })
+// withGap takes the batches that the archive could not read, and has those of format 3 judged by the origins.
+func withGap(w *window.Window, o *origins.Origins, unread []uint64) []uint64 {
+	unread = slices.DeleteFunc(unread, func(n uint64) bool { return n >= firstSliced(w) })
 	for gap := o.Gap(); !gap.IsEmpty(); gap.From++ {
 		unread = append(unread, gap.From)
 	}
-	more, err := o.Repeated()
-	return slices.Concat(groups, more), unread, err
+	return unread
 }
 
 // Repeated returns the indexes of each request that has several entries, and the batches for which
@@ -193,5 +192,5 @@ func Repeated(log *logstore.Store, w *window.Window, archived string, o *origins
 			return nil, nil, err
 		}
 	}
-	return withSliced(w, o, groups, unread)
+	return append(groups, o.Repeated()...), withGap(w, o, unread), nil
 }

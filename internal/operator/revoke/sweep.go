@@ -14,7 +14,8 @@ import (
 )
 
 // The core revokes a request's other entries with those that a list names, except for a list
-// of more than request.MaxListSize entries, and for entries of format 2. The operators' decision
+// of more than request.MaxListSize entries, and for those of format 2 whose records are lost.
+// The operators' decision
 // has the others that exist at its draft, but can be hours old when it is carried out. So once one
 // entry of a request is revoked, anyone may have the rest revoked. Each operator looks for them
 // at its start and after every window or revocation, so the duty follows from the log alone.

@@ -114,6 +114,9 @@ func (with Tools) unnamed(list *revocation.List) (others []slicer.Entry, _ error
 	seen := map[request.ID]bool{}
 	for r := range list.Ranges() {
 		for index := r.Start; index < r.End; index++ {
+			if !with.Origins.MayRepeat(index) {
+				continue
+			}
 			id, ok, err := with.Origins.RequestOf(index)
 			if err != nil {
 				return nil, err

@@ -28,6 +28,8 @@ func (*index) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false
 func (*index) Listed(mtc.Hash) (bool, error)                 { return false, nil }
 func (x *index) Whole() uint64                               { return x.whole }
 
+func (*index) MayRepeat(uint64) bool { return true }
+
 func (x *index) RequestOf(uint64) (request.ID, bool, error) {
 	x.lookups++
 	return request.ID{}, false, x.hidden

@@ -137,9 +137,9 @@ func TestEarlierEntriesAreARequestsEntries(t *testing.T) {
 		var indexes []uint64
 		for i := range 2 {
 			h.FirstChance = i == 0
-			w.decide(w.pass(w.hold(fmt.Sprint("other", i), 1), 1, 2, 3).as(tally.Included), h.as(tally.Included))
+			w.decide(h.as(tally.Included), w.pass(w.hold(fmt.Sprint("other", i), 1), 1, 2, 3).as(tally.Included)) // A list has its first chances last.
 			w.publish(1, 2, 3)
-			indexes = append(indexes, w.Window.Size-1)
+			indexes = append(indexes, w.Window.Size-2)
 		}
 		w.leave(1, 2, 3)
 		w.start(w.operators...)
@@ -150,7 +150,7 @@ func TestEarlierEntriesAreARequestsEntries(t *testing.T) {
 		repeats, err := index.Repeats(h.ID)
 		w.must(err)
 		for i, want := range indexes {
-			if id, _, err := index.RequestOf(want); id != h.ID || len(entries) != 2 || entries[i].Index != want || !repeats.HasIndex(want) {
+			if id, _, err := index.RequestOf(want); id != h.ID || len(entries) != 2 || entries[i].Index != want || !repeats.HasIndex(want) || !index.MayRepeat(want) {
 				t.Errorf("entry %d: %v, %v; the request has %v", want, id, err, entries)
 			}
 		}

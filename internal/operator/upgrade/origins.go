@@ -2,6 +2,8 @@ package upgrade
 
 import (
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
@@ -13,7 +15,7 @@ import (
 
 // Origins adds the entries of formats 1 and 2 to the core's index. Run reads the last index that was given.
 func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins {
-	both := &origins{sliced, u}
+	both := &origins{sliced, u, sync.OnceValue(u.mayRepeat)}
 	u.index.Store(both)
 	return both
 }
@@ -21,7 +23,8 @@ func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins {
 // origins takes any failure of the archive for a gap: that mends itself, and must not stop the core.
 type origins struct {
 	slicedriver.Origins
-	upgrade *Upgrade
+	upgrade   *Upgrade
+	mayRepeat func() *revocation.List
 }
 
 func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
@@ -50,6 +53,30 @@ func (o *origins) findEarlier(id request.ID) (entries []slicer.Entry, granted bo
 		granted = granted || r.State == tally.Revoked
 	}
 	return entries, granted, nil
+}
+
+func (o *origins) MayRepeat(index uint64) bool {
+	b := o.upgrade.begun.Load()
+	return o.Origins.MayRepeat(index) || b != nil && b.window != nil && index < b.window.Size && o.mayRepeat().HasIndex(index)
+}
+
+// mayRepeat returns the entries from before the upgrade, less those that the archive shows to be their request's only one.
+func (u *Upgrade) mayRepeat() *revocation.List {
+	w, reader := u.begun.Load().window, u.archive.NewReader()
+	defer reader.Close()
+	groups, unread, err := reader.Reentered(w, w.First())
+	if err != nil {
+		return revocation.New([]revocation.Range{{End: w.Size}}, nil)
+	}
+	var ranges []revocation.Range
+	for _, n := range unread { // Any earlier entry may have a second one there.
+		head, _ := w.Batch(n)
+		ranges = append(ranges, revocation.Range{End: head.End})
+	}
+	for _, index := range slices.Concat(groups...) {
+		ranges = append(ranges, revocation.One(index))
+	}
+	return revocation.New(ranges, nil)
 }
 
 func (o *origins) RequestOf(index uint64) (request.ID, bool, error) {

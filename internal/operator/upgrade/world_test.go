@@ -322,6 +322,8 @@ func (sliced) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false
 func (sliced) Repeats(request.ID) (*revocation.List, error)  { return nil, nil }
 func (sliced) Gap() apply.Gap                                { return apply.Gap{} }
 
+func (sliced) MayRepeat(uint64) bool { return false }
+
 func (s sliced) RequestOf(index uint64) (request.ID, bool, error) {
 	found, _ := s.world.entered.Load(index)
 	id, ok := found.(request.ID)
