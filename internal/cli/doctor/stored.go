@@ -37,7 +37,7 @@ func (e *exam) stored(context.Context) {
 		return // It is reported with the machine.
 	}
 	const runbook = `; see "Damaged files" in docs/runbooks.md`
-	const refetch = "stop the operator, delete the folders recent and requests, and start it: it fetches them again" + runbook
+	const refetch = "the operator moves it aside and fetches it again" + runbook
 	in := datadir.Layout(e.config.Data)
 	folders := []folder{
 		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/runbooks.md`},

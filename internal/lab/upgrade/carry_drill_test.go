@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -34,12 +36,14 @@ func (b builds) carryOver(t *testing.T, operators int) {
 	_, err := closed.Post(t.Context(), closed.URL, map[string]string{"status": "deactivated"}, nil)
 	check(t, err)
 	settled, orders, unfinalized := o.submit(door), []order{o.finalize(o.validate(account))}, o.validate(account)
+	unwanted := o.finalize(o.validate(account))
 	c.tryAndGoBack(door)
 	c.run(b.release, "", request("old.own.test")...)
 	oldCertificate := filepath.Join(sites, "old.own.test", "cert.pem")
 	c.run(b.release, "", "verify", "--policy", c.PolicyPath, "--state", view, oldCertificate)
 
 	outstanding := []order{o.validate(account), o.validate(atLateDoor)}
+	revoked := o.collect(unwanted)[unwanted.name]
 	c.stop(absent...)
 	var receipts []receipt
 	var interrupted string
@@ -47,6 +51,10 @@ func (b builds) carryOver(t *testing.T, operators int) {
 		if receipts == nil {
 			o.finalize(outstanding[0])
 			o.finalize(outstanding[1])
+		}
+		if receipts == nil && b.commit != first { // which has no revocation
+			_, err := account.Post(t.Context(), account.Directory.RevokeCert, map[string]string{"certificate": base64.RawURLEncoding.EncodeToString(revoked)}, nil)
+			check(t, err)
 		}
 		receipts, interrupted = slices.Concat(receipts, o.submit(door), o.submit(late[0])), o.name("interrupted")
 		c.interrupt(filepath.Join(sites, interrupted), request(interrupted))
@@ -73,6 +81,9 @@ func (b builds) carryOver(t *testing.T, operators int) {
 
 	c.awaitRun("verify", "--policy", c.PolicyPath, "--state", view, "--source", c.Mirrors[0].URL, filepath.Join(sites, interrupted, "cert.pem"))
 	c.run(b.current, "revoked", "verify", "--policy", c.PolicyPath, "--state", view, oldCertificate)
+	if b.commit != first {
+		c.run(b.current, "revoked", "verify", "--policy", c.PolicyPath, o.save(revoked))
+	}
 	c.awaitRun(slices.Concat([]string{"audit", "--policy", c.PolicyPath}, c.URLs(), c.MirrorURLs())...)
 	c.stop(door)
 	c.run(b.release, "has version 3", "operator", "--config", door.Config)
@@ -141,4 +152,20 @@ func (b builds) outlastAPause(t *testing.T) {
 	c.start(c.Operators...)
 	o.verify(o.wantOutcomes(c.Operators, receipts))
 	o.verify(o.collect(orders...))
+}
+
+// mendAShortEntry upgrades while some entries wait for the signature of a validator that is gone.
+func (b builds) mendAShortEntry(t *testing.T) {
+	c := b.found(t, `consortium = { operators = 4, period = "8s", lifetime = 48 }`)
+	o, staying := c.newOwner(), c.Operators[1:]
+	hasten, err := c.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{4}, Delay: tomlfile.Duration{Duration: time.Hour}})
+	check(t, err)
+	var receipts []receipt
+	c.cutBetweenCloses(c.Operators[:1], func() { receipts = o.submit(c.Operator(2))[:1] })
+	c.awaitWindow(c.Operator(2), c.Policy.OpenBatch(time.Now()))
+	c.cutBetweenCloses(staying, func() {})
+	check(t, hasten())
+	c.install(b.current)
+	c.start(staying...)
+	o.verify(o.wantOutcomes(staying, receipts))
 }

@@ -33,7 +33,7 @@ const (
 	// patience is how long anything may take.
 	patience = 3 * time.Minute
 	// atOnce is how many consortia run together. They mostly wait for closes.
-	atOnce = 4
+	atOnce = 5
 )
 
 func TestUpgrade(t *testing.T) {
@@ -59,6 +59,7 @@ func TestUpgrade(t *testing.T) {
 		{"a long pause", fourth, builds.outlastAPause},
 		{"a stuck handover", second, builds.endAStuckHandover},
 		{"a close that is locked", fourth, builds.goBackForAClose},
+		{"a short entry", fourth, builds.mendAShortEntry},
 		{"a close that is decided", third, builds.finishADecidedClose},
 	} {
 		slots <- struct{}{}

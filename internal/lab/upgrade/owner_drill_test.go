@@ -136,11 +136,15 @@ func (o *owner) wantOutcomes(nodes []*cluster.Node, receipts []receipt) (certifi
 
 func (o *owner) verify(certificates map[string][]byte) {
 	o.Helper()
-	file := filepath.Join(o.TempDir(), "cert.pem")
 	for name, der := range certificates {
-		check(o.T, os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
-		o.awaitRun("verify", "--policy", o.PolicyPath, "--name", name, file)
+		o.awaitRun("verify", "--policy", o.PolicyPath, "--name", name, o.save(der))
 	}
+}
+
+func (o *owner) save(der []byte) (file string) {
+	file = filepath.Join(o.TempDir(), "cert.pem")
+	check(o.T, os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+	return file
 }
 
 // awaitRun runs this build's lantern until it succeeds. Its sources may be a moment behind.
