@@ -77,6 +77,9 @@ func (w *world) advance(self, effects int) {
 		w.start(self)
 		return
 	}
+	if at := step.Say.Batch; step.Say.Ready[self] != nil && !w.reckless && w.published >= w.barred && at == w.published && w.prevotes[at].Has(self) {
+		w.err = fmt.Errorf("operator %d is ready for batch %d, and has prevoted in it", self, at)
+	}
 	o.said, o.ready = step.Say, o.ready || step.Say.Ready[self] != nil
 	w.seen[o.said.Batch].ready |= o.said.Ready.Signers()
 	w.seen[o.said.Batch].pledges |= o.said.Pledges.Signers()

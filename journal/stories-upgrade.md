@@ -1,0 +1,41 @@
+# What became of the tests of lanes, the tally and the upgrades
+
+## The tally and lanes
+
+| Test | Its story now |
+|---|---|
+| `TestAYesCountsForEightHours`, `TestACarriedYesDoesNotOutlastItsEightHours` | `TestNoEntryIsMadeEightHoursAfterItsChecks`; for a stored yes, `TestAYesIsNotTakenOverIfItIsOldOrItsKeyIs` |
+| `TestOneAmendmentAtATime`, `TestNewcomersMustSignBeforeMoreJoin` | A closing slice has room for one. `TestProposalsThatNobodyMayVoteFor`, `TestANewcomerCountsAsAbsentUntilAProofOfItsSignature` |
+| `TestNoAmendmentThatNeedsSlicesIsRecorded` | Every batch is now of format 3 |
+| `TestAnEntryThatADepartingOperatorSignedIsNotMadeAgain` | An endorser refuses a request with a complete entry: `TestWhatAYesNeeds`; for format 2, `TestWhatIsOwed` |
+| `TestARevocationNeedsAQuorumAndFormat2`, `TestARevocationCoversLaterEntries`, `TestTheOriginLeadsToAnEntryThatTheOwnerNeverSaw` | `TestARevocationCoversEveryEntryOfItsRequest`, `TestARevocationIsGrantedAndBarsItsRequest`, `TestEarlierEntriesAreARequestsEntries` |
+| `TestAListedKeyGetsNoEntry` | `TestAListedKeyBarsItsNegationToo` |
+| `TestAgainstNaiveTally` | `TestAnEntryNamesThoseWhoSaidYes`, `TestWhenAYesCounts`, and the simulator's checks |
+| `TestAnOperatorThatCouldNotTellDoesNotDisagree` | Lists are no longer scored |
+| Rehearsals, abridged lists, shelved parcels, repeated noes, junk that only a liar holds | Cannot happen: only what five have passed is agreed state |
+| Cuts, the pool, forks of lanes, trails, the table, packing | Cannot happen: nothing takes a lane from a peer. A stored one is only a list of holds and verdicts |
+
+## The archive and `doctor`
+
+| Test | Its story now |
+|---|---|
+| `TestWriteAheadLogKeepsABackdatedParcelUntilItsLastList` | The earlier log is never pruned, and goes whole: `TestWriteAheadLogIsKeptUntilTheListIsStored` |
+| `TestAListThatLeavesRequestsOutBarsTheWayBack`, `TestKnownBugTheSecondReleaseCannotTakeAFloodedList` | No list is written before the pledge, and no earlier release runs after it |
+| `TestAFloodedListOutlivesItsDeletionByAnEarlierRelease` | Kept. The test makes the spare name, which this release only reads |
+| `doctor` on a decision without its outcomes | No longer damage: the archive fetches the list. `doctor` now checks the index and what the upgrade keeps |
+| `TestACredulousWorkerFailsItsCore` | An earlier worker cannot connect |
+
+## The drills
+
+All are now parts of `TestUpgrade`, five at a time, and wait for conditions. The lab's load no longer speaks to earlier releases, so they follow some twenty requests by name and not hundreds by the judge.
+
+| Drill | Its story now |
+|---|---|
+| One by one, and by power cuts, under load | Releases no longer mix. "One is late" and "two are late" cut the power before the upgrade and twice in it, from each release |
+| A power cut at each step of a close | "A close that is locked" and "a close that is decided"; every other mix of votes is in the simulation and the model |
+| An old certificate is revoked; a deactivated account; the old release refuses the directory | In "one is late" |
+| Every old window is signed by all; a damaged `log/format`; a key signs for one log only | Not in these drills any more |
+| Revocation by authorizations while five have not upgraded; going back after issuing; `downgrade` | Cannot happen. Each release's drill goes back before a pledge |
+| A handover that is stuck | Kept. It no longer asserts that the release is stuck, which needed a kill within one period |
+| Accounts that are stuck | Dropped: making them needs the second release's peer protocol. What mends them is unchanged |
+| `TestTheReleasesDisks` | The same disks, locked on a batch. It now wants them refused and untouched |
