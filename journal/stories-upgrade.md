@@ -33,9 +33,10 @@ All are now parts of `TestUpgrade`, five at a time, and wait for conditions. The
 |---|---|
 | One by one, and by power cuts, under load | Releases no longer mix. "One is late" and "two are late" cut the power before the upgrade and twice in it, from each release |
 | A power cut at each step of a close | "A close that is locked" and "a close that is decided"; every other mix of votes is in the simulation and the model |
-| An old certificate is revoked; a deactivated account; the old release refuses the directory | In "one is late" |
-| Every old window is signed by all; a damaged `log/format`; a key signs for one log only | Not in these drills any more |
+| An old certificate is revoked; a deactivated account; the old release refuses the directory; a key signs for one log only | In "one is late" |
+| A window that the release missed is signed | In "a short entry" |
+| A damaged `log/format` | Left to the tests of `logstore` |
 | Revocation by authorizations while five have not upgraded; going back after issuing; `downgrade` | Cannot happen. Each release's drill goes back before a pledge |
 | A handover that is stuck | Kept. It no longer asserts that the release is stuck, which needed a kill within one period |
-| Accounts that are stuck | Dropped: making them needs the second release's peer protocol. What mends them is unchanged |
+| Accounts that are stuck | Dropped: making them needs the second release's peer protocol. The accounts' own tests still play that liar |
 | `TestTheReleasesDisks` | The same disks, locked on a batch. It now wants them refused and untouched |

@@ -19,6 +19,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // carryOver upgrades with receipts outstanding. Of 3f+1 operators, f were down when those were
@@ -87,6 +89,13 @@ func (b builds) carryOver(t *testing.T, operators int) {
 	c.awaitRun(slices.Concat([]string{"audit", "--policy", c.PolicyPath}, c.URLs(), c.MirrorURLs())...)
 	c.stop(door)
 	c.run(b.release, "has version 3", "operator", "--config", door.Config)
+
+	again := c.Policy.Edit()
+	again.Capacity++
+	refounded, err := policy.New(again)
+	check(t, err)
+	check(t, errors.Join(os.RemoveAll(door.Data), cluster.ReplaceFile(c.PolicyPath, refounded.Marshal())))
+	c.run(b.current, "a key signs for one log only", "init", "--config", door.Config)
 }
 
 func isProblem(err error, kind string) bool {
@@ -162,10 +171,22 @@ func (b builds) mendAShortEntry(t *testing.T) {
 	check(t, err)
 	var receipts []receipt
 	c.cutBetweenCloses(c.Operators[:1], func() { receipts = o.submit(c.Operator(2))[:1] })
-	c.awaitWindow(c.Operator(2), c.Policy.OpenBatch(time.Now()))
+	missed := c.Policy.OpenBatch(time.Now())
+	c.awaitWindow(c.Operator(2), missed)
 	c.cutBetweenCloses(staying, func() {})
 	check(t, hasten())
 	c.install(b.current)
 	c.start(staying...)
 	o.verify(o.wantOutcomes(staying, receipts))
+
+	c.start(c.Operator(1))
+	source, err := logclient.New(c.Operator(2).URL, c.Policy, nil)
+	check(t, err)
+	c.await(func() error {
+		w, err := source.Window(t.Context(), missed)
+		if err == nil && w.Signers() != c.Policy.Members() {
+			err = fmt.Errorf("the release's window %d is signed by %v only", missed, w.Signers())
+		}
+		return err
+	})
 }

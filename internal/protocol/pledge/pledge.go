@@ -13,7 +13,11 @@
 // one that it has forgotten, so a founding takes the same steps. One who comes later takes the word of f+1.
 package pledge
 
-import "github.com/lantern-trust/lantern/policy"
+import (
+	"maps"
+
+	"github.com/lantern-trust/lantern/policy"
+)
 
 // Config is what a Machine is made from.
 type Config struct {
@@ -53,6 +57,9 @@ type Machine struct {
 
 // New returns the machine of an operator whose log is as [Machine.Reach] says.
 func New(c Config, p *policy.Policy, end Point) *Machine {
+	// Its own word may never have left, and it may have gone back and voted since. It signs again if not.
+	c.Kept.Ready = maps.Clone(c.Kept.Ready)
+	delete(c.Kept.Ready, c.Self)
 	m := &Machine{Config: c, heard: map[int]Statement{}}
 	m.Reach(p, end)
 	return m
