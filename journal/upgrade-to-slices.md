@@ -6,8 +6,8 @@ Each must upgrade directly, with two liars, and lose nothing. [The manual](../do
 ## Finding slice 0
 
 An operator is *ready*, then *pledges* on five of those, and five pledges begin the slices. `model/pledge.pml` holds in 22,624 states, and breaks without each rule.
-`protocol/pledge` has a simulation with liars and crashes. Of its 3,000 seeds, 936 begin amid the faults, 868 once the liars are silent, and 1,182 after going back.
-The other 14 stay stuck, all among the seeds in which one that is ready goes back by itself, against the manual.
+`protocol/pledge` has a simulation with liars and crashes. Of 100,000 seeds, 31,863 begin amid the faults, 28,390 once the liars are silent, and 39,253 after going back.
+The other 494 stay stuck, all among the seeds in which one that is ready goes back by itself, against the manual.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
