@@ -210,7 +210,7 @@ func (s *submission) receive(ctx context.Context, r reply) {
 		if i, ok := inReply[it]; ok {
 			s.answer(it, r, i)
 		}
-		if !it.answered() && it.req.Expired(p, batch) {
+		if finishing := it.ack.Checked && it.id.CountsIn(p, batch); !it.answered() && !finishing && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
 		}
 	}

@@ -237,10 +237,7 @@ func (d *Desk) job(c *native.Check) validate.Job {
 // lastCall leaves an owner a quarter of a period to hear of a rejection at several doors, before none takes its request.
 func (d *Desk) lastCall(r *request.Request) time.Time {
 	p := d.machine.Policy
-	last := r.Batch
-	for !r.Expired(p, last+1) {
-		last++
-	}
+	last := r.Batch + p.At(r.Batch).Lifetime - 1
 	return time.Now().Add(p.Close(last).Sub(d.with.Now()) - p.Period/4)
 }
 

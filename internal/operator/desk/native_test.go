@@ -247,7 +247,7 @@ func TestACheckEndsWhileItsOwnerCanStillCall(t *testing.T) {
 	pending(t, func(o *office) {
 		job := locked(o, &o.jobs)[0]
 		expiredAfter := func(d time.Duration) bool {
-			return job.Request.Expired(o.policy, o.policy.OpenBatch(job.LastCall.Add(d)))
+			return !job.ID.CountsIn(o.policy, o.policy.OpenBatch(job.LastCall.Add(d)))
 		}
 		if expiredAfter(o.policy.Period/5) || !expiredAfter(o.policy.Period/3) {
 			o.t.Errorf("its last call is at %v", job.LastCall)

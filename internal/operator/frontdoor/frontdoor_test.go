@@ -87,7 +87,7 @@ func TestEachRequestIsAnsweredByItself(t *testing.T) {
 		{signed(func(r *request.Request) { r.Key = issuertest.SPKI(account) }), "badPublicKey"},
 		{signed(func(r *request.Request) { r.Method = request.ACME }), "unauthorized"},
 		{signed(func(r *request.Request) { r.Batch += 2 }), api.TypeTryLater},
-		{signed(func(r *request.Request) { r.Batch -= issuer.Policy.Lifetime - 1 }), api.TypeExpired},
+		{signed(func(r *request.Request) { r.Batch -= issuer.Policy.Lifetime }), api.TypeExpired},
 		{signed(func(r *request.Request) { r.Method = request.DNS01 }), ""},
 	}
 	var reqs []*request.Request

@@ -18,7 +18,7 @@ type Line interface {
 	// none. It costs little.
 	Recognize(context.Context, []Entry) ([]Greeting, error)
 	// Enter takes 1 to api.MaxBulk entries whose proofs are good, and which are in date:
-	// t <= open batch < t+k-1. It returns when all are settled, or after hold at most.
+	// t <= open batch < t+k. It returns when all are settled, or after hold at most.
 	// Those that have had no turn by then keep their places.
 	Enter(ctx context.Context, entries []Entry, hold time.Duration) ([]Result, error)
 }

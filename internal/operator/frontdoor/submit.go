@@ -214,7 +214,7 @@ func (d *door) checkDate(r *request.Request) *api.Problem {
 		// Usually the sender's clock is a little ahead, across a close.
 		reason := fmt.Sprintf("the request is for batch %d, but batch %d is open; check your clock", r.Batch, open)
 		return api.NewProblem(tryLater(reason, d.policy.Close(open).Sub(now)))
-	case r.Expired(d.issuer.Newest(), open):
+	case open >= r.Batch+d.issuer.Newest().At(r.Batch).Lifetime:
 		detail := fmt.Sprintf("the request is for batch %d, but batch %d is open; make a new one", r.Batch, open)
 		return &api.Problem{Type: api.TypeExpired, Detail: detail}
 	}
