@@ -113,9 +113,14 @@ func TestAnOperatorTellsOfRoomOnlyForWhatItCanPass(t *testing.T) {
 
 func TestAFullBatchGivesNoTurns(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
-		o.entered = o.policy.Capacity
+		o.entered = o.policy.Capacity - 14
+		set(o, &o.silent, true)
 		o.allow(10)
-		o.want(o.call(o.t.Context(), time.Second, o.entries("a")), "[in line]", time.Second)
+		o.want(o.call(o.t.Context(), time.Second/4, o.entries("a", "b", "c")), "[pending pending in line]", time.Second/4)
+		time.Sleep(line.Span)
+		o.entered = o.policy.Capacity
+		o.allow(0)
+		o.want(o.call(o.t.Context(), time.Second, o.entries("c")), "[in line]", time.Second)
 	})
 }
 

@@ -65,7 +65,7 @@ func (d *Desk) giveTurns(ctx context.Context) {
 
 // room needs mu.
 func (d *Desk) room(now time.Time) int {
-	if d.allowance.left.Requests <= 0 { // The batch is full.
+	if d.fillsBatch(now) {
 		return 0
 	}
 	room := d.credit - d.given
@@ -73,6 +73,13 @@ func (d *Desk) room(now time.Time) int {
 		room -= d.lagging + d.machine.Lag()
 	}
 	return room
+}
+
+// fillsBatch reports whether the open batch will be full with what the doors have let in, if the others are
+// like this one. More would only spend their lifetimes waiting. What is slower than a span does not count. It needs mu.
+func (d *Desk) fillsBatch(now time.Time) bool {
+	underWay := max(d.given-d.arrived, min(d.machine.UnderWay(), d.checks.cameHere.Sum(now)))
+	return underWay*d.checks.doorsLike(len(d.machine.Policy.Operators)) >= d.allowance.left.Requests
 }
 
 // fits reports whether there are sockets for an owner of some standing. It needs mu.

@@ -54,6 +54,7 @@ type door struct {
 	spent     budget    // by those that are not yet included
 	failing   list.List // of those that too many operators have said no to so far, oldest first
 
+	unlogged   int // how many are not yet included
 	lag, spell int
 	rejections
 }
@@ -76,6 +77,7 @@ func (m *Machine) Open(id request.ID, r *request.Request) bool {
 		m.giveUp(m.failing.Front().Value.(*inquiry))
 	}
 	m.spent[price.part] += price.bytes
+	m.unlogged++
 	in := &inquiry{Ask: Ask{id, r}, began: m.now, nextAsk: m.now + minAskGap, due: m.now + minAskGap}
 	m.inquiries[id] = in
 	delete(m.rejected, id)
@@ -87,6 +89,9 @@ func (m *Machine) Open(id request.ID, r *request.Request) bool {
 // Lag returns the names that have waited a span for other operators, or for the log. They count
 // as waiting, so that the line follows the fifth validator whatever liars claim, and finishes before it starts.
 func (m *Machine) Lag() int { return m.lag }
+
+// UnderWay returns how many of this door's requests are on their way into the log, as far as it knows.
+func (m *Machine) UnderWay() int { return m.unlogged - m.failing.Len() }
 
 // hear takes an answer. An operator's first yes or final no stands.
 func (m *Machine) hear(from int, a Answer) {
@@ -244,6 +249,7 @@ func (m *Machine) include(in *inquiry) {
 // release gives back what a request takes until it is included.
 func (m *Machine) release(in *inquiry) {
 	price := costOf(in.Request)
+	m.unlogged--
 	if m.spent[price.part] -= price.bytes; in.laggedIn == m.spell {
 		m.lag -= len(in.Request.Names)
 	}
