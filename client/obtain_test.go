@@ -94,7 +94,7 @@ func TestObtainCarriesOn(t *testing.T) {
 			return nil
 		}, all...)
 		go w.runBatches(t, 9)
-		want(t, w, 4)
+		want(t, w, 3)
 	})
 	simulate(t, "too old, and two liars refuse it for good", func(t *testing.T, w *world) {
 		w.gate(func(r *request.Request) error {
@@ -230,8 +230,9 @@ func TestRequestThatExpiresWhileItIsChecked(t *testing.T) {
 		w.set(withholding(w.Serve(fewNoes{w.Issuer})), 1, 2, 3, 4, 5, 6, 7)
 		go func() {
 			for _, yes := range yeses {
-				w.RunBatch(t.Context(), yes)
-				w.RunBatch(t.Context(), yes)
+				for range w.Policy.Lifetime {
+					w.RunBatch(t.Context(), yes)
+				}
 			}
 		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)

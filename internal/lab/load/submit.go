@@ -129,8 +129,9 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 
 // mayLapse reports whether a good request may expire after its turn, and be replaced by a new one.
 // Nothing is stored before the acknowledgement, so no door can help that if it goes down or has no quorum.
+// In a run that overloads on purpose, it counts as refused.
 func (l *Load) mayLapse() bool {
-	return len(l.Scenario.Liars) > 0 || slices.ContainsFunc(l.Scenario.Events, scenario.Event.Disables)
+	return l.Scenario.Bounds.Refused > 0 || len(l.Scenario.Liars) > 0 || slices.ContainsFunc(l.Scenario.Events, scenario.Event.Disables)
 }
 
 // tooOld reports whether a request was refused for its age alone.

@@ -93,16 +93,18 @@ type Desk struct {
 	complaints rate.Sometimes
 	meters
 
-	mu             sync.Mutex
-	record         *line.Record
-	line           *line.Line[waiter]
-	given, arrived int // names that have had turns, and those of them that the other operators have
-	credit         int
-	fit            line.ByStanding
-	lastTurn       time.Time
-	lagging        int // names of ACME orders
-	checks         checks
-	allowance      allowance
+	mu                 sync.Mutex
+	record             *line.Record
+	line               *line.Line[waiter]
+	given, arrived     int // names that have had turns, and those of them that the other operators have
+	unused             int // turns of native requests that have yet to be let in
+	credit             int
+	fit                line.ByStanding
+	lastTurn           time.Time
+	lagging            int         // names of ACME orders
+	admitted, finished line.Recent // native requests
+	checks             checks
+	allowance          allowance
 
 	machine    *native.Machine
 	cases      map[request.ID]*admitted
@@ -127,7 +129,7 @@ func New(o Operator, with Options) *Desk {
 	d := &Desk{
 		operator: o, with: with, born: time.Now(), turnsDue: make(signal, 1), effectsDue: make(signal, 1),
 		complaints: rate.Sometimes{Interval: time.Minute}, meters: newMeters(),
-		record: line.NewRecord(accounts), checks: newChecks(),
+		record: line.NewRecord(accounts), checks: newChecks(), admitted: line.Recent{Span: line.Span}, finished: line.Recent{Span: line.Span},
 		allowance: allowance{configured: with.PerSource, domain: with.Validator.RegisteredDomain, reserved: map[string]reserved{}},
 		machine:   native.New(with.Self, native.World{Policy: o.Newest(), Batch: o.Newest().OpenBatch(with.Now())}),
 		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}), rejections: make(chan struct{}),

@@ -8,10 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func (o *office) roomForChallenges(queued bool) (room line.ByDoor) {
@@ -112,7 +114,7 @@ func TestAnOperatorTellsOfRoomOnlyForWhatItCanPass(t *testing.T) {
 }
 
 func TestAFullBatchGivesNoTurns(t *testing.T) {
-	inOffice(t, 0, func(o *office) {
+	inOffice(t, 100, func(o *office) {
 		o.entered = o.policy.Capacity - 14
 		set(o, &o.silent, true)
 		o.allow(10)
@@ -131,4 +133,26 @@ func TestADoorThatHasHeardOfNoSharesYetRefusesNobody(t *testing.T) {
 			t.Error(g[0].Err)
 		}
 	})
+}
+
+func TestShortLivedRequestsHaveTurnsAsOthersFinish(t *testing.T) {
+	for stage, want := range map[slicer.Stage]int{slicer.Sealed: 64, slicer.Complete: 1000} {
+		inOffice(t, 0, func(o *office) {
+			p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: 2 * time.Second, Instant: true}, 7)
+			set(o, &o.policy, p)
+			set(o, &o.stage, stage)
+			names := make([]string, 1000)
+			for i := range names {
+				names[i] = fmt.Sprint("n", i)
+			}
+			o.call(o.t.Context(), time.Second, o.entries(names...))
+			for range 10 {
+				o.allow(1000)
+				time.Sleep(100 * time.Millisecond)
+			}
+			if got := len(locked(o, &o.checked)); got != want {
+				t.Errorf("if the core gets them %v, %d have turns in a second", stage, got)
+			}
+		})
+	}
 }

@@ -31,6 +31,7 @@ type admitted struct {
 	owner        line.Owner
 	failed       bool   // its owner's record has that
 	refund       func() // may be nil
+	finished     bool   // it is under way no longer
 	acknowledged bool
 	seats        seats
 
@@ -64,6 +65,7 @@ func (d *Desk) open(id request.ID, r *request.Request, a *admitted) bool {
 		return false
 	}
 	d.cases[id] = a
+	d.admitted.Add(time.Now(), 1)
 	for _, s := range a.seats {
 		s.advance(checked)
 	}
@@ -86,6 +88,7 @@ func (d *Desk) takeNews() {
 		switch a := d.cases[n.ID]; n.Event {
 		case native.Failing:
 			d.noteFailure(a)
+			d.finish(a)
 			for _, s := range a.seats {
 				s.hasNews()
 			}
@@ -93,11 +96,19 @@ func (d *Desk) takeNews() {
 			d.issuing = append(d.issuing, func() { d.issue(a, n) })
 		case native.Acknowledged:
 			a.acknowledged = true
+			d.finish(a)
 			d.with.Acknowledged(1)
 			d.attend(a)
 		default:
 			d.end(a, n)
 		}
+	}
+}
+
+func (d *Desk) finish(a *admitted) {
+	if !a.finished {
+		a.finished = true
+		d.finished.Add(time.Now(), 1)
 	}
 }
 
@@ -126,6 +137,7 @@ func (d *Desk) end(a *admitted, n native.News) {
 	if a.seats.end(nil); n.Event != native.Rejected {
 		return
 	}
+	d.finish(a)
 	if d.noteFailure(a); !d.rejecting {
 		d.rejecting = true
 		time.AfterFunc(rejectionPause, func() {

@@ -65,7 +65,7 @@ func (d *Desk) giveTurns(ctx context.Context) {
 
 // room needs mu.
 func (d *Desk) room(now time.Time) int {
-	if d.fillsBatch(now) {
+	if d.hasEnough(now) {
 		return 0
 	}
 	room := d.credit - d.given
@@ -75,11 +75,14 @@ func (d *Desk) room(now time.Time) int {
 	return room
 }
 
-// fillsBatch reports whether the open batch will be full with what the doors have let in, if the others are
-// like this one. More would only spend their lifetimes waiting. What is slower than a span does not count. It needs mu.
-func (d *Desk) fillsBatch(now time.Time) bool {
-	underWay := max(d.given-d.arrived, min(d.machine.UnderWay(), d.checks.cameHere.Sum(now)))
-	return underWay*d.checks.doorsLike(len(d.machine.Policy.Operators)) >= d.allowance.left.Requests
+// hasEnough reports whether more turns would only have requests spend their lifetimes waiting, if the other
+// doors are like this one. What is under way may fill the open batch, or be more than has lately been
+// finished and than a crawling operator could finish in time. What is slower than a span does not count. It needs mu.
+func (d *Desk) hasEnough(now time.Time) bool {
+	p := d.machine.Policy
+	doors, underWay := d.checks.doorsLike(len(p.Operators)), d.unused+min(d.machine.UnderWay(), d.admitted.Sum(now))
+	return max(underWay, d.given-d.arrived)*doors >= d.allowance.left.Requests ||
+		(underWay-d.finished.Sum(now))*max(doors, p.Faults()+1) >= line.Crawl(time.Duration(p.Lifetime-1)*p.Period/2)
 }
 
 // fits reports whether there are sockets for an owner of some standing. It needs mu.
@@ -93,6 +96,7 @@ func (d *Desk) nextTurns() (turns []*place) {
 		if p == nil {
 			break
 		}
+		d.countUnused(p, 1)
 		if d.given, d.lastTurn, turns = d.given+p.Names, now, append(turns, p); len(turns) == turnsAtOnce {
 			d.turnsDue.raise()
 			break
@@ -104,11 +108,18 @@ func (d *Desk) nextTurns() (turns []*place) {
 	return turns
 }
 
+// countUnused needs mu.
+func (d *Desk) countUnused(p *place, turns int) {
+	if !isOrder(p) {
+		d.unused += turns
+	}
+}
+
 // letIn uses the turns of places whose owners are still there. It needs a step.
 func (d *Desk) letIn(turns ...*place) {
 	names := 0
 	for _, p := range turns {
-		switch {
+		switch d.countUnused(p, -1); {
 		case p.Value.turn != nil:
 			d.grant(p)
 		case !p.Value.calling() || !d.admit(p):
@@ -149,6 +160,7 @@ func (d *Desk) claim(ctx context.Context, p *place, names []string, doors int) {
 // then keeps nobody waiting. It needs mu.
 func (d *Desk) rest(p *place, rest time.Duration) {
 	d.given -= p.Names
+	d.countUnused(p, -1)
 	d.turnsDue.raise()
 	if !p.Value.calling() {
 		return

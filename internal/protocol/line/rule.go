@@ -33,13 +33,16 @@ type Validator struct {
 	Sockets int
 }
 
+// Crawl returns how many names an operator can check in some time, however short of CPU it is.
+func Crawl(within time.Duration) int { return int(crawl * within.Seconds()) }
+
 // Floor returns the names that may wait with no work to show: few enough for a
 // crawling CPU to start in three spans, and for the sockets if every site is silent.
 func (v Validator) Floor() int {
 	if !v.Sound {
 		return impairedFloor
 	}
-	return max(min(v.Sockets, int(crawl*3*Span/time.Second)), impairedFloor)
+	return max(min(v.Sockets, Crawl(3*Span)), impairedFloor)
 }
 
 // Room is the rule: there may be as many names waiting as were done lately, plus a

@@ -170,8 +170,11 @@ func (m *Machine) unlist(in *inquiry) {
 
 // review does what is due for an inquiry.
 func (m *Machine) review(in *inquiry) {
-	expired := in.stage == checking && m.Batch > in.ID.Batch() && !in.ID.CountsIn(m.Policy, m.Batch)
-	if expired || in.stage != included && m.now-in.began >= max(m.Policy.Period, minPatience) {
+	if in.stage == checking && m.Batch > in.ID.Batch() && !in.ID.CountsIn(m.Policy, m.Batch) {
+		m.end(in, Abandoned) // Each operator has made its no final by now, if the site had a fair chance.
+		return
+	}
+	if in.stage != included && m.now-in.began >= max(m.Policy.Period, minPatience) {
 		m.giveUp(in)
 		return
 	}

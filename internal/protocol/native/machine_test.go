@@ -153,22 +153,24 @@ func TestThreeFinalNoesReject(t *testing.T) {
 }
 
 func TestTheDeadlineRejectsOnlyOnAnHonestNo(t *testing.T) {
-	for name, pass := range map[string]func(*bench){
-		"a period":     func(b *bench) { b.wait(consortium.Period + maxAskGap) },
-		"its lifetime": func(b *bench) { b.Batch = consortium.Lifetime; b.wait(maxAskGap) },
-	} {
-		b := opened(t)
-		b.say(finalNo, 6, 7)
-		pass(b)
-		if b.want("two noes, after "+name, Abandoned); b.Knows(b.a.ID) {
-			t.Error("it cannot be sent again")
-		}
-		b = opened(t)
-		b.say(notYet, 1, 2, 3)
-		b.want("three passing noes", Failing)
-		pass(b)
-		b.want("after "+name, Rejected)
+	b := opened(t)
+	b.say(finalNo, 6, 7)
+	b.wait(consortium.Period + maxAskGap)
+	if b.want("with two noes", Abandoned); b.Knows(b.a.ID) {
+		t.Error("it cannot be sent again")
 	}
+	b = opened(t)
+	b.say(notYet, 1, 2, 3)
+	b.wait(consortium.Period + maxAskGap)
+	b.want("with three passing noes", Failing, Rejected)
+}
+
+func TestARequestThatExpiresBeforeItsRetriesIsNotRejected(t *testing.T) {
+	b := opened(t)
+	b.say(notYet, 1, 2, 3)
+	b.Batch = consortium.Lifetime
+	b.wait(maxAskGap)
+	b.want("after its lifetime", Failing, Abandoned)
 }
 
 func TestAYesMayFollowAPassingNo(t *testing.T) {
