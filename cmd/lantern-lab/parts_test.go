@@ -22,7 +22,7 @@ class = [
   { behavior = "caa-forbid", share = 0.2, expect = "rejected" },
   { behavior = "not-found", share = 0.2, expect = "issued", to_random = 1 },
 ]
-consortium = { operators = 4, period = "2s", mirrors = 1 }
+consortium = { operators = 4, period = "2s", lifetime = 30, mirrors = 1 }
 load = { sizes = [0, 40], spread = [0, 0.2], providers = 0.5, bulk = 5, drain = "1m" }
 `
 

@@ -28,8 +28,18 @@ type accomplice struct {
 func (a *accomplice) Policy() *policy.Policy           { return a.newest() }
 func (a *accomplice) Now() time.Time                   { return a.now() }
 func (a *accomplice) After(d time.Duration, do func()) { time.AfterFunc(d, do) }
-func (a *accomplice) Send(to int, raw []byte)          { a.link.Send(to, slicedriver.ClassOf(raw), raw) }
 func (a *accomplice) Ask(to int, packet []byte)        { a.link.Send(to, peer.Native, packet) }
+
+// Send also sees the proposals that the liar makes in its turn before its core can.
+func (a *accomplice) Send(to int, raw []byte) {
+	if c := liar.ProposalOf(a.newest(), a.self, raw); c != nil {
+		members := a.newest().At(c.Batch).Operators
+		if members[(c.Slice+uint64(c.Round))%uint64(len(members))].Number == a.self {
+			a.noteProposal(c)
+		}
+	}
+	a.link.Send(to, slicedriver.ClassOf(raw), raw)
+}
 
 func (a *accomplice) Submit(requests []*request.Request) {
 	var submission api.Submission

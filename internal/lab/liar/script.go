@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -200,7 +201,22 @@ func (s stage) After(d time.Duration, do func()) {
 	})
 }
 
+// ProposalOf returns the proposal that a message has, if that is the given operator's; or else nil.
+func ProposalOf(p *policy.Policy, operator int, raw []byte) *agree.Proposal {
+	if kind, _, _ := message.Split(raw); kind != message.SliceProposal {
+		return nil
+	}
+	if m, err := message.ParseSliced(p, raw); err == nil && m.Body.(*agree.Proposal).Operator == operator {
+		return m.Body.(*agree.Proposal)
+	}
+	return nil
+}
+
+// Send lets one of the targets see both sides of a split proposal, so that there is evidence to keep.
 func (s stage) Send(to policy.Set, raw []byte) {
+	if l := s.liar; to == l.Everyone&^l.Targets && ProposalOf(s.Policy(), l.self, raw) != nil {
+		to |= l.Targets & -l.Targets
+	}
 	for peer := range (to &^ s.liar.Ring).All() {
 		s.operator.Send(peer, raw)
 	}

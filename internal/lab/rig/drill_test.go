@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -109,9 +110,13 @@ func TestAnEmptyDiskStaysSilentUntilFourPeersAnswer(t *testing.T) {
 			return false // It is not listening yet.
 		}
 		answers++
-		_, err = forgetful.Status(t.Context(), r.ID(lab.Policy), 0)
-		if _, later := errors.AsType[*api.RetryError](err); !later || !health.Recovering {
-			t.Fatalf("with three peers, recovering is %v and the status is: %v", health.Recovering, err)
+		// A signed slice proves itself, whoever passed it on. Nothing else may be said.
+		for _, id := range []request.ID{r.ID(lab.Policy), {1}} {
+			status, err := forgetful.Status(t.Context(), id, 0)
+			_, later := errors.AsType[*api.RetryError](err)
+			if proven := err == nil && status.ID == r.ID(lab.Policy) && status.State == api.Included; !later && !proven || !health.Recovering {
+				t.Fatalf("with three peers, recovering is %v and the status is %+v: %v", health.Recovering, status, err)
+			}
 		}
 		return false
 	})
@@ -127,20 +132,22 @@ func TestAnEmptyDiskStaysSilentUntilFourPeersAnswer(t *testing.T) {
 
 func TestLiarsLeaveEvidenceAndTheHonestDoNot(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{Scenario: `
-# A split that no honest operator sees both sides of leaves no evidence, so the
-# equivocator leads batch 0, with its own report in the cut.
-event = [{ action = "clock-offset", operators = [1], offset = "300ms" }]
-liar = [{ operator = 1, lies = ["equivocate"], must_lead = true }, { operator = 6, lies = ["fork-lane"] }]
-consortium = { period = "3s" }
+liar = [{ operator = 1, lies = ["equivocate"] }, { operator = 6, lies = ["equivocate", "split-verdicts"] }]
+consortium = { period = "3s", lifetime = 40 }
 load = { sizes = [50, 50] }`})
 	check(t, must(lab.Drive(t.Context()))(t).Err())
+	// A liar splits about half of its proposals, and has a turn only if there is something to order.
+	ctx, owner, liars := within(t, 3*time.Minute), client.New(lab.Policy, client.Options{}), policy.Set(0).With(1).With(6)
 	var accused policy.Set
-	for _, n := range lab.Operators {
-		for _, proof := range must(client.NewOperator(n.URL, nil).Evidence(t.Context()))(t) {
-			accused |= must(evidence.Check(lab.Policy, message.NewVerifier(), proof))(t).Operators
+	for i := 0; accused&liars != liars && ctx.Err() == nil; i++ {
+		check(t, owner.Submit(ctx, 2, goodRequest(t, lab, fmt.Sprintf("site%d.test", i)))[0].Err)
+		for _, n := range lab.Operators {
+			for _, proof := range must(client.NewOperator(n.URL, nil).Evidence(t.Context()))(t) {
+				accused |= must(evidence.Check(lab.Policy, message.NewVerifier(), proof))(t).Operators
+			}
 		}
 	}
-	if accused != policy.Set(0).With(1).With(6) {
+	if accused != liars {
 		t.Errorf("there is evidence against %v, and the liars are 1 and 6", accused)
 	}
 }
