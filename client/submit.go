@@ -139,7 +139,7 @@ func (s *submission) run(ctx context.Context) {
 		var ready <-chan time.Time
 		d, when := s.rota.next()
 		if d != nil && !s.rota.isTooLate(ctx, d, when) {
-			ready = time.After(time.Until(when))
+			ready = at(when)
 		}
 		select {
 		case <-ready:
@@ -164,6 +164,17 @@ func (s *submission) run(ctx context.Context) {
 			s.sweep()
 		}
 	}
+}
+
+// at is ready from a time on. It sets no timer for one that has passed: on fake time, such
+// timers crash the race detector (go.dev/issue/78156).
+func at(when time.Time) <-chan time.Time {
+	if left := time.Until(when); left > 0 {
+		return time.After(left)
+	}
+	now := make(chan time.Time)
+	close(now)
+	return now
 }
 
 // send makes one call, and checks its acknowledgements.

@@ -179,7 +179,7 @@ func (d *door) await(ctx context.Context, wait time.Duration, ids []request.ID) 
 		if pending { // A rejection changes nothing in the log.
 			due = time.After(maxRest)
 		}
-		if !worthHolding || !until(nil, time.After(rest)) || !until(changed, due) {
+		if !worthHolding || rest > 0 && !until(nil, time.After(rest)) || !until(changed, due) {
 			return
 		}
 	}
