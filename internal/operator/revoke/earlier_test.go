@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -19,7 +21,10 @@ func (w *world) upgrade() {
 	w.Origins.Archive = must(archive.Open(archive.Options{
 		Policy: w.Policy, Self: 1, Dir: w.Outcomes(), Log: w.Store, Logger: w.Logger,
 		Read: func(mtc.Hash) ([]byte, error) { return nil, wal.ErrNotFound },
-		Peer: func(int) *http.Client { return &http.Client{Transport: noLists{}} },
+		Peer: func(int) *http.Client {
+			w.calls.Add(1)
+			return &http.Client{Transport: noLists{}}
+		},
 	}))
 	go func() { _ = w.Origins.Archive.Run(w.Context()) }()
 	time.Sleep(time.Duration(w.Open()) * w.Policy.Period)
@@ -103,4 +108,19 @@ func TestTheKeyRevokesWhetherOrNotAnOperatorHasTheRecord(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASweepHasADamagedListFetchedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site := w.order("owner", "site", "a.test")
+		w.Earlier(window.Format2, site)
+		w.Earlier(window.Format2, site)
+		w.upgrade()
+		asked := w.calls.Load()
+		logtest.FlipBit(w.T, filepath.Join(w.Outcomes(), "0"), 10)
+		must(w.sweep(w.Context(), nil, swept{}))
+		if time.Sleep(w.Policy.Period); w.calls.Load() == asked {
+			w.Error("no peer is asked for it")
+		}
+	})
 }

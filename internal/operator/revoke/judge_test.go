@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,7 @@ type world struct {
 	*originstest.Script
 	author  *history.Author
 	records records
+	calls   atomic.Int64    // by the archive, to peers
 	site    request.Verdict // what every challenge comes to
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // askToRevoke returns an ACME client's request to revoke the newest batch's entry at index.
@@ -57,6 +58,24 @@ func TestAnOldACMERevocationEndsNoLaterCertificate(t *testing.T) {
 			w.want(r, "")
 			r.Revocation.Origin = request.ID{}
 			w.wantRefused(naming(r, asked, index))
+		})
+	})
+	t.Run("format 1", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			old := w.order("owner", "site", "a.test")
+			unrecorded := w.Earlier(window.Format1, old)
+			signed := w.askToRevoke("site", old, unrecorded)
+			for range 5 {
+				w.Earlier(window.Format1, w.order("other", "other", "b.test"))
+			}
+			later := w.Earlier(window.Format1, w.order("owner", "site", "a.test"))
+			w.upgrade()
+			_, sliced := w.issue("owner", "site", "a.test")
+			for _, index := range []uint64{later, sliced} {
+				r := naming(w.revocation("site", old, unrecorded), unrecorded, index)
+				r.Method, r.Proof = request.ACME, signed
+				w.wantRefused(r)
+			}
 		})
 	})
 }
