@@ -72,7 +72,12 @@ func TestLateOperatorIsAwaitedInPlaceOfAPasserThatWentDown(t *testing.T) {
 		}
 		w.mu.Unlock()
 		time.AfterFunc(time.Second, func() { w.stop(5) })
-		o := w.finalized(a, "b.test")
+		began := time.Now()
+		o := w.ready(a, "b.test")
+		if took := time.Since(began); took < 10*time.Second {
+			t.Errorf("the client was let take its response down after %v", took)
+		}
+		w.ok(a.Finalize(w.ctx, o, newKey()))
 		if yes := w.validators(o.Request); yes != operators(1, 2, 3, 4, 7) {
 			t.Errorf("validated by %v", yes)
 		}
