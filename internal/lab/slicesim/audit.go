@@ -122,6 +122,9 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 		switch _, body, _ := message.Split(e.Data); message.Kind(e.Tag) {
 		case message.SliceDecided:
 			noted = max(noted, e.Batch)
+			if m, err := message.ParseSliced(r.newest, e.Data); err == nil {
+				r.noteChange(l.process, m.Body.(*message.Outcome).Change)
+			}
 		case message.SliceSnapshot:
 			if state, err := apply.ParseState(r.newest, body); err == nil {
 				noted = max(noted, state.Number())
@@ -139,6 +142,16 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 	}
 	if synced {
 		l.noted = noted
+	}
+}
+
+// noteChange takes a decision that is being written. Its head may be signed before anyone appends it.
+func (r *run) noteChange(p *process, c *apply.Change) {
+	if p.changes[c.Number] = c; c.Number != r.last()+1 {
+		return
+	}
+	if after, err := r.state().Next(c); err == nil {
+		r.auditDecided(p, slicer.Step{Before: r.state(), After: after, Change: c})
 	}
 }
 
@@ -290,7 +303,7 @@ func (r *run) auditCosign(l *life, head *window.Slice) {
 		return
 	case l.noted < head.Number:
 		r.violate("synced first", "operator %d signs slice %d before writing the decision", l.number, head.Number)
-	case l.logged < head.Number:
+	case !l.hasEntries(head.Number):
 		r.violate("whole", "operator %d signs slice %d, and lacks its entries", l.number, head.Number)
 	case !(keyring{process: l.process}).Serves(r.newest.At(head.Batch)):
 		r.violate("in force", "operator %d signs for batch %d", l.number, head.Batch)
@@ -300,6 +313,16 @@ func (r *run) auditCosign(l *life, head *window.Slice) {
 		l.redeem()
 	}
 	s.signers = s.signers.With(l.number)
+}
+
+// hasEntries reports whether each slice up to one is in the public log, or whole in the write-ahead log.
+func (l *life) hasEntries(upTo uint64) bool {
+	for slice := l.logged + 1; slice <= upTo; slice++ {
+		if c := l.changes[slice]; c == nil || slice < l.pruned || !bytes.Equal(c.Marshal(), l.run.slice(slice).Change.Marshal()) {
+			return false
+		}
+	}
+	return true
 }
 
 // redeem ends a process's forgetfulness, if that is due.

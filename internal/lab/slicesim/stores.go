@@ -41,8 +41,9 @@ type stores struct {
 
 	statement pledge.Statement // the last that it has kept
 
-	noted  uint64 // the last slice that the write-ahead log has as decided
-	pruned uint64 // the first that it must keep
+	noted   uint64                   // the last slice that the write-ahead log has as decided
+	changes map[uint64]*apply.Change // that it has been given, by slice
+	pruned  uint64                   // the first that it must keep
 
 	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds
 	orders          ordertest.Orders
@@ -54,20 +55,20 @@ type reach [maxOperators + 1]uint64
 
 func (r *run) emptyStores() stores {
 	return stores{
-		windows: map[uint64]*window.Signed{}, served: r.firstBatch, orders: ordertest.Orders{},
+		windows: map[uint64]*window.Signed{}, served: r.firstBatch, orders: ordertest.Orders{}, changes: map[uint64]*apply.Change{},
 		passes: map[*site]int64{}, files: map[*site]file{}, unsynced: map[*site]file{},
 	}
 }
 
 func (s stores) clone() stores {
-	s.signedSize, s.orders = s.syncedSize, maps.Clone(s.orders)
+	s.signedSize, s.orders, s.changes = s.syncedSize, maps.Clone(s.orders), maps.Clone(s.changes)
 	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}
 	return s
 }
 
 // withoutLog returns the stores of a process that has lost only its write-ahead log.
 func (s stores) withoutLog() stores {
-	s.noted, s.pruned, s.writtenSize = 0, 0, reach{}
+	s.noted, s.pruned, s.writtenSize, s.changes = 0, 0, reach{}, map[uint64]*apply.Change{}
 	return s.clone()
 }
 

@@ -70,7 +70,9 @@ func (d *Desk) room(now time.Time) int {
 	}
 	room := d.credit - d.given
 	if now.Sub(d.lastTurn) < probeEvery {
-		room -= d.lagging + d.machine.Lag()
+		if room -= d.lagging + d.machine.Lag(); d.machine.Outruns() {
+			return 0
+		}
 	}
 	return room
 }

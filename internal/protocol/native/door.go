@@ -42,6 +42,7 @@ type inquiry struct {
 	// lagsAt is a span after this operator passed it, or after a quorum did. It is zero before.
 	lagsAt   time.Duration
 	laggedIn int // the door's spell, once it has lagged
+	place    int // in the door's [lead], once this operator has passed it
 
 	failing *list.Element
 	due     time.Duration
@@ -55,12 +56,13 @@ type door struct {
 	failing   list.List // of those that too many operators have said no to so far, oldest first
 
 	unlogged   int // how many are not yet included
+	lead       lead
 	lag, spell int
 	rejections
 }
 
 func newDoor() door {
-	return door{inquiries: map[request.ID]*inquiry{}, spell: 1, rejections: rejections{rejected: map[request.ID]*rejection{}}}
+	return door{inquiries: map[request.ID]*inquiry{}, spell: 1, lead: lead{lately: line.Recent{Span: line.Span}}, rejections: rejections{rejected: map[request.ID]*rejection{}}}
 }
 
 // Open starts on a request whose proof is good, unless that has been done. It reports false if
@@ -101,6 +103,9 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 	if in.note(from, a.Verdict); a.Verdict.Yes() && in.stage != checking {
 		m.tell(in, Passed)
+	}
+	if a.Verdict.Yes() && in.Request.Method.IsChallenge() {
+		m.notePass(in, from)
 	}
 	if m.decide(in) {
 		m.schedule(in)

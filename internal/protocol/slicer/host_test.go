@@ -162,13 +162,13 @@ func (a *actor) append(t *Append) {
 	maps.DeleteFunc(a.openings, func(closed uint64, _ []byte) bool { return closed < t.Horizon })
 }
 
-// hasDecided reports whether the write-ahead log has the decision of a head, or a quorum's signatures on it.
+// hasDecided reports whether the write-ahead log has the decision of a head, or a quorum's signatures on one whose entries are stored.
 func (a *actor) hasDecided(head *window.Slice) bool {
 	for _, w := range slices.Backward(a.wal) {
 		if m, err := message.ParseSliced(a.newest, w.Raw); err == nil {
 			outcome, decided := m.Body.(*message.Outcome)
 			signed, published := m.Body.(*window.SignedSlice)
-			if decided && outcome.Head == head.Hash() || published && *signed.Slice == *head {
+			if _, stored := a.steps[head.Number]; decided && outcome.Head == head.Hash() || published && *signed.Slice == *head && (stored || a.windows[head.Batch] != nil) {
 				return true
 			}
 		}
@@ -176,16 +176,13 @@ func (a *actor) hasDecided(head *window.Slice) bool {
 	return false
 }
 
-// sign checks that the disk has the entries and the decision.
+// sign checks that the disk has the decision.
 func (a *actor) sign(t *Sign) {
 	number, hash := t.Head.Number, t.Head.Hash()
 	if other, ok := a.heads[number]; ok && other != hash {
 		a.Fatalf("slice %d has two heads", number)
 	}
 	a.heads[number] = hash
-	if _, ok := a.steps[number]; !ok && a.windows[t.Head.Batch] == nil {
-		a.Fatalf("operator %d signs slice %d before it has the entries", a.number, number)
-	}
 	if !a.hasDecided(t.Head) {
 		a.Fatalf("operator %d signs slice %d before it has synced the decision", a.number, number)
 	}

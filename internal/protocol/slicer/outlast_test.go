@@ -102,3 +102,22 @@ func TestABusyDoorsFoldedParcelsAreEntered(t *testing.T) {
 		t.Errorf("%d of %d requests have an entry", c.op(2).summary().Entries, c.sites)
 	}
 }
+
+func TestASignedSliceIsWholeThoughNoStoreHadIt(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	for _, a := range c.actors {
+		a.stalls = is[*Append]
+	}
+	r := c.request()
+	if c.expect(c.op(1).submit(r), 2*time.Second, Sealed); c.op(2).summary().Published != 1 {
+		t.Fatal("the signatures wait for the stores")
+	}
+	for _, a := range c.actors {
+		a.crash()
+		a.stalls, a.refuses = nil, notYet("not yet")
+	}
+	for _, a := range c.actors[1:] {
+		a.boot()
+	}
+	c.op(2).certificate(c.expect(c.op(2).submit(r), 2*time.Second, Complete))
+}

@@ -105,17 +105,16 @@ func (n *notary) lacks(s message.Synced) bool {
 		!slices.ContainsFunc(n.heads, func(h *head) bool { return covers(n.newest, summarize(h.SignedSlice), s) })
 }
 
-// sign signs the newest head whose entries are stored, and before it the newest window. This
-// is the sign-once guard: those are heads that the core has decided or a quorum has signed, and
-// the record of that is synced before the task starts.
+// sign signs the newest head, and before it the newest window. This is the sign-once guard: those are
+// heads that the core has decided or a quorum has signed, and the record of that is synced before the
+// task starts. The record has the slice's entries, so the stores need not have them yet.
 func (n *notary) sign() {
-	stored := n.storer.stored
-	if n.signing || !n.peers.recovered || stored.Head() == nil {
+	if n.signing || !n.peers.recovered || n.state.Head() == nil {
 		return
 	}
-	numbers := []uint64{stored.Number()}
-	if w := stored.Window(); w != nil && w.Format == window.Format3 {
-		numbers = []uint64{w.Closing.Number, stored.Number()}
+	numbers := []uint64{n.state.Number()}
+	if w := n.state.Window(); w != nil && w.Format == window.Format3 {
+		numbers = []uint64{w.Closing.Number, n.state.Number()}
 	}
 	for _, number := range numbers {
 		if h := n.find(number); h != nil && !h.Signers().Has(n.Self) && n.serves(h.Batch) {

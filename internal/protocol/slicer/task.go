@@ -112,8 +112,7 @@ type Step struct {
 // Closes reports whether the slice ends its batch. Its list is then Before.Revocations().
 func (s Step) Closes() bool { return s.After.Batch() > s.Before.Batch() }
 
-// Sign is a call of [window.SignSlice]. It starts after the head's entries have been appended, and its
-// decision synced.
+// Sign is a call of [window.SignSlice]. It starts after the head's decision, which has its entries, is synced.
 type Sign struct {
 	urgent
 	Policy    *policy.Policy
