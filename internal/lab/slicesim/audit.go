@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
