@@ -54,3 +54,4 @@ Tests with no package are in `protocol/slicer`. "Simulation" means that the audi
 | The lie `withhold` | Half the peers get its parcels, and not one | A parcel that only one has is never sealed |
 | agree's timeouts | 1, 1, 2, 3 and 4 s | Only those of slices are left |
 | `TestARequestIsNotRejectedByAnIndexWithAGap` | Expects `Forgotten`, and not silence | [The silence was a bug](bug-leapt-request-gets-no-answer.md) |
+| The check before each signature | The entries may be in the decision's record, and not yet in the log | [Signing beside the stores](signing-beside-the-stores.md) |

@@ -68,6 +68,9 @@ func (l *life) check(s *site, say func(request.Verdict)) {
 
 // resend is one call of a native owner.
 func (l *life) resend(u *pursuit) {
+	if l.atDesk(func() {}); u.done {
+		return
+	}
 	s := u.site
 	entries, granted, _ := origins{&job{life: l}}.Find(s.id)
 	expired := l.summary.Batch > l.run.lastBatch(s)

@@ -16,7 +16,7 @@ import (
 const (
 	// A question is repeated whenever its request has waited half as long again, within these
 	// bounds. That covers a lost message, and an operator that has restarted.
-	minAskGap, maxAskGap = time.Second, 30 * time.Second
+	minAskGap, maxAskGap = time.Second, line.Span
 	// minPatience is the least time that a request has, if its lifetime lasts. Otherwise it has
 	// a period, which all of a validator's attempts fit in.
 	minPatience = 5 * time.Minute

@@ -1,0 +1,11 @@
+# Two liars that claimed room had the doors swamp two slow operators, and almost nothing was issued
+
+**Found by** `scenarios/ci/room-liars.toml`, on four cores: 37 certificates, where 1,000 are due.
+
+**Cause.** Three quick operators and two liars are a quorum with room. Names counted against that only after waiting five seconds, and by then the slow two had more work than a request's lifetime.
+
+**Fix.** `protocol/native/lead.go`: a door gives no turns, but for one a second, while the names that it has passed since the last that a quorum passed are more than 64 and half of what a quorum passed in five seconds.
+
+**After.** 1,066 in one run. **Test.** `TestADoorDoesNotOutrunTheFifthValidator`. ACME orders have only the older rule.
+
+**Not taken.** Ignoring the room of peers that endorse nothing. A liar can endorse and still pass nothing.
