@@ -203,6 +203,9 @@ func TestAnAcknowledgementNeedsNoInstantPolicy(t *testing.T) {
 		}
 		go w.RunBatch(t.Context(), everyone)
 		w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
+		if len(w.exchanges) > 7 {
+			t.Errorf("%d calls in the hour", len(w.exchanges))
+		}
 		if slices.ContainsFunc(w.exchanges[1:], func(x client.Exchange) bool { return x.Submission }) {
 			t.Error("it was sent again while it waited for the close")
 		}

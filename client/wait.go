@@ -21,6 +21,8 @@ const (
 	// calls start short at each, and grow with the time since.
 	minStep = 2 * time.Second
 	maxStep = 2 * time.Minute
+	// idleStep is for entries that only the close can complete, in case our clock is slow.
+	idleStep = 15 * time.Minute
 	// The owners of a batch come back spread over this fraction of a period,
 	// 30 s of an hour, and not all in the moment when operators are agreeing.
 	spread = 120
@@ -73,6 +75,7 @@ type watch struct {
 	index   int
 	outcome *Outcome
 	revoked bool
+	receipt *request.Receipt // the last that was verified
 	// shortAt has the operators that have said, since it was last sent, that its entry lacks signatures which are due.
 	shortAt policy.Set
 	// pendingAt has the doors that say they are still working on it.
@@ -142,6 +145,8 @@ func (v *vigil) pace() (hold time.Duration, resume time.Time) {
 		hold = min(step, maxHold)
 	} else if v.inForce().Instant && slices.ContainsFunc(v.open, func(w *watch) bool { return w.req.Revocation == nil }) {
 		hold = min(step, maxHold)
+	} else if !slices.ContainsFunc(v.open, func(w *watch) bool { return w.receipt == nil }) {
+		step = idleStep
 	}
 	return hold, now.Add(min(step, untilClose))
 }
@@ -197,6 +202,7 @@ func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *
 			w.outcome.Certificate = ack.Certificate
 			return true, err
 		}
+		w.receipt = ack.Receipt
 	}
 	p := v.inForce()
 	if err == nil && status.State == api.Included && (p.Instant || status.Batch != nil && *status.Batch < v.openBatch()) {

@@ -47,3 +47,5 @@ The client shows each door's own verdict, and any that three doors report alike.
 A held call looked its requests up at every change, which was once an hour and is now every slice and signature. With ten changes a second that was 300 looks in 30 s. And a rejection changes nothing in the log, so it ended no call.
 A call now rests between looks, for 50 ms and then twice as long up to 2 s, and looks every 2 s while a request is pending. `TestAHeldCallLooksRarelyButSeesARejection` has both.
 Waking only the calls whose requests changed would need a table of waiters by ID. The client waits in its submission, which has that, so few status calls are held.
+
+With `instant = false` each poll now carries a slice, and the client polled every two minutes until the close. That took a quarter of the processor time of the owner's tests. With a verified entry it now polls every 15 minutes.
