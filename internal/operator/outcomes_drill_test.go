@@ -84,7 +84,7 @@ func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 	issued := awaitCompact(t, lab, 1, good)
 	same := func(operator int) {
 		t.Helper()
-		if got := awaitOutcome(t, lab, operator, good); !sameIssuance(got, issued) {
+		if got := awaitCompact(t, lab, operator, good); !sameIssuance(got, issued) {
 			t.Errorf("operator %d gives %+v", operator, got)
 		}
 	}

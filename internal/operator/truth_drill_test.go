@@ -33,7 +33,7 @@ func awaitAnswer(t *testing.T, url string, code int, text string) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	t.Fatalf("%s never answers %d with %q; its last answer ends: %s", url, code, text, body[max(len(body)-1000, 0):])
+	t.Fatalf("%s never answers %d with %q; its last answer is: %.12000s", url, code, text, body)
 }
 
 // The period is an hour, so that no batch is late.
