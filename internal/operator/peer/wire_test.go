@@ -1,11 +1,18 @@
 package peer
 
 import (
+	"crypto/tls"
+	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // A wire is a TCP proxy on loopback that delays traffic and can lose all of it.
@@ -84,5 +91,26 @@ func (w *wire) carry(dst io.WriteCloser, src io.Reader, broken <-chan struct{}) 
 		if _, err := dst.Write(p.data); err != nil || p.data == nil {
 			_ = dst.Close()
 		}
+	}
+}
+
+func TestAPeerWithAnotherProtocolIsNamedSo(t *testing.T) {
+	p, keys := policytest.New(policy.Policy{}, 4)
+	log := slog.New(slog.DiscardHandler)
+	earlier, err := New(p, 2, keys[1].Peer, nil, log)
+	logtest.Must(t, err)
+	ln, err := tls.Listen("tcp", "127.0.0.1:0", earlier.tlsConfig(nil, "lantern/2 control", rpcProtocol))
+	logtest.Must(t, err)
+	defer ln.Close()
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			_ = conn.(*tls.Conn).Handshake() // which refuses
+			conn.Close()
+		}
+	}()
+	n, err := New(p, 1, keys[0].Peer, map[int]string{2: ln.Addr().String()}, log)
+	logtest.Must(t, err)
+	if _, err := n.Probe(t.Context(), 2); !errors.Is(err, ErrOtherProtocol) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -42,6 +42,8 @@ type Writer struct {
 	yeses    []Yes
 	notes    map[uint64][]*Observation // by batch
 	buffered int                       // the size of notes
+
+	unwritten map[uint64][]*Observation // part of the last write, if that failed; only Run touches it
 }
 
 // Open returns a Writer for dir, in which notes may take budget bytes. domain returns a hash of
@@ -92,7 +94,7 @@ func (w *Writer) LimitNotes(bytes int64) { w.files.shed.Store(max(w.files.budget
 // Usage returns the bytes on disk, and how many notes could not be written.
 func (w *Writer) Usage() (size int64, lost uint64) { return w.files.size.Load(), w.lost.Load() }
 
-// Failing reports whether yeses are waiting because the last write failed.
+// Failing reports whether the last write of evidence failed.
 func (w *Writer) Failing() bool { return w.failing.Load() }
 
 // Run writes until ctx ends, and then writes the notes that are left. A yes after
@@ -131,8 +133,13 @@ func (w *Writer) writeEvidence() {
 		}
 		return len(seen) == 0
 	})
+	if len(evidence) == 0 {
+		evidence = w.unwritten // No yes waits for it any more, but only a write shows that the disk is mended.
+	}
+	w.unwritten = nil
 	for batch, seen := range evidence {
 		if err := w.files.append(series{batch: batch}, seen); err != nil {
+			w.unwritten = map[uint64][]*Observation{batch: seen[:1]}
 			w.putBack(yeses, err)
 			return
 		}
