@@ -25,7 +25,7 @@ All runs are of `scenarios/ci`, with the checker's probe, on four cores of a mac
 | `idle-burst`, a tenth of a core | Issued |
 |---|---|
 | The floor alone | 0, twice |
-| The room shared among busy doors | 0 |
+| The room shared among busy doors, which was taken out again | 0 |
 | A door keeps no more under way than lately finished, plus what a crawling CPU finishes in half a lifetime; counted after each 256 turns | 29 |
 | The same, counted at each turn | 221 |
 

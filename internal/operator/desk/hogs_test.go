@@ -44,8 +44,7 @@ func TestNamesThatWaitForTheirOwnSitesTakeNoRoom(t *testing.T) {
 			o.t.Errorf("when they have just come there is room for %d", room)
 		}
 		time.Sleep(line.Span)
-		// Seven doors are busy, and a third of 206 is a seventh of the floor.
-		if idle, busy := o.roomForChallenges(false)[1], o.roomForChallenges(true)[1]; idle != 206 || busy > 0 {
+		if idle, busy := o.roomForChallenges(false)[1], o.roomForChallenges(true)[1]; idle < 400 || busy > 0 {
 			o.t.Errorf("a span later there is room for %d at an idle validator, and %d at one with a queue", idle, busy)
 		}
 	})

@@ -38,15 +38,6 @@ func (c *checks) doorsLike(doors int) int {
 	return doors
 }
 
-func (c *checks) busyDoors() (doors int) {
-	for _, names := range c.trying {
-		if names > 0 {
-			doors++
-		}
-	}
-	return doors
-}
-
 // Load returns what the core's pulses are to tell each front door.
 //
 // While the validator has no queue, a name that still waits after a span is waiting for its
@@ -66,14 +57,10 @@ func (d *Desk) Load() slicer.Load {
 		c.busyAt = now
 	}
 	load, doors := slicer.Load{For: map[int]message.Load{}, Arrived: d.arrived}, len(p.Operators)
-	all, parts := p.Members()|p.At(d.machine.Batch).Members(), p.Faults()+1
-	// Each door takes one part in f+1. When more are busy they are told of less, so that together they do not overfill it.
-	busy := max(c.busyDoors(), parts)
-	for door := range all.All() {
+	for door := range (p.Members() | p.At(d.machine.Batch).Members()).All() {
 		l := message.Load{Fit: visits.Fit(c.trying[door], doors), Disk: int64(d.with.Rations.Left(door)), Unable: unable}
 		if works && !unable {
-			room := max(v.Room(line.Against(waiting, c.byDoor[door], doors), started), 0)
-			l.Room = (room*parts + busy - 1) / busy
+			l.Room = max(v.Room(line.Against(waiting, c.byDoor[door], doors), started), 0)
 		}
 		if l.Disk <= 0 {
 			l.Room = min(l.Room, revokingRoom)
