@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -29,6 +30,13 @@ type RetryError struct {
 }
 
 func (e *RetryError) Error() string { return "try later: " + e.Reason }
+
+// A RejectedError is one front door's rejection of a request, with each operator's verdict.
+type RejectedError struct{ Status *Status }
+
+func (e *RejectedError) Error() string {
+	return fmt.Sprintf("the request was rejected: %v", e.Status.Verdicts)
+}
 
 // The problem types of this API, beside those of [request.Problem].
 const (

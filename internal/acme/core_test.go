@@ -11,7 +11,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -191,7 +190,7 @@ func (w *world) Submit(ctx context.Context, reqs []*request.Request) ([]*request
 	}
 	switch {
 	case (up & w.revoker.refusing).Len() > w.policy.Faults():
-		return nil, &native.RejectedError{Status: rejected}
+		return nil, &api.RejectedError{Status: rejected}
 	case (up &^ w.revoker.refusing).Len() < w.policy.Quorum:
 		<-ctx.Done()
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
@@ -145,7 +144,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
 	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
-	if rejected, ok := errors.AsType[*native.RejectedError](err); ok {
+	if rejected, ok := errors.AsType[*api.RejectedError](err); ok {
 		return s.whyNotRevoked(rejected.Status)
 	}
 	if err != nil && ctx.Err() != nil {

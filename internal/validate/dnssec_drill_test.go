@@ -111,16 +111,22 @@ func TestDNSSEC(t *testing.T) {
 	}
 	awaitProbe(ctx, t, p, settings(8), validate.ErrNoDNSSEC)
 
-	owner := client.New(p, client.Options{})
-	for i, outcome := range owner.Submit(ctx, 0, requests...) {
+	owner, checkers := client.New(p, client.Options{}), make([]*cluster.Node, len(cases))
+	for i, outcome := range owner.Submit(ctx, 1, requests...) {
 		c := cases[i]
 		if outcome.Err == nil {
 			outcome.Err = owner.Wait(ctx, requests[i])[0].Err
 		}
 		t.Logf("%s: %v", c.name, outcome.Err)
-		_, rejected := errors.AsType[*client.RejectedError](outcome.Err)
+		rejection, rejected := errors.AsType[*client.RejectedError](outcome.Err)
+		if rejected {
+			checkers[i] = lab.Operator(rejection.Status.Verdicts[0].Operator)
+		} else if outcome.Err == nil {
+			status := must(client.NewOperator(lab.Operator(outcome.Operator).URL, http.DefaultClient).Status(ctx, requests[i].ID(p), 0))
+			checkers[i] = lab.Operator(status.Verdicts[0].Operator)
+		}
 		if rejected != (c.reason != "") || outcome.Err != nil && (!rejected || !strings.Contains(outcome.Err.Error(), c.reason)) {
-			t.Errorf("%s: want the reason %q", c.name, c.reason)
+			t.Fatalf("%s: want the reason %q", c.name, c.reason)
 		}
 	}
 
@@ -139,17 +145,13 @@ func TestDNSSEC(t *testing.T) {
 	}
 
 	// An operator need not check what others have settled, so ask one that gave a verdict.
-	checker := func(r *request.Request) *cluster.Node {
-		status := must(client.NewOperator(lab.Operator(1).URL, http.DefaultClient).Status(ctx, r.ID(p), 0))
-		return lab.Operator(status.Verdicts[0].Operator)
-	}
 	for _, c := range []struct {
 		node *cluster.Node
 		key  string
 		want []string
 	}{
-		{checker(requests[2]), requests[2].ID(p).String(), []string{"allowed.test  http-01  passed", `CAA 0 issue "lantern.test"`, "every answer was verified", "status 200"}},
-		{checker(requests[4]), "Rewritten.TEST.", []string{"rewritten.test  http-01  dns", "SERVFAIL"}},
+		{checkers[2], requests[2].ID(p).String(), []string{"allowed.test  http-01  passed", `CAA 0 issue "lantern.test"`, "every answer was verified", "status 200"}},
+		{checkers[4], "Rewritten.TEST.", []string{"rewritten.test  http-01  dns", "SERVFAIL"}},
 	} {
 		must(0, c.node.Stop())
 		out, err := exec.CommandContext(ctx, lab.Lantern, "observations", "--config", c.node.Config, c.key).CombinedOutput()

@@ -106,7 +106,7 @@ func (l *life) takeNews(news native.News) {
 func (l *life) reasons(id request.ID, passers policy.Set) (reasons []slicer.Reason) {
 	for _, v := range l.native.Status(id).Verdicts {
 		if !passers.Has(v.Operator) {
-			reasons = append(reasons, slicer.Reason{Operator: v.Operator, Verdict: request.Verdict{Final: v.Problem != request.ServerInternal.String()}})
+			reasons = append(reasons, slicer.Reason{Operator: v.Operator, Verdict: request.Verdict{Final: v.Problem != request.ServerInternal}})
 		}
 	}
 	return reasons

@@ -10,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
-	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -111,7 +110,7 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 }
 
 // Submit takes requests whose proofs are good, with no line and no allowance, and returns once all are
-// acknowledged. Its error is a *native.RejectedError as soon as one is rejected, or an *api.RetryError.
+// acknowledged. Its error is a *api.RejectedError as soon as one is rejected, or an *api.RetryError.
 func (d *Desk) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
 	entries := make([]frontdoor.Entry, len(requests))
 	for i, r := range requests {
@@ -139,7 +138,7 @@ func receipts(results []frontdoor.Result) (all []*request.Receipt, err error) {
 		case s == nil || s.State == api.Pending:
 			err = cmp.Or(err, r.Err, errUnanswered())
 		case s.State == api.Rejected:
-			return nil, &native.RejectedError{Status: s}
+			return nil, &api.RejectedError{Status: s}
 		case len(s.Entries) > 0:
 			all = append(all, &request.Receipt{Batch: s.Entries[0].Batch, Index: s.Entries[0].Index})
 		default:

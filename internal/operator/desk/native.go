@@ -152,8 +152,19 @@ func (d *Desk) end(a *admitted, n native.News) {
 // Status returns that of a request which is pending or rejected at this door, or else nil. The log outranks it.
 func (d *Desk) Status(id request.ID) *api.Status {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.machine.Status(id)
+	here := d.machine.Status(id)
+	d.mu.Unlock()
+	if here == nil {
+		return nil
+	}
+	s := &api.Status{ID: id, State: api.Pending, Names: here.Names, Revokes: here.Revokes, Detail: here.Detail}
+	if here.Rejected {
+		s.State = api.Rejected
+	}
+	for _, v := range here.Verdicts {
+		s.Verdicts = append(s.Verdicts, api.NewVerdict(v.Operator, v.Verdict, here.Names))
+	}
+	return s
 }
 
 // Rejections returns a channel that is closed soon after this door next rejects a request.

@@ -188,7 +188,7 @@ func TestSubmitStandsInNoLineAndEndsAtTheAcknowledgement(t *testing.T) {
 		}
 		set(o, &o.verdict, noSite)
 		_, err := submit("a", "c")
-		if rejected, ok := errors.AsType[*native.RejectedError](err); !ok || len(rejected.Status.Verdicts) < 3 || time.Since(began) > time.Second {
+		if rejected, ok := errors.AsType[*api.RejectedError](err); !ok || len(rejected.Status.Verdicts) < 3 || time.Since(began) > time.Second {
 			o.t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		set(o, &o.silent, true)

@@ -136,7 +136,7 @@ func TestThreeFinalNoesReject(t *testing.T) {
 	b.Ready()
 	b.say(request.Refusal(request.CAA, 0, "forbidden"), 2)
 	b.want("with three", Rejected)
-	if s := b.Status(b.a.ID); s.State != api.Rejected || len(s.Verdicts) != 4 || s.Verdicts[0].Problem != "caa" || s.Verdicts[3].Name != "n0.test" {
+	if s := b.Status(b.a.ID); !s.Rejected || len(s.Verdicts) != 4 || s.Verdicts[0].Problem != request.CAA || s.Verdicts[3].Verdict != finalNo {
 		t.Errorf("got %+v", s)
 	}
 	if _, whom := sent[Drop](b); whom != only(3)|only(4)|only(5) {
@@ -377,7 +377,7 @@ func TestARejectionHasOnlyTheVerdictsOfThoseInForce(t *testing.T) {
 	b.hear(8, Answer{b.a.ID, yes}) // as from one that is about to join
 	b.say(yes, 4, 5, 6, 7)
 	b.say(finalNo, 1, 2, 3)
-	if s := b.Status(b.a.ID); s.State != api.Rejected || s.Barred(consortium.Quorum) {
+	if s := b.Status(b.a.ID); !s.Rejected || len(s.Verdicts) != 7 {
 		t.Errorf("got %+v", s)
 	}
 }

@@ -5,26 +5,36 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
 )
 
 // rejectionBytes is the memory for a door's rejections. An owner whose rejection has gone sends its request again.
 const rejectionBytes = 64 << 20
 
-// A RejectedError has the status of a rejected request, with each operator's verdict.
-type RejectedError struct{ Status *api.Status }
+// A Status is a door's account of a request that is pending or rejected there.
+type Status struct {
+	ID       request.ID
+	Names    []string
+	Revokes  bool
+	Verdicts []slicer.Reason // of the operators in force, in order; yeses too
+	Rejected bool
+	Detail   string // of a rejection
+}
 
-func (e *RejectedError) Error() string {
-	text := "the request was rejected"
-	for _, v := range e.Status.Verdicts {
-		text += fmt.Sprintf("; operator %d said %v", v.Operator, v)
+func (s *Status) size() int {
+	size := 256
+	for _, name := range s.Names {
+		size += 16 + len(name)
 	}
-	return text
+	for _, v := range s.Verdicts {
+		size += 64 + len(v.Detail)
+	}
+	return size
 }
 
 type rejection struct {
-	status *api.Status
+	status *Status
 	until  time.Duration // or the end of its lifetime, if that is later
 }
 
@@ -38,39 +48,37 @@ type rejections struct {
 func (m *Machine) Knows(id request.ID) bool { return m.inquiries[id] != nil || m.rejected[id] != nil }
 
 // Status returns that of a request which is pending or rejected at this door, or else nil. The log
-// outranks it. What it points to must not be changed.
-func (m *Machine) Status(id request.ID) *api.Status {
+// outranks it. It must not be changed.
+func (m *Machine) Status(id request.ID) *Status {
 	if in := m.inquiries[id]; in != nil {
-		return m.describe(in, api.Pending)
+		return m.describe(in)
 	}
 	if r := m.rejected[id]; r != nil {
-		return new(*r.status)
+		return r.status
 	}
 	return nil
 }
 
 // describe gives only the verdicts that count.
-func (m *Machine) describe(in *inquiry, state api.State) *api.Status {
+func (m *Machine) describe(in *inquiry) *Status {
 	r := in.Request
-	s := &api.Status{ID: in.ID, State: state, Names: r.Names, Revokes: r.Revocation != nil}
+	s := &Status{ID: in.ID, Verdicts: slices.Clone(in.noes), Names: r.Names, Revokes: r.Revocation != nil}
 	for operator := range in.count.Passed.All() {
-		s.Verdicts = append(s.Verdicts, api.NewVerdict(operator, request.Verdict{}, nil))
-	}
-	for _, no := range in.noes {
-		s.Verdicts = append(s.Verdicts, api.NewVerdict(no.Operator, no.Verdict, r.Names))
+		s.Verdicts = append(s.Verdicts, slicer.Reason{Operator: operator})
 	}
 	members := m.members()
-	s.Verdicts = slices.DeleteFunc(s.Verdicts, func(v api.Verdict) bool { return !members.Has(v.Operator) })
-	slices.SortFunc(s.Verdicts, func(a, b api.Verdict) int { return a.Operator - b.Operator })
+	s.Verdicts = slices.DeleteFunc(s.Verdicts, func(v slicer.Reason) bool { return !members.Has(v.Operator) })
+	slices.SortFunc(s.Verdicts, func(a, b slicer.Reason) int { return a.Operator - b.Operator })
 	return s
 }
 
 func (m *Machine) reject(in *inquiry) {
-	s, members := m.describe(in, api.Rejected), m.members()
+	s, members := m.describe(in), m.members()
+	s.Rejected = true
 	s.Detail = fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no, which settles it.",
 		(in.count.Passed & members).Len(), members.Len(), m.Policy.Quorum, (in.blaming() & members).Len())
 	r := &rejection{s, m.now + keepTime}
-	m.rejected[in.ID], m.oldestFirst, m.rejectedBytes = r, append(m.oldestFirst, r), m.rejectedBytes+s.Size()
+	m.rejected[in.ID], m.oldestFirst, m.rejectedBytes = r, append(m.oldestFirst, r), m.rejectedBytes+s.size()
 	m.forgetRejections()
 }
 
@@ -81,7 +89,7 @@ func (m *Machine) forgetRejections() {
 		if m.rejectedBytes <= rejectionBytes && (m.now < r.until || id.CountsIn(m.Policy, m.Batch)) {
 			return
 		}
-		if m.rejectedBytes -= shift(&m.oldestFirst).status.Size(); m.rejected[id] == r {
+		if m.rejectedBytes -= shift(&m.oldestFirst).status.size(); m.rejected[id] == r {
 			delete(m.rejected, id)
 		}
 	}

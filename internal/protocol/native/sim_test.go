@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -220,8 +219,8 @@ func (s *sim) hear(m *Machine, n News) {
 	}
 }
 
-func (s *sim) checkRejection(status *api.Status) {
-	if status.State == api.Pending { // It has been sent again since.
+func (s *sim) checkRejection(status *Status) {
+	if !status.Rejected { // It has been sent again since.
 		return
 	}
 	honest := 0
