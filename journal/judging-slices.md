@@ -26,7 +26,7 @@ These were settled by arithmetic, and the other options were not built.
 
 ## Can the judge fail?
 
-`TestEachBreachIsCaught` plants 24 breaches in a fake consortium. It ran on real time with a period of a second, and failed under the race detector on a slow machine.
+`TestEachBreachIsCaught` plants 25 breaches in a fake consortium. It ran on real time with a period of a second, and failed under the race detector on a slow machine.
 It now runs on the clock of `testing/synctest`, with no sockets.
 
 ## Figures

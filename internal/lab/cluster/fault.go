@@ -27,7 +27,7 @@ type Fault struct {
 // The actions of faults that are not events.
 const (
 	lieAction    = "lie"
-	leadAction   = "lead"          // a liar proposed a cut
+	leadAction   = "lead"          // a liar proposed a slice
 	decideAction = "decide"        // an operator with hooks is about to sign the window in Detail
 	stepAction   = "reached"       // the step that an event waits for
 	lossAction   = "lost-unsynced" // what a power cut took
