@@ -75,16 +75,16 @@ func TestSubmitWaitsInLine(t *testing.T) {
 		}
 	})
 	instantly(t, "no call is made whose turn its owner would not hear of", func(t *testing.T, w *world) {
-		door := lined(nil, time.Now().Add(time.Hour))
+		door, start := lined(nil, time.Now().Add(time.Hour)), time.Now()
 		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-			if door.ServeHTTP(rw, r); r.Context().Err() != nil {
-				t.Error("a call was cut off")
+			if time.Since(start) > time.Second {
+				t.Errorf("a call is made after %v", time.Since(start))
 			}
+			door.ServeHTTP(rw, r)
 		}), 1)
-		ctx, cancel := context.WithTimeout(t.Context(), 1200*time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 1800*time.Millisecond)
 		defer cancel()
 		w.client.Submit(ctx, 1, w.Requests("a.test")...)
-		time.Sleep(time.Second)
 	})
 	instantly(t, "no call is held past the deadline", func(t *testing.T, w *world) {
 		all(w, time.Hour)

@@ -17,6 +17,8 @@ const (
 	// A question is repeated whenever its request has waited half as long again, within these
 	// bounds. That covers a lost message, and an operator that has restarted.
 	minAskGap, maxAskGap = time.Second, line.Span
+	// failingAskGap is the bound for a request that is failing. Most that a door has are, for minutes.
+	failingAskGap = 30 * time.Second
 	// minPatience is the least time that a request has, if its lifetime lasts. Otherwise it has
 	// a period, which all of a validator's attempts fit in.
 	minPatience = 5 * time.Minute
@@ -192,13 +194,21 @@ func (m *Machine) review(in *inquiry) {
 	}
 	var whom policy.Set
 	if m.now >= in.nextAsk {
-		in.nextAsk, whom = m.now+min(max(minAskGap, (m.now-in.began)/2), maxAskGap), m.peers()&^in.answered()
+		in.nextAsk, whom = m.now+m.askGap(in), m.peers()&^in.answered()
 		if overdue && in.stage != checking && (in.stage == issuing || m.Policy.At(m.Batch).Instant || m.Batch > in.batch) {
 			whom |= in.count.Passed // One that has restarted has no pass to endorse with.
 		}
 	}
 	m.schedule(in)
 	m.send(whom&m.Up, in.Ask)
+}
+
+func (m *Machine) askGap(in *inquiry) time.Duration {
+	gap := max(minAskGap, (m.now-in.began)/2)
+	if in.failing != nil {
+		return min(gap, failingAskGap)
+	}
+	return min(gap, maxAskGap)
 }
 
 func (m *Machine) schedule(in *inquiry) {

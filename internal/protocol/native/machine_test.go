@@ -155,13 +155,13 @@ func TestThreeFinalNoesReject(t *testing.T) {
 func TestTheDeadlineRejectsOnlyOnAnHonestNo(t *testing.T) {
 	b := opened(t)
 	b.say(finalNo, 6, 7)
-	b.wait(consortium.Period + maxAskGap)
+	b.wait(consortium.Period + failingAskGap)
 	if b.want("with two noes", Abandoned); b.Knows(b.a.ID) {
 		t.Error("it cannot be sent again")
 	}
 	b = opened(t)
 	b.say(notYet, 1, 2, 3)
-	b.wait(consortium.Period + maxAskGap)
+	b.wait(consortium.Period + failingAskGap)
 	b.want("with three passing noes", Failing, Rejected)
 }
 
@@ -207,7 +207,7 @@ func TestQuestionsAreRepeatedEverLessOften(t *testing.T) {
 	b := opened(t)
 	b.say(yes, 1, 2, 3)
 	b.say(finalNo, 4)
-	b.say(notYet, 5)
+	b.say(notYet, 5, 7)
 	b.Up &^= only(7)
 	b.Ready()
 	b.wait(10 * time.Minute)
