@@ -1,10 +1,14 @@
 package acme
 
 import (
+	"crypto/rand"
+	"crypto/rsa"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // Every parcel, of any kind, waits for Sync.
@@ -51,5 +55,25 @@ func TestOrderThatIsNeverPackedEnds(t *testing.T) {
 		}
 		o.RetryAfter = 5 * time.Second
 		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "expired before five operators took its request")
+	})
+}
+
+func TestAParcelsKeysAreTestedTogether(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := must(w.client(1).Register(w.ctx, must(rsa.GenerateKey(rand.Reader, 2048))))
+		var orders []*request.Request
+		for range 20 {
+			orders = append(orders, w.requests[w.finalized(a, "a.test").Request])
+		}
+		junk := *orders[0]
+		junk.Names = []string{"b.test"}
+		w.unfit.Store(true)
+		began := time.Now()
+		if unfit := w.operator(2).Desk.Prepare(append(orders, &junk)); time.Since(began) != keyTime || slices.Index(unfit, nil) != len(orders) {
+			t.Errorf("after %v: %v", time.Since(began), unfit)
+		}
+		if v := w.verdictOf(2, orders[0]); v.Problem != request.BadPublicKey {
+			t.Errorf("to a key that fails it says %+v", v)
+		}
 	})
 }

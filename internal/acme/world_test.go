@@ -61,6 +61,7 @@ type world struct {
 	full                              atomic.Bool           // every disk, for orders
 	evidenceTime, sealTime, sliceTime atomic.Int64
 	doubted                           atomic.Uint64 // a policy.Set
+	unfit                             atomic.Bool   // every RSA key
 	revoker                           revoker
 	desk                              desk
 	till                              till
@@ -291,7 +292,14 @@ func (e eyes) Vouch(job validate.Job, _ mtc.Hash, _ int64) {
 	time.AfterFunc(time.Millisecond+time.Duration(e.evidenceTime.Load()), func() { job.Done(request.Verdict{}) })
 }
 
-func (eyes) CheckKey([]byte) error { return nil }
+const keyTime = 50 * time.Millisecond
+
+func (e eyes) CheckKey([]byte) error {
+	if time.Sleep(keyTime); e.unfit.Load() {
+		return errors.New("it is a prime")
+	}
+	return nil
+}
 
 func (w *world) WindowSigners(uint64) policy.Set { return w.policy.Members() }
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -32,6 +33,7 @@ type endorser struct {
 	desks  [kinds]slicedriver.Desk
 	used   [kinds]bool
 	proofs map[*request.Request]error
+	unfit  map[*request.Request]request.Verdict // the orders whose keys have failed their test
 }
 
 func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slicedriver.Desk {
@@ -39,6 +41,7 @@ func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slic
 	e.desks = [kinds]slicedriver.Desk{heldKind: o.upgrade.Desk(o.acme.Desk), orderKind: o.acme.Desk, nativeKind: o.desk}
 	if t, ok := task.(*slicer.Examine); ok {
 		e.proveAll(t)
+		e.prepareOrders()
 	}
 	return e
 }
@@ -53,6 +56,21 @@ func (e *endorser) proveAll(t *slicer.Examine) {
 		}
 		for i, err := range e.prove(t.Policy, requests, ids, e.cores) {
 			e.proofs[requests[i]] = err
+		}
+	}
+}
+
+func (e *endorser) prepareOrders() {
+	var orders []*request.Request
+	for r, err := range e.proofs {
+		if err == nil && (seal.Item{Request: r}).IsOrder() {
+			orders = append(orders, r)
+		}
+	}
+	e.unfit = map[*request.Request]request.Verdict{}
+	for i, err := range e.acme.Desk.Prepare(orders) {
+		if err != nil {
+			e.unfit[orders[i]] = request.Refusal(request.BadPublicKey, 0, err.Error())
 		}
 	}
 }
@@ -88,7 +106,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	f := e.desks[k].Facts(p, it)
 	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
-		f.Rules = verdict.Of(e.validator.Screen(r))
+		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit[r]))
 	}
 	if !it.IsOrder() {
 		f.Account = e.acme.Accounts.Fact(r)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -31,6 +33,33 @@ func (d *Desk) Stamp(r *request.Request, batch uint64) (stamp uint64) {
 		stamp, _ = m.Stamp(c, batch) // A door that cannot read its stamp is as one that has lost it: the endorsers have theirs.
 	})
 	return stamp
+}
+
+// mostPrepared is how many orders are prepared at once. It gives them their share of a busy machine, and keeps workers busy.
+const mostPrepared = 64
+
+// Prepare does the slow part of Facts and Grant for orders whose proofs hold, all at once, and returns what is wrong
+// with each one's keys. Those two are called for one item after another, and an RSA key's test waits for others to join it.
+func (d *Desk) Prepare(orders []*request.Request) []error {
+	var running errgroup.Group
+	running.SetLimit(mostPrepared)
+	unfit := make([]error, len(orders))
+	for i, r := range orders {
+		running.Go(func() error {
+			if d.hasPassed(r) { // Junk must cost nothing.
+				unfit[i] = d.testKeys(r)
+			}
+			return nil
+		})
+	}
+	_ = running.Wait() // None fails.
+	return unfit
+}
+
+func (d *Desk) hasPassed(r *request.Request) bool {
+	o := d.orders.Store.Warm(r.OrderID(d.orders.Policy))
+	return o != nil && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Passed() }) ||
+		d.Facts(d.orders.Policy, seal.Item{Request: r}).Pass.Holds()
 }
 
 // Facts returns the Account, Pass and Order of an item whose proof holds.
