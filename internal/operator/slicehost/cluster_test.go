@@ -50,6 +50,7 @@ type cluster struct {
 	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
 	links  [operators + 1][operators + 1][2]chan func() []byte
 
+	slowCopy   atomic.Bool // no log serves batch 0
 	atEachStep atomic.Pointer[func(operator int)]
 	cutOff     atomic.Int64 // an operator whose links carry nothing
 	mute       atomic.Int64 // an operator whose key fails at the next head that it signs; then zero
@@ -202,6 +203,9 @@ func (c *cluster) node(number int) *node { return c.nodes[number].Load() }
 
 // RoundTrip takes a call for an operator's public log to its server.
 func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if c.slowCopy.Load() && r.URL.Path == api.OutlinePath(0) {
+		return nil, errors.New("the batch takes long to copy")
+	}
 	for number := range c.policy.Members().All() {
 		if n := c.node(number); n != nil && c.policy.Operator(number).URL == "http://"+r.URL.Host {
 			w := httptest.NewRecorder()

@@ -85,3 +85,28 @@ func TestFetchingTheIndexAgainForgetsNoPromise(t *testing.T) {
 		}
 	})
 }
+
+// The start repeats the end of batch 0, whose middle the old log lacks.
+func TestAnOldLogTakesTheSlicesThatAStartRepeats(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o := &owner{cluster: newCluster(t, 4*period)}
+		c := o.obtain(1, 1)
+		o.stop(7)
+		log, backup := filepath.Join(o.dirs[7], "log"), t.TempDir()
+		logtest.Must(t, os.CopyFS(backup, os.DirFS(log)))
+		o.start(7)
+		o.passSnapshot()
+		for range 3 {
+			o.awaitClose()
+		}
+		o.stop(7)
+		logtest.Must(t, errors.Join(os.RemoveAll(log), os.CopyFS(log, os.DirFS(backup))))
+		o.slowCopy.Store(true)
+		o.heal(7)
+		o.rely(7)
+		o.slowCopy.Store(false)
+		o.awaitClose()
+		logtest.Must(t, o.verifyCompact(7, c))
+	})
+}
