@@ -34,8 +34,11 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 		o := &Operator{proven: recent.New[mtc.Hash, struct{}](provenKept)}
 		prove := func() error { return o.prove(p, []*request.Request{nil, r}, []request.ID{{}, r.ID(p)}, nil)[1] }
 		logtest.Must(t, prove()) // which it remembers
-		if spoil(r); (prove() == nil) != (name == "") || (prove() == nil) != (name == "") {
-			t.Errorf("%q: %v", name, prove())
+		spoil(r)
+		for range 2 { // A bad proof must not be remembered as good.
+			if err := prove(); (err == nil) != (name == "") {
+				t.Errorf("%q: %v", name, err)
+			}
 		}
 	}
 }
