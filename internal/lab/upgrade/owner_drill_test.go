@@ -109,11 +109,13 @@ func (o *owner) submit(door *cluster.Node) (receipts []receipt) {
 	return receipts
 }
 
-// wantOutcomes waits until each operator gives a certificate for each good request, and a site's fault for each other.
+// wantOutcomes waits until each operator gives a certificate for each good request, and rejects each
+// other. One that came too late to check a site may have no reason, but some must.
 func (o *owner) wantOutcomes(nodes []*cluster.Node, receipts []receipt) (certificates map[string][]byte) {
 	o.Helper()
 	certificates = map[string][]byte{}
 	for _, r := range receipts {
+		blamed := r.isGood()
 		for _, n := range nodes {
 			var s *api.Status
 			o.await(func() (err error) {
@@ -122,13 +124,16 @@ func (o *owner) wantOutcomes(nodes []*cluster.Node, receipts []receipt) (certifi
 				}
 				return nil
 			})
-			blamed := slices.ContainsFunc(s.Verdicts, func(v api.Verdict) bool { return v.Problem != "" })
-			if r.isGood() != (s.Certificate != nil) || !r.isGood() && !blamed {
+			blamed = blamed || slices.ContainsFunc(s.Verdicts, func(v api.Verdict) bool { return v.Problem != "" })
+			if r.isGood() != (s.Certificate != nil) {
 				o.Fatalf("%s says of %s: %+v", n.Name, r.name, s)
 			}
 			if r.isGood() {
 				certificates[r.name] = s.Certificate
 			}
+		}
+		if !blamed {
+			o.Errorf("no operator says why %s was rejected", r.name)
 		}
 	}
 	return certificates
@@ -172,13 +177,17 @@ type order struct {
 	name    string
 }
 
-// validate returns an order that is ready.
+// validate returns an order that is ready. A release fails one whose checks a stall has outlasted.
 func (o *owner) validate(a *acmeclient.Account) order {
-	name := o.name("acme")
-	made, err := a.NewOrder(o.Context(), name)
-	check(o.T, err)
-	check(o.T, a.Validate(o.Context(), made, request.HTTP01))
-	return order{made, a, name}
+	ready := order{account: a}
+	o.await(func() (err error) {
+		ready.name = o.name("acme")
+		if ready.Order, err = a.NewOrder(o.Context(), ready.name); err != nil {
+			return err
+		}
+		return a.Validate(o.Context(), ready.Order, request.HTTP01)
+	})
+	return ready
 }
 
 func (o *owner) finalize(ready order) order {

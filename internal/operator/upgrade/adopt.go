@@ -1,11 +1,13 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -20,6 +22,8 @@ import (
 const (
 	// fetchSize is how many requests are asked for at once.
 	fetchSize = 256
+	// maxVerdicts is over the size of a hold less its request.
+	maxVerdicts = 20 << 10
 	// lanesHeld is how many lanes' worth an operator can hold.
 	lanesHeld   = 3
 	listTimeout = 5 * time.Minute
@@ -28,6 +32,7 @@ const (
 type adopter struct {
 	*Upgrade
 	holdings *holdings
+	slow     [policy.MaxOperator + 1]atomic.Bool // the peers that are too slow to be asked only for verdicts
 
 	mu      sync.Mutex
 	holders map[request.ID]policy.Set // of the requests that too few are known to hold
@@ -66,7 +71,8 @@ func (a *adopter) hear(ctx context.Context, peer int) error {
 	return nil
 }
 
-// count adds a holder to some requests, and returns those that have enough only now. Some may lack their Request.
+// count adds a holder to some requests. It returns empty holds for those that have enough only
+// now, or that this operator knows only from others, each with the holders that it has yet to ask.
 func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -77,22 +83,25 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 			return nil, err
 		case h == nil:
 			h = &hold{id: id}
-		case a.isOwed(h):
+		case a.isOwed(h) && (h.inherited || h.holders.Has(peer)):
 			delete(a.holders, id)
 			continue
 		}
 		a.holders[id] = a.holders[id].With(peer)
-		if h.holders |= a.holders[id]; a.isOwed(h) {
-			wanted = append(wanted, h)
+		unasked := (a.holders[id] &^ h.holders).With(peer)
+		if h.holders |= unasked; a.isOwed(h) {
+			wanted = append(wanted, &hold{id: id, Request: h.Request, holders: unasked})
 		}
 	}
 	return wanted, nil
 }
 
-// fetch stores holds. It asks for the requests that they lack, first of one peer and then of their other holders.
+// fetch asks the holders for the requests and their own verdicts, and stores the holds.
 func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
-	for _, peer := range slices.AppendSeq([]int{first}, a.peers().All()) {
-		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request != nil || !h.holders.Has(peer) }))
+	for _, peer := range slices.AppendSeq([]int{first}, (a.peers() &^ policy.Set(0).With(first)).All()) {
+		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool {
+			return !h.holders.Has(peer) || a.slow[peer].Load() && h.Request != nil
+		}))
 	}
 	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
 	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
@@ -111,11 +120,16 @@ func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	data, _ := a.call(ctx, peer, pathRequests, ids, len(holds)*(4+request.MaxSize)) // The next holder is asked.
+	began := time.Now()
+	data, _ := a.call(ctx, peer, pathRequests, ids, len(holds)*(request.MaxSize+maxVerdicts)) // The next holder is asked.
+	if time.Since(began) > retryPause {
+		a.slow[peer].Store(true)
+	}
 	answers := wire.NewReader(data)
 	for _, h := range holds {
-		if r, err := request.Parse(answers.Bytes()); err == nil && r.ID(a.Log.Policy()) == h.id {
-			h.Request = r
+		if theirs, err := parseHold(h.id, answers.Bytes()); err == nil && theirs.ID(a.Log.Policy()) == h.id {
+			h.Request = cmp.Or(h.Request, theirs.Request)
+			h.learn(theirs, policy.Set(0).With(peer))
 		}
 	}
 }
@@ -133,7 +147,7 @@ func (u *Upgrade) serveRequests(out http.ResponseWriter, r *http.Request) {
 	for _, id := range splitIDs(ids) {
 		var w wire.Writer
 		if h, _ := u.held.Load().find(id); h != nil { // Other holders have it.
-			w.Bytes(h.Append(nil))
+			w.Bytes(h.marshal())
 		} else {
 			w.Bytes(nil)
 		}

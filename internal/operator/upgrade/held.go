@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ type hold struct {
 	*request.Request
 	// holders are those known to have held it or given a verdict on it. A request with a
 	// receipt has more than f that are honest. One with no more than f is like any other request.
-	holders policy.Set
+	holders   policy.Set
+	inherited bool // from this operator's own log, with the verdicts of every lane
 	tally.Finding
 	checked int64 // the date of this operator's yes
 	// state is Waiting until the stamp has run out, and then Rejected, or Included if the log has its outcome.
@@ -37,6 +39,26 @@ func (h *hold) hear(operator int, v request.Verdict) {
 	} else if !h.Yes.Has(operator) {
 		h.No = append(h.No, lane.Objection{Operator: operator, Verdict: v})
 	}
+}
+
+// learn takes the verdicts of some operators from another copy.
+func (h *hold) learn(other *hold, operators policy.Set) {
+	for _, no := range other.No {
+		if operators.Has(no.Operator) {
+			h.hear(no.Operator, no.Verdict)
+		}
+	}
+	for operator := range (other.Yes & operators).All() {
+		h.hear(operator, request.Verdict{})
+	}
+}
+
+// merge adds what a newer copy has.
+func (h *hold) merge(newer *hold) *hold {
+	h.Request, h.holders, h.inherited = newer.Request, h.holders|newer.holders, h.inherited || newer.inherited
+	h.checked, h.state = max(h.checked, newer.checked), cmp.Or(h.state, newer.state)
+	h.learn(newer, newer.holders)
+	return h
 }
 
 // objectors returns those who have said a final no.
@@ -56,6 +78,7 @@ func (h *hold) marshal() []byte {
 	w.U64(uint64(h.Yes))
 	w.Time(h.checked)
 	w.U8(int(h.state))
+	w.Bool(h.inherited)
 	for _, no := range h.No {
 		w.U8(no.Operator)
 		lane.WriteNo(&w, no.Verdict)
@@ -67,7 +90,7 @@ func parseHold(id request.ID, data []byte) (*hold, error) {
 	r := wire.NewReader(data)
 	asked, err := request.Parse(r.Bytes())
 	h := &hold{id: id, Request: asked, holders: policy.Set(r.U64())}
-	h.Yes, h.checked, h.state = policy.Set(r.U64()), r.Time(), tally.State(r.U8())
+	h.Yes, h.checked, h.state, h.inherited = policy.Set(r.U64()), r.Time(), tally.State(r.U8()), r.Bool()
 	for r.More() {
 		h.No = append(h.No, lane.Objection{Operator: r.U8(), Verdict: lane.ReadNo(r)})
 	}
@@ -89,6 +112,7 @@ const idSize = len(request.ID{})
 // holdings keeps holds on disk, and their IDs in memory.
 type holdings struct {
 	folder wal.FS
+	faults int
 	// fresh has this operator's verdicts since its start, by ID. After a restart it checks again.
 	fresh sync.Map
 
@@ -147,7 +171,7 @@ func (hs *holdings) find(id request.ID) (*hold, error) {
 	return parseHold(id, data)
 }
 
-// all returns the IDs, one after another in the order in which they came.
+// all returns the IDs, one after another in the order in which they came. One comes again when it may have become owed.
 func (hs *holdings) all() []byte {
 	hs.mu.RLock()
 	defer hs.mu.RUnlock()
@@ -161,15 +185,19 @@ func splitIDs(data []byte) (ids []request.ID) {
 	return ids
 }
 
-// put durably adds or replaces holds, whose IDs differ.
+// put durably adds holds, or adds to them.
 func (hs *holdings) put(holds ...*hold) error {
 	hs.writing.Lock()
 	defer hs.writing.Unlock()
 	var entries []wal.Entry
 	var added []byte
 	for _, h := range holds {
-		if was, _ := hs.find(h.id); was == nil { // An ID that is listed twice does no harm.
+		was, _ := hs.find(h.id)                           // One that is damaged is replaced.
+		if was == nil || was.holders.Len() <= hs.faults { // Those who read the IDs have passed over it.
 			added = append(added, h.id[:]...)
+		}
+		if was != nil {
+			h = was.merge(h)
 		}
 		entries = append(entries, wal.Entry{Key: sha256.Sum256(h.id[:]), Tag: tagHold, Data: h.marshal()})
 	}

@@ -156,3 +156,32 @@ func TestEarlierEntriesAreARequestsEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptiedOperatorHasItsPeersReasons(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.decide()
+		w.publish(1, 2, 3)
+		bad := w.refuse(w.hold("bad", 1, 2, 3), 2)
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		w.closeSlices(0)
+		w.closeSlices(0)
+		w.start(w.operators[3])
+		if s, err := w.operators[3].Status(bad.ID); err != nil || s.State != api.Rejected || len(s.Verdicts) != 3 || s.Verdicts[1].Detail != "stored" {
+			t.Errorf("%+v, %v", s, err)
+		}
+	})
+}
+
+func TestAHolderThatSawNoOtherHoldStillChecksAndPacks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, o := w.hold("a", 1), w.operators[0]
+		w.leave(1)
+		w.hold("a", 2, 4)
+		w.leave(4)
+		w.start(w.operators[:3]...)
+		if w.start(w.operators[3]); !o.packs(h) || !o.pass(h).Holds() {
+			t.Errorf("it is %s, with the pass %+v", o.says(h), o.pass(h))
+		}
+	})
+}

@@ -28,7 +28,7 @@ func (u *Upgrade) openHeld(b *beginning) error {
 	if err := u.Disk.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
-	held := &holdings{folder: wal.DirOn(u.Disk, dir)}
+	held := &holdings{folder: wal.DirOn(u.Disk, dir), faults: u.Log.Policy().Faults()}
 	if err := held.open(); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (e *estate) takeParcel(name mtc.Hash, taken map[request.ID]*hold) error {
 		}
 		id := r.ID(e.old.policy)
 		h := *cmp.Or(e.heard[id], &hold{id: id})
-		if h.Request, h.holders = r, h.holders|e.parcels[name]; h.state == tally.Waiting && e.isVouched(h.holders) {
+		if h.Request, h.holders, h.inherited = r, h.holders|e.parcels[name], true; h.state == tally.Waiting && e.isVouched(h.holders) {
 			taken[id], e.of(id).holders = &h, h.holders
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	pathPledges  = "/upgrade/pledges"
 	pathStart    = "/upgrade/start"
 	pathHeld     = "/upgrade/held"     // all IDs
-	pathRequests = "/upgrade/requests" // the requests that have the IDs in the call
+	pathRequests = "/upgrade/requests" // the holds that have the IDs in the call
 )
 
 const (
