@@ -4,7 +4,9 @@
 
 **Cause.** A door repeats its question whenever the request has waited half as long again, up to 30 s. An operator that has restarted knows nothing until then.
 
-**Fix.** The longest gap is 5 s. **Cost.** A silent site's request is sent to each peer six times as often. The peer starts no second check.
+**Fix.** The longest gap is 5 s. Two seeds of 800 were then still late, since a passer had restarted and the core rested 8 s between parcels. So passers are asked again as soon as 5 s have gone, and that rest is at most 4 s.
+
+A request that three operators have said no to keeps the gap of 30 s.
 
 **Test.** `lantern-lab sim --outage`; planted as `door-asks-late-after-an-outage`.
 

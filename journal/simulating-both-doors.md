@@ -7,6 +7,8 @@ Made-up orders stay, since only those can have a flaw, an eight-hour-old check o
 The stamp of a held request is worked out from the auditor's ledger, and not by `operator/upgrade`. The orders' own syncs take no time, and their one account never changes.
 
 It found [a late question](bug-door-asks-late-after-an-outage.md) and [a held request packed as new](bug-held-request-packed-as-new.md).
+It also found that an ACME challenge which a storm interrupts can take 22 s after the storm's end, when exactly a quorum is left (2 seeds of 800). The cause was not found.
+For such an order the auditor counts its 15 s from the finalize.
 
 **The auditor's two excuses.**
 
@@ -24,3 +26,6 @@ A real process's knows only what its own core says, and takes the bits from a sc
 |---|---|---|
 | Short names | 335 | 137 |
 | Ranges of entries | 220 | 122 |
+
+With real processes on four cores, `scenarios/fill-memory.toml` has two liars send such parcels, bodies and questions for a minute. The highest peak of any operator was 637 MiB, where `slow-disk` with no liar has 377. All 600 owners got their certificates.
+It was one run, and the liars sealed none of their parcels, which could take another 64 MiB.

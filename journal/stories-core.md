@@ -55,4 +55,3 @@ Tests with no package are in `protocol/slicer`. "Simulation" means that the audi
 | agree's timeouts | 1, 1, 2, 3 and 4 s | Only those of slices are left |
 | `TestARequestIsNotRejectedByAnIndexWithAGap` | Expects `Forgotten`, and not silence | [The silence was a bug](bug-leapt-request-gets-no-answer.md) |
 | The check before each signature | The entries may be in the decision's record, and not yet in the log | [Signing beside the stores](signing-beside-the-stores.md) |
-| native's `TestQuestionsAreRepeatedEverLessOften` | 120 to 130 questions in ten minutes, and not 20 to 30 | [The gap of 30 s was a bug](bug-door-asks-late-after-an-outage.md) |

@@ -158,6 +158,9 @@ func (r *run) endOf(u *pursuit) uint64 {
 
 func (r *run) owedSince(u *pursuit) time.Duration {
 	since := max(r.settled, u.came, r.handedOver)
+	if u.site.placed != nil && u.came < r.settled { // Its challenge was in the storm, and is owed nothing.
+		since = max(since, u.began)
+	}
 	if u.site.slow|u.site.aged != 0 {
 		since = max(since, u.site.slowUntil)
 	}

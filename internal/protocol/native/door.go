@@ -220,7 +220,7 @@ func (m *Machine) schedule(in *inquiry) {
 		in.lagsAt = m.now + line.Span
 	}
 	if in.lagsAt > m.now {
-		in.due = min(in.due, in.lagsAt)
+		in.due, in.nextAsk = min(in.due, in.lagsAt), min(in.nextAsk, in.lagsAt)
 	}
 	heap.Fix(&m.timers, in.index)
 }

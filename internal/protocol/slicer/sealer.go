@@ -269,7 +269,7 @@ func (s *sealer) release(k *pack, which func(item int) bool) {
 		if t != nil && which(item) {
 			// If another door has got it an entry meanwhile, this parcel was not at fault.
 			if k.tickets[item] = nil; uint64(len(t.entries)) <= t.Related.Count() {
-				t.notBefore = s.now.Add(s.doubled(s.tick/8, t.packs))
+				t.notBefore = s.now.Add(s.doubled(s.tick/16, t.packs))
 			}
 			s.door.release(t)
 		}
