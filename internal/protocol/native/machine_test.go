@@ -211,7 +211,7 @@ func TestQuestionsAreRepeatedEverLessOften(t *testing.T) {
 	b.Up &^= only(7)
 	b.Ready()
 	b.wait(10 * time.Minute)
-	if asks, whom := sent[Ask](b); whom != only(5)|only(6) || len(asks) < 2*120 || len(asks) > 2*130 {
+	if asks, whom := sent[Ask](b); whom != only(5)|only(6) || len(asks) < 2*20 || len(asks) > 2*30 {
 		t.Errorf("%v are asked %d times", whom, len(asks))
 	}
 }
