@@ -100,3 +100,17 @@ func TestALeaderDoesNotProposeAgainWhatItLacks(t *testing.T) {
 		t.Errorf("it proposes %+v, and not a body of its own", c)
 	}
 }
+
+func TestPrevotesForAnotherHeadOpenNoLock(t *testing.T) {
+	b := newBench(t)
+	b.lock()
+	others := votes(Prevote, 1, 'B', 1, 2, 3)
+	for _, v := range others {
+		v.Value.Window[0]++
+	}
+	b.round = 2
+	b.AddVotes(others)
+	b.AddVotes(votes(Prevote, 2, 'B', 1, 2))
+	b.propose(2, 'B', 1)
+	b.expect(0)
+}
