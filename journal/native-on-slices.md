@@ -36,3 +36,13 @@ The profile is flat. Of the operators' 60 CPU-s, peers' messages took 12 (4.7 fo
 Fewer, larger parcels at a short tick are the next thing to try.
 
 **One status parsed and hashed a whole tile of records,** which was 35% of an operator's CPU under the probe. Parsing one record took that to 6%.
+
+## Speed bounds that are still missed
+
+On the same four cores. No promise was broken in any of these runs.
+
+| Scenario | Bound | Measured |
+|---|---|---|
+| `idle-burst`, a quarter of a core | 700 issued | 1,528 and 386. With an eighth: 330, 1,088 and 406 |
+| `junk-overload-native` | 90% of its best rate | 76% at last; 62% and 31% on the way |
+| `hard-day-native` | Acknowledged within 6 s | 5.5 to 7.5 s |
