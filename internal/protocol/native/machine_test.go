@@ -204,15 +204,17 @@ func TestOnlyTheCoreEndsWhatItHas(t *testing.T) {
 }
 
 func TestQuestionsAreRepeatedEverLessOften(t *testing.T) {
-	b := opened(t)
-	b.say(yes, 1, 2, 3)
-	b.say(finalNo, 4)
-	b.say(notYet, 5, 7)
-	b.Up &^= only(7)
-	b.Ready()
-	b.wait(10 * time.Minute)
-	if asks, whom := sent[Ask](b); whom != only(5)|only(6) || len(asks) < 2*20 || len(asks) > 2*30 {
-		t.Errorf("%v are asked %d times", whom, len(asks))
+	for want, noes := range map[int][]int{120: {5}, 20: {5, 7}} { // With three noes it is failing.
+		b := opened(t)
+		b.say(yes, 1, 2, 3)
+		b.say(finalNo, 4)
+		b.say(notYet, noes...)
+		b.Up &^= only(7)
+		b.Ready()
+		b.wait(10 * time.Minute)
+		if asks, whom := sent[Ask](b); whom != only(5)|only(6) || len(asks) < 2*want || len(asks) > 2*(want+10) {
+			t.Errorf("%v are asked %d times, want about %d each", whom, len(asks), want)
+		}
 	}
 }
 
