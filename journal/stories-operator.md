@@ -35,4 +35,4 @@
 
 `crash-all`, `crash-one`, `power-cuts`, `full-disk`, `full-folders`, `lost-disks`, `forgetful` and `rolling-restart` of `scenarios/ci` passed with the checker, with
 their loads, faults and bounds as they were: one run each, at about 0c4bd1b4, on four shared cores. Every good request was issued. The median wait was from 0.25 s to 1.3 s, and
-the longest 17 s, in `lost-disks`. The two at full size were not run.
+the longest 17 s, in `lost-disks`. In a second round `lost-disks` [failed](bug-absent-owners-held-up-new-orders.md), and the others passed. The two at full size were not run.

@@ -73,6 +73,7 @@ type Line[T any] struct {
 	turns   int
 	pace    Recent
 	began   time.Time // when it was last empty
+	spareAt time.Time // when a turn last found nobody calling
 	sweepAt time.Time
 }
 
@@ -187,7 +188,11 @@ func (l *Line[T]) Next(now time.Time, fits func(Standing) bool) *Place[T] {
 	for p := l.flows.first(); p != nil && p.standing != Failed && l.record.ofAccount(p.Account) == Failed; p = l.flows.first() {
 		l.move(now, p, Failed)
 	}
-	if !slices.ContainsFunc([]Standing{Passed, Unknown, Failed}, func(s Standing) bool { return l.calling(s) && fits(s) }) {
+	all := []Standing{Passed, Unknown, Failed}
+	if !slices.ContainsFunc(all, l.calling) {
+		l.spareAt = now
+	}
+	if !slices.ContainsFunc(all, func(s Standing) bool { return l.calling(s) && fits(s) }) {
 		return nil
 	}
 	p := l.flows.next()
@@ -216,7 +221,11 @@ func (l *Line[T]) Sweep(now time.Time) {
 // Expect returns how long an owner would wait for a new place's turn, at the line's
 // present pace. It is advice to the owner, and nothing is promised by it.
 func (l *Line[T]) Expect(now time.Time, o Owner) time.Duration {
-	return l.timeFor(now, l.flows.ahead(l.path(o, l.record.Standing(o))))
+	wait := l.timeFor(now, l.flows.ahead(l.path(o, l.record.Standing(o))))
+	if l.spareAt.After(l.began) { // Owners who are away give the line no pace, and hold nobody up.
+		wait = min(wait, 2*now.Sub(l.spareAt))
+	}
+	return wait
 }
 
 func (l *Line[T]) timeFor(now time.Time, turns int) time.Duration {

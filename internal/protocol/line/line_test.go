@@ -275,3 +275,22 @@ func TestRecentForgets(t *testing.T) {
 		t.Errorf("it counts %d, and half a span later %d", all, half)
 	}
 }
+
+// New ACME orders are held while the expected wait is long, so nothing would give the line a pace again.
+func TestOwnersWhoHaveLeftAreNoWaitForANewcomer(t *testing.T) {
+	b := newBench(1e4)
+	for i := range 20 {
+		p, _ := b.join(fmt.Sprintf("%d/gone", i), 1, 1)
+		b.Away(b.now, p)
+	}
+	b.now = b.now.Add(grace / 2)
+	if b.Expect(b.now, owner("home/newcomer")) == 0 {
+		t.Error("a line that has had no room is no wait")
+	}
+	if p := b.Next(b.now, func(Standing) bool { return true }); p != nil {
+		t.Fatal("an owner who is away has a turn")
+	}
+	if wait := b.Expect(b.now.Add(time.Second/10), owner("home/newcomer")); wait > time.Second/5 {
+		t.Errorf("a turn has just gone spare, and a newcomer is told to expect %v", wait)
+	}
+}
