@@ -41,3 +41,5 @@ Tests that only lost the word "receipt" are not listed. In `internal/acme` a sta
 | A burst that cannot wait is answered 20 s late | It is let in all the same, and held only if there is room |
 | `TestStockClientsWaitInACrowd`: 600 poll without a pause | They follow `Retry-After`, and still take every place |
 | `TestStockClientsOutlastALongWait`, and other drills that need no close | Their period is long. The waits and faults are unchanged |
+| `TestWaitingOrders` missed its close on cores that compilers shared, with 105 of 350 orders in | The same orders come at the same rate, and all must be in one batch, but that closes 21 s after the last, and not 6 |
+| `TestCertbotRevokes/names` failed once when the heir ordered at once | The heir waits for a close. A certificate shows control only if it was ordered in a later batch, which every renewal used to be |

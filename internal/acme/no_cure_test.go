@@ -11,8 +11,8 @@ func TestAnAcknowledgedOrderOutlivesItsAccount(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.ok(w.deactivate(a))
-		if w.nextBatch(); w.statuses[o.Request].Certificate == nil {
-			w.t.Errorf("the order is %s", w.statuses[o.Request].State)
+		if w.nextBatch(); w.statusOf(o.Request).Certificate == nil {
+			w.t.Errorf("the order is %s", w.statusOf(o.Request).State)
 		}
 	})
 }

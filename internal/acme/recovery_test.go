@@ -89,7 +89,7 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		signed := map[request.ID]*api.Status{}
 		for _, o := range []*acmeclient.Order{late, never} {
 			signed[o.Request] = w.statuses[o.Request]
-			w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed[o.Request].Entries, MissingSigners: operators(7)}
+			w.locked(func() { w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed[o.Request].Entries, MissingSigners: operators(7)} })
 		}
 		time.Sleep(time.Minute)
 		w.ok(a.Poll(w.ctx, late))
@@ -99,7 +99,7 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		}
 		w.nextBatch()
 		w.ok(a.Poll(w.ctx, late))
-		w.statuses[late.Request] = signed[late.Request]
+		w.locked(func() { w.statuses[late.Request] = signed[late.Request] })
 		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed[late.Request].Certificate) {
 			t.Error("the order has another certificate")
 		}
@@ -124,7 +124,7 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 			w.ok(a.Poll(w.ctx, o))
 			w.refused(o.Err(), 500, typeServerInternal, "has expired", "does not verify until 7")
 		})
-		w.statuses[never.Request] = signed[never.Request]
+		w.locked(func() { w.statuses[never.Request] = signed[never.Request] })
 		alsoAfterARestart(func(a *acmeclient.Account, o *acmeclient.Order) {
 			w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
 		})
