@@ -89,7 +89,9 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		signed := map[request.ID]*api.Status{}
 		for _, o := range []*acmeclient.Order{late, never} {
 			signed[o.Request] = w.statuses[o.Request]
-			w.locked(func() { w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed[o.Request].Entries, MissingSigners: operators(7)} })
+			w.locked(func() {
+				w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed[o.Request].Entries, MissingSigners: operators(7)}
+			})
 		}
 		time.Sleep(time.Minute)
 		w.ok(a.Poll(w.ctx, late))
