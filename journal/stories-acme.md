@@ -35,7 +35,7 @@ Tests that only lost the word "receipt" are not listed. In `internal/acme` a sta
 
 | Story | What is left |
 |---|---|
-| A sixth is waited for through a restart, and one that is down while passers are doubted (two tests) | Nobody who is down is waited for once five have passed. To lose the order takes three faults, counting an operator that the site blocks |
+| A sixth is waited for through a restart, and one that is down while passers are doubted (two tests) | One that is down is waited for beyond the grace only in place of a doubted passer, and only for a site's time-out. To lose the order takes three faults, counting an operator that the site blocks |
 | The simulator: once a laggard is known, orders wait under 1 s | Every order waits the grace for one that is up. The bound is 3.25 s, and now holds from the first order |
 | A poll that cannot be held comes back at most five times a minute, whatever its client does | Six times, if it follows `Retry-After` |
 | A burst that cannot wait is answered 20 s late | It is let in all the same, and held only if there is room |
