@@ -48,3 +48,17 @@ All four failed their bound of no loss, and the last two missed that of 5 s from
 - One order at a door that never signs stayed `processing`.
 
 None has run at full size.
+
+## On too few cores
+
+`ci/bare-quorum`, with the checker's probe. These are the good requests lost, of 2,400.
+
+| Cores | The core of holds | Slices |
+|---|---|---|
+| Four | 0 | 0 at 7302f4c9, and 0 at de00e259 |
+| Two, side by side on a busy machine | 3 | 221 at de00e259 |
+| Two, on a busier one | not run | 1,058 at de00e259 |
+| Four, shared with other scenarios | not run | 575 at 85913425 |
+
+An operator takes about as much CPU as before: 23 s against 21. But a starved close takes half of a period of 6 s, so a batch has two or three slices,
+and an order ends two batches after its stamp. In the last run that cost 561 of the 575. `ci/all-at-once` lost 1,531 of 3,000 on two cores of the busier machine. This is not fixed.
