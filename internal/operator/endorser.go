@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -108,7 +109,9 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
 		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit[r]))
 	}
-	if !it.IsOrder() {
+	if revoke.NeedsNoAccount(r) {
+		f.Account = verdict.Of(request.Verdict{})
+	} else if !it.IsOrder() {
 		f.Account = e.acme.Accounts.Fact(r)
 	}
 	return f

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/binary"
@@ -74,5 +75,28 @@ func TestAnEndorserChecksTheProofTheRulesAndTheRation(t *testing.T) {
 	}
 	if v.Final {
 		t.Errorf("the request is blamed: %+v", v)
+	}
+}
+
+// Anyone who has a key can make an ACME account with it, and deactivate that.
+func TestOnlyAnAccountsOwnRevocationsEndWithIt(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o, cores := idleOperator(t, p, "127.0.0.1:1", 0), semaphore.NewWeighted(1)
+	secret, sweeps := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for name, c := range map[string]struct {
+		signer         ed25519.PrivateKey
+		byKey, ignored bool
+	}{"an account": {secret, false, false}, "its key": {secret, true, true}, "a sweep": {sweeps, false, true}} {
+		r := sealtest.Revocation(p, 1, 0, 256, false).Request
+		r.Method = request.Signature
+		if r.Account, _ = x509.MarshalPKIXPublicKey(c.signer.Public()); c.byKey {
+			r.Key = r.Account
+		}
+		logtest.Must(t, request.Sign(p, c.signer, r))
+		parcel := &seal.Parcel{Items: []seal.Item{{Request: r, ID: r.ID(p)}}}
+		f := o.newEndorser(&slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}}, cores).Facts(p, parcel.Items[0])
+		if !f.Proof.Holds() || f.Account.Holds() != c.ignored {
+			t.Errorf("with no account confirmed, a revocation by %s has the proof %+v and the account %+v", name, f.Proof, f.Account)
+		}
 	}
 }

@@ -2,10 +2,13 @@ package operator
 
 import (
 	"context"
+	"errors"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -43,6 +46,15 @@ func (c clerk) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge
 
 func (c clerk) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
 	return c.desk.Submit(ctx, revocations)
+}
+
+// Logged rules out an order of any age, since orders are kept past the horizon.
+func (c clerk) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
+	status, err := c.Operator.Logged(ctx, id)
+	if errors.Is(err, slicehost.ErrNeverEntered) {
+		err = api.ErrUnknown
+	}
+	return status, err
 }
 
 // Issue counts an order's acknowledgement, as the desk does those of other requests.

@@ -2,12 +2,14 @@ package desk
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/native"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -183,11 +185,19 @@ func (d *Desk) Receive(from int, packet []byte) {
 		})
 		return
 	}
+	messages = slices.DeleteFunc(messages, d.isForged)
 	d.step(func() {
 		for _, m := range messages {
 			d.machine.Receive(from, m)
 		}
 	})
+}
+
+// isForged reports whether a message asks about an ACME revocation with a bad proof. Its verdict is read
+// from the proof, which its ID leaves out, and one check answers every door.
+func (d *Desk) isForged(m native.Message) bool {
+	ask, ok := m.(native.Ask)
+	return ok && ask.Request.Method == request.ACME && order.VerifyProof(d.operator.Newest(), ask.Request) != nil
 }
 
 // runMachine carries out the machine's effects, and runs its timers.

@@ -1,15 +1,16 @@
 package revoke
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -22,6 +23,18 @@ import (
 
 // sweepPause is the longest time between two looks.
 const sweepPause = time.Minute
+
+// sweepKey is no secret, so that every operator's request has the same ID.
+var (
+	sweepKey        = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	sweepAccount, _ = x509.MarshalPKIXPublicKey(sweepKey.Public())
+)
+
+// NeedsNoAccount reports whether r is a revocation that must not depend on its signer's account. Whoever has
+// a certificate's key, or that of sweeps, can make an ACME account with it and deactivate that.
+func NeedsNoAccount(r *request.Request) bool {
+	return r.ByKey() || r.Method == request.Signature && bytes.Equal(r.Account, sweepAccount)
+}
 
 // A Submitter is the operator's own front door.
 type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, error)
@@ -88,6 +101,5 @@ func (q *inquiry) leftovers() (requests []*request.Request, _ error) {
 			Revocation: (&api.Origin{Request: of.id, Indexes: of.indexes}).Revocation(),
 		})
 	}
-	// A key that is no secret gives every operator's request the same ID.
-	return requests, request.Sign(q.policy, ed25519.NewKeyFromSeed(make([]byte, mtc.HashSize)), requests...)
+	return requests, request.Sign(q.policy, sweepKey, requests...)
 }

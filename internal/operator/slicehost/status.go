@@ -19,6 +19,9 @@ import (
 // ErrUnsigned means that a decided slice has the request, and has yet to get a quorum's signatures.
 var ErrUnsigned = fmt.Errorf("%w: its slice is being signed", api.ErrUnknown)
 
+// ErrNeverEntered means that a request is past the horizon, and has no entry. It may be a revocation that was granted.
+var ErrNeverEntered = fmt.Errorf("%w", api.ErrExpired)
+
 // An indexError is one of the origins.
 type indexError struct{ error }
 
@@ -64,7 +67,7 @@ func (r Reading) Absence(id request.ID) error {
 	case r.view.Recovering, r.latest != nil && r.latest.Format == window.Format3 && r.view.Stored < r.latest.Closing.Number:
 		return ErrCatchingUp() // The log also follows the peers' public ports, so it can pass a core that is cut off.
 	case id.Batch() < r.origins.Whole():
-		return api.ErrExpired
+		return ErrNeverEntered
 	}
 	return api.ErrUnknown
 }

@@ -25,8 +25,8 @@ const (
 // A Message is an [Ask], an [Answer] or a [Drop]. A repeat of any is harmless.
 type Message interface{ write(*wire.Writer) }
 
-// An Ask is a door's question about a request. No verdict depends on the proof, which the
-// ID leaves out, so a lying door cannot spoil another's request. The proof is checked at endorsement.
+// An Ask is a door's question about a request. The ID leaves out the proof, which is checked at endorsement.
+// Only the verdict on an ACME revocation depends on it, so the receiver must check that one first.
 type Ask struct {
 	ID      request.ID // not sent, but worked out from the request
 	Request *request.Request

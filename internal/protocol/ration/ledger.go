@@ -167,7 +167,8 @@ func (l *Ledger) Grant(door int, id request.ID, r *request.Request) bool {
 	defer l.mu.Unlock()
 	for _, granted := range l.granted {
 		if _, ok := granted[id]; ok {
-			return true
+			// Each yes to an order writes evidence. That may draw on the reserve, so that an entry can still be mended.
+			return !c.Issues || r.Method != request.ACME || l.spend(door, Cost{Bytes: EvidenceSize}, false)
 		}
 	}
 	if c.Issues && l.book.Certificates[door] >= l.quota || !l.spend(door, c, false) {

@@ -223,3 +223,13 @@ func TestADoorCannotFillABatch(t *testing.T) {
 		}
 	}
 }
+
+func TestEachYesToAnOrderPaysForItsEvidence(t *testing.T) {
+	d, r := newDisk(0), &request.Request{Method: request.ACME, Names: []string{"a.test"}}
+	d.next()
+	for written := 0; d.Grant(1, numbered(1), r); written += EvidenceSize {
+		if written > underWay+Reserve {
+			t.Fatal("a door that packs one order again and again can fill the disk")
+		}
+	}
+}

@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const tick = 50 * time.Millisecond
+const (
+	tick = 50 * time.Millisecond
+	// sweepPause is how long an unwanted task may keep its memory behind others that wait.
+	sweepPause = 3 * time.Second
+)
 
 // A Pool gives tasks their turns, within its Limits. It is safe for concurrent use.
 type Pool struct {
@@ -27,6 +31,7 @@ type Pool struct {
 	young    []*Turn // oldest first: those that may yet linger
 
 	arrivalNext bool // and not a task at a gate
+	swept       time.Time
 }
 
 // A Turn is a task's time in a slot. The task must begin it, and then end it.
@@ -204,6 +209,13 @@ func (p *Pool) tick(now time.Time) {
 			t.lingering = true
 			t.gate.linger(&p.limits)
 			p.enlist(t.gate)
+		}
+	}
+	if now.Sub(p.swept) >= sweepPause {
+		p.swept = now
+		p.arrivals.sweep()
+		for _, g := range p.watched {
+			g.waiting.sweep()
 		}
 	}
 	p.reviewGates(now)

@@ -303,3 +303,24 @@ func TestQueuesAtTargetsLeaveTurnsToArrivals(t *testing.T) {
 		})
 	}
 }
+
+// Their owners are no longer charged for them.
+func TestUnwantedTasksLeaveFromBehindThoseThatWait(t *testing.T) {
+	for where, targets := range map[string]uint64{"at a target": 1, "among the arrivals": 1000} {
+		withPool(t, func(t *testing.T, p *Pool) {
+			wanted, unwanted := silent(), silent()
+			add(p, wanted, 1000, 0, targets, 0)
+			add(p, unwanted, 1000, 0, targets, 0)
+			add(p, wanted, 10, 0, targets, 0)
+			time.Sleep(time.Second)
+			unwanted.priority.Store(int32(Unwanted))
+			wanted.expectDone(t, 5*time.Second, 0)
+			if unwanted.count(func() {}); unwanted.dropped != 1000 {
+				t.Errorf("%s, %d of 1000 have left", where, unwanted.dropped)
+			}
+			if wanted.expectDone(t, time.Hour, 1010); p.State().Waiting != 0 {
+				t.Errorf("%s, %d are still counted", where, p.State().Waiting)
+			}
+		})
+	}
+}

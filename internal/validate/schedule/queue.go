@@ -41,6 +41,15 @@ func (l *list) pop() *item {
 	return it
 }
 
+func (l *list) hasUnwanted() bool {
+	for it := l.head; it != nil; it = it.next {
+		if it.task.Priority() == Unwanted {
+			return true
+		}
+	}
+	return false
+}
+
 // A rota lets accounts take turns.
 type rota struct {
 	group  uint8
@@ -81,6 +90,26 @@ func (r *rota) pop() *item {
 		delete(r.behind, it.account)
 	}
 	return it
+}
+
+// sweep drops the unwanted, and keeps the order of the rest.
+func (r *rota) sweep() {
+	found := r.turns.hasUnwanted()
+	for _, rest := range r.behind {
+		found = found || rest.hasUnwanted()
+	}
+	if !found {
+		return
+	}
+	kept := rota{group: r.group}
+	for it := r.pop(); it != nil; it = r.pop() {
+		if it.task.Priority() == Unwanted {
+			it.task.Drop()
+		} else {
+			kept.push(it)
+		}
+	}
+	*r = kept
 }
 
 // groups has a rota for each group that is waiting, the next to have a turn first.
@@ -162,6 +191,16 @@ func (q *queue) source() (*groups, Priority) {
 		return &q.spare, Spare
 	}
 	return &q.unasked, Spare
+}
+
+// sweep drops the unwanted, wherever they stand.
+func (q *queue) sweep() {
+	for _, g := range []*groups{&q.urgent, &q.spare, &q.unasked} {
+		for i := range *g {
+			(*g)[i].sweep()
+		}
+		*g = slices.DeleteFunc(*g, func(r rota) bool { return r.turns.head == nil })
+	}
 }
 
 func (q *queue) review() {

@@ -22,7 +22,7 @@ const (
 
 // A Task is one exchange with one target.
 type Task interface {
-	// Priority is asked whenever the task reaches the head of a queue. Like
+	// Priority is asked whenever the task reaches the head of a queue, and every few seconds. Like
 	// Drop, it is called under the pool's lock and must not call the pool.
 	Priority() Priority
 	// Drop tells an unwanted task that it has left the pool.

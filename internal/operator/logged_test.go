@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// The ACME server ends an order only on hearing that the log lacks it.
+func TestAnOrderWithNoEntryIsStillRuledOutPastTheHorizon(t *testing.T) {
+	author := logtest.NewDense(t, mtc.Draft9).Author
+	p, bundles := author.Policy, author.Next(0)
+	o := open(t, configure(t, p))
+	logtest.Must(t, author.Publish(o.store, author.Window, bundles, p.Members()))
+	_, err := o.upgrade.Start(t.Context())
+	logtest.Must(t, err)
+	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Stored: author.Window.Closing.Number}})
+	index, err := origins.Open(p, wal.DirOn(nil, t.TempDir()), wal.DirOn(nil, t.TempDir()))
+	logtest.Must(t, err)
+	defer index.Close()
+	o.origins.Store(index)
+	closing := &apply.Change{Number: 1, Time: p.Close(0)}
+	state, err := apply.Found(p).Next(closing)
+	logtest.Must(t, err)
+	logtest.Must(t, index.Append(1, origins.Slice{Head: state.Head(), Change: closing, Opening: state.Opening()}))
+	if _, err := o.Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrExpired) {
+		t.Errorf("a native client is told %v", err)
+	}
+	if _, err := (clerk{o}).Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrUnknown) {
+		t.Errorf("the ACME server is told %v", err)
+	}
+}
