@@ -50,6 +50,8 @@ type cluster struct {
 	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
 	links  [operators + 1][operators + 1][2]chan func() []byte
 
+	failingDesks [operators + 1]atomic.Pointer[chan struct{}] // closed when the disk works again
+
 	slowCopy   atomic.Bool // no log serves batch 0
 	atEachStep atomic.Pointer[func(operator int)]
 	cutOff     atomic.Int64 // an operator whose links carry nothing
@@ -144,7 +146,12 @@ func (c *cluster) start(number int) {
 	h, err := slicehost.Open(slicehost.Config{
 		Dir: dir, Disk: c.disks[number], Store: store, Start: c.first, Self: number, Network: sender{c, number}, Now: time.Now, Logger: log,
 		Keys: fickleKeys{message.NewKeyring(number, policytest.Keys(number, 0)), int64(number), &c.mute},
-		Desk: func(slicer.Task, *semaphore.Weighted) slicedriver.Desk { return desk{} },
+		Desk: func(slicer.Task, *semaphore.Weighted) slicedriver.Desk {
+			if mended := c.failingDesks[number].Load(); mended != nil {
+				return failingDesk{mended: *mended}
+			}
+			return desk{}
+		},
 		Keep: func([]byte) { c.Errorf("operator %d accuses an honest peer", number) },
 		Stepped: func(_ *slicehost.View, answers []slicer.Answer) {
 			if check := c.atEachStep.Load(); check != nil {
@@ -261,6 +268,14 @@ func (desk) Facts(*policy.Policy, seal.Item) verdict.Facts {
 	yes := verdict.Yes(time.Now())
 	return verdict.Facts{Proof: yes, Rules: yes, Account: yes, Pass: yes}
 }
+
+// A failingDesk outwaits its disk, as that of ACME orders does.
+type failingDesk struct {
+	desk
+	mended chan struct{}
+}
+
+func (d failingDesk) Sync() error { <-d.mended; return nil }
 
 func (c *cluster) answer(a slicer.Answer) {
 	if !a.Stage.Final() {

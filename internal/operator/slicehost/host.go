@@ -163,6 +163,11 @@ func (h *Host) Run(ctx context.Context) error {
 	err := h.loop()
 	if ctx.Err() != nil {
 		err = nil
+	} else { // The doors must close now: a task may outwait a failing disk.
+		stopped := *h.View()
+		stopped.Recovering = true
+		h.view.Store(&stopped)
+		h.config.Stepped(&stopped, nil)
 	}
 	// The write-ahead log is read only at the start, so any damage is that of the origins.
 	return h.discardIfDamaged(cmp.Or(err, h.close()))

@@ -124,3 +124,19 @@ func TestTheCertificateIsOfAnEntryWithAStandaloneForm(t *testing.T) {
 		}
 	})
 }
+
+func TestADoorClosesWithItsCoreThoughATaskStillWaits(t *testing.T) {
+	inCluster(t, func(_ *testing.T, o *owner) {
+		o.obtain(1, 1)
+		mended := make(chan struct{})
+		defer func() {
+			close(mended)
+			_ = o.halt(1) // It could not sign.
+		}()
+		o.failingDesks[1].Store(&mended)
+		o.obtain(2, 1)
+		o.mute.Store(1)
+		o.obtain(2, 1)
+		o.await("its door is closed", func() bool { return o.node(1).View().Closed() != nil })
+	})
+}
