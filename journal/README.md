@@ -2,6 +2,7 @@
 
 Each entry below is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures and "the release" are those of their day.
 Where only a part is superseded, the rest is current. The [manual](../README.md#documentation) describes today's product, and [experiments](experiments/) has the code of rivals that lost.
+Holds, lanes, reports, the tally and late answers are superseded by [the switch](the-switch.md), wherever an entry has them.
 
 ## Bugs
 
@@ -44,6 +45,16 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [simulating-slices](simulating-slices.md) | The simulator, what it found, and what it missed | Current |
 | [auditing-a-dense-log](auditing-a-dense-log.md) | What an audit of format 3 must check | Current |
 | [the-owner-in-format-3](the-owner-in-format-3.md) | How a site gets the compact form, and what Chromium and Go take | Current |
+| [acme-on-slices](acme-on-slices.md) | ACME orders on slices | Current |
+| [native-on-slices](native-on-slices.md) | Native requests on slices | Current |
+| [native-wire-in-slices](native-wire-in-slices.md) | The request API, once a door stores nothing | Current |
+| [operator-around-slices](operator-around-slices.md) | The operator around the core of slices | Current |
+| [reading-the-open-batch](reading-the-open-batch.md) | Reading the open batch | Current |
+| [revocation-on-slices](revocation-on-slices.md) | Revoking when certificates come in seconds | Current |
+| [signing-beside-the-stores](signing-beside-the-stores.md) | A head is signed while the stores take its entries | Current |
+| [simulating-both-doors](simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | Current |
+| [the-switch](the-switch.md) | The switch to slices | Current |
+| [upgrade-to-slices](upgrade-to-slices.md) | Moving a running consortium to slices | Current |
 
 ## Amendments and revocation
 
@@ -171,6 +182,15 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [contradictions](contradictions.md) | Thirty places where the documents disagreed | Current |
 | [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
 | [the-last-check](the-last-check.md) | What was run after the fixes, and how it came out | Current |
+| [judging-slices](judging-slices.md) | Judging a run whose certificates come before the close | Current |
+| [stories-acme](stories-acme.md) | ACME's tests across the switch to slices | Current |
+| [stories-client](stories-client.md) | The client's and the owner's tests, in slices | Current |
+| [stories-core](stories-core.md) | The old core's stories, replayed against slices | Current |
+| [stories-lab](stories-lab.md) | What became of the lab's rules and tests | Current |
+| [stories-line-and-validator](stories-line-and-validator.md) | The old core's stories: the line, the desk, the rations and the validator | Current |
+| [stories-logs](stories-logs.md) | The stories of revocation and the page, on slices | Current |
+| [stories-operator](stories-operator.md) | The operator's tests, replayed against slices | Current |
+| [stories-upgrade](stories-upgrade.md) | What became of the tests of lanes, the tally and the upgrades | Current |
 
 ## Reviews
 
