@@ -87,3 +87,16 @@ func TestAnIndexWithAGapInARequestsLifetimeGivesNoYes(t *testing.T) {
 		}
 	}
 }
+
+func (*index) Last() uint64 { return 0 }
+
+func TestADoorIsToldOfAGapInARequestsLifetime(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	it := sealtest.Item(p, 0, 5)
+	for whole, want := range map[uint64]bool{5: false, 6: true} {
+		task := &slicer.Prepare{Items: []slicer.Preparing{{Request: it.Request, ID: it.ID}}}
+		if err := (slicedriver.Tools{Origins: &index{whole: whole}}).Perform(task); err != nil || task.Items[0].Partial != want {
+			t.Errorf("whole from batch %d: got %+v, %v", whole, task.Items[0], err)
+		}
+	}
+}
