@@ -22,9 +22,11 @@ Its rules follow the new promises. These changed, and each other rule is as it w
 | `P4/stranded`, `P4/not-revoked` | New; a revocation is due in its own batch, not the next | Stricter |
 | `P4/false-lapse` | Gone | Nothing lapses. A door that gives up for its own reasons says "try later" |
 | `P4/outcomes-differ` | Two rejections need not have the same verdicts | Each is one door's word |
-| `P4/entered-twice` | A further entry may be in the same batch, and need not have a new validator. None may follow in a batch after a certificate | A door packs again within seconds, and the new passer may miss that seal |
+| `P4/entered-twice` | A further entry may be in the same batch, and need not have a new validator. In a batch after a certificate it must have one, as before | A door packs again within seconds, and the new passer may miss that seal |
 
 Its first run found an operator that said `expired` of an included request, once the index's horizon had passed. Its first `P4/entered-twice` was too strict: a liar can hide the signature that completes an entry.
+It and the lab's rule then failed `ci/different-fives` once, on a starved machine: nine requests with a compact form were entered again, with a new validator. By reading, their five signatures were not on one head in any core. We kept no record to confirm that.
+No promise forbids such an entry, and the rules of 7b43e8ed allowed it, so both rules do again.
 
 ## CI on a machine that is short of CPU
 

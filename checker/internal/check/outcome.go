@@ -194,7 +194,9 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 		}
 	}
 	// A yes counts only in its own batch, and those who know of a complete entry say no. A liar may hide its signature from them.
-	needless := (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && entries[len(entries)-1].batch > c.policy.OpenBatch(s.completed.Add(skew))
+	// Its signatures may also be on different heads, and an entry with a new validator then gains a standalone form.
+	last := entries[len(entries)-1]
+	needless := last.validators&^s.complete.validators == 0 && (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && last.batch > c.policy.OpenBatch(s.completed.Add(skew))
 	if needless || len(entries) > entriesForADoor*c.policy.Highest() {
 		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}

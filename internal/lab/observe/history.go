@@ -55,7 +55,7 @@ func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e
 	place := &h.sites[c][serial.Index()]
 	if entries := h.entries(*place); entries != nil {
 		h.repeats++
-		if last := entries[len(entries)-1]; !mayFollow(p, entries, e.batch) {
+		if last := entries[len(entries)-1]; !mayFollow(p, entries, e.batch, e.validators) {
 			return fmt.Errorf("entered in batch %d by %v, and again in batch %d by %v", last.batch, last.validators, e.batch, e.validators)
 		}
 	}
@@ -70,10 +70,11 @@ func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e
 }
 
 // mayFollow reports whether a request with some entries may get another in batch n. It may not if one was surely
-// complete: all are its validators, so that any quorum's signatures do, or its signatures were public before the batch opened.
-func mayFollow(p *policy.Policy, entries []entering, n uint64) bool {
+// complete: all are its validators, so that any quorum's signatures do, or its signatures were public before the batch opened
+// and the new one has no other validator. Those may be on different heads, which makes a compact form and no standalone one.
+func mayFollow(p *policy.Policy, entries []entering, n uint64, validators policy.Set) bool {
 	complete := func(e entering) bool {
-		return e.validators == p.Members() || !e.private && !e.usable.IsZero() && e.usable.Before(p.Opening(n))
+		return e.validators == p.Members() || !e.private && !e.usable.IsZero() && e.usable.Before(p.Opening(n)) && validators&^e.validators == 0
 	}
 	return n <= entries[0].batch+p.Lifetime+extraBatches && len(entries) < verdict.MaxEntries*len(p.Operators) && !slices.ContainsFunc(entries, complete)
 }
