@@ -15,8 +15,8 @@ const (
 	// MaxAmendments is how often one consortium's policy can be amended.
 	MaxAmendments = 255
 	// Delay is the number of batches from the window that records an amendment to the
-	// first under it. Nobody holds a request for batch n+2 before window n is decided,
-	// so the holds and the reports of one batch always come from one set of operators.
+	// first under it. Window n is decided before batch n+1 has a slice, so
+	// every operator knows who will serve a batch before the one before it closes.
 	Delay = 2
 )
 

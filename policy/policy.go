@@ -31,7 +31,7 @@ type Operator struct {
 	CosignerID string
 	// CosignKey signs windows and checkpoints.
 	CosignKey *mldsa44.PublicKey
-	// PeerKey signs lanes and votes, and authenticates connections between operators.
+	// PeerKey signs parcels, endorsements and votes, and authenticates connections between operators.
 	PeerKey ed25519.PublicKey
 	// URL is where the operator serves the public API and the log.
 	URL string

@@ -23,7 +23,7 @@ func (r *renewer) wave(ctx context.Context, dirs []string) {
 	}
 	_ = group.Wait()
 	ordered := only(r.visits, func(v *visit) bool { return v.order != nil })
-	r.reload(ctx, r.visits, false) // what has changed already should not wait for the batch
+	r.reload(ctx, r.visits, false) // what has changed already should not wait for the renewals
 	r.obtain(ctx, ordered)
 	r.reloads.Wait()
 }

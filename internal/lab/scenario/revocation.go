@@ -10,7 +10,7 @@ import (
 type Revocation struct {
 	Batch uint64 `toml:"batch"`
 
-	// These count certificates that the load got two batches before or earlier, by who
+	// These count certificates, the first that the load got, by who
 	// revokes them. Compromised ones have their keys listed. Strangers must fail.
 	ByAccount   int `toml:"by_account"`
 	ByKey       int `toml:"by_key"`

@@ -38,7 +38,7 @@ const (
 type Keys struct {
 	// Cosign is the ML-DSA-44 key that signs windows and checkpoints.
 	Cosign crypto.Signer
-	// Peer is the Ed25519 key that signs lanes, votes and TLS handshakes.
+	// Peer is the Ed25519 key that signs parcels, endorsements, votes and TLS handshakes.
 	Peer crypto.Signer
 
 	cosignSeed, peerSeed [seedSize]byte

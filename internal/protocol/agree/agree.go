@@ -234,7 +234,7 @@ func (t *turn) skip() bool {
 }
 
 // propose proposes the latest value that a quorum prevoted for, which is the
-// paper's validValue, or else a cut of our own (lines 14 to 19).
+// paper's validValue, or else a body of our own (lines 14 to 19).
 func (t *turn) propose() bool {
 	if t.Leader(t.round) != t.self || t.r.proposal != nil || t.r.vote(Prevote, t.self) != nil {
 		return false

@@ -21,8 +21,8 @@ type Cost struct {
 }
 
 const (
-	outcomeSize = 72 // a line of an outcome list, its place in the index, and the request's length
-	entrySize   = 48 // a log entry, less its names
+	recordSize = 72 // what is kept with a request, and its place in the index
+	entrySize  = 48 // a log entry, less its names
 	// EvidenceSize is an observation on disk, less its name and what its site has added.
 	EvidenceSize = 128
 )
@@ -34,7 +34,7 @@ func (c Cost) Plus(d Cost) Cost {
 
 // Of returns the cost of a request. That of a finalized order leaves out its challenges.
 func Of(r *request.Request) Cost {
-	c := Cost{Bytes: outcomeSize + r.Size() - len(r.Proof), Issues: r.Revocation == nil}
+	c := Cost{Bytes: recordSize + r.Size() - len(r.Proof), Issues: r.Revocation == nil}
 	switch {
 	case c.Issues:
 		c.Bytes += entrySize
