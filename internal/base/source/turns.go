@@ -11,14 +11,14 @@ import (
 // calls in the queue than there are places, so a newcomer waits for one round of the others at most, however
 // many calls they have open. Turns is safe for concurrent use.
 type Turns struct {
-	size           int64
-	places, public *semaphore.Weighted
+	size   int64
+	places *semaphore.Weighted
 
 	mu    sync.Mutex
 	gates map[Source]*gate
 }
 
-// A gate lets one source's calls into the public's queue.
+// A gate lets one source's calls into the queue.
 type gate struct {
 	*semaphore.Weighted
 	calls int
@@ -27,18 +27,15 @@ type gate struct {
 // NewTurns returns Turns for so many places.
 func NewTurns(places int) *Turns {
 	size := int64(places)
-	return &Turns{size: size, places: semaphore.NewWeighted(size), public: semaphore.NewWeighted(size), gates: map[Source]*gate{}}
+	return &Turns{size: size, places: semaphore.NewWeighted(size), gates: map[Source]*gate{}}
 }
 
 // Do calls f at the source's turn, unless ctx ends first. It should be short.
 func (t *Turns) Do(ctx context.Context, from Source, f func()) error {
 	g := t.join(from)
 	defer t.leave(from, g)
-	return within(ctx, f, g.Weighted, t.public, t.places)
+	return within(ctx, f, g.Weighted, t.places)
 }
-
-// DoFirst is Do for the server's own work, which waits only for the turns that have begun.
-func (t *Turns) DoFirst(ctx context.Context, f func()) error { return within(ctx, f, t.places) }
 
 func within(ctx context.Context, f func(), queues ...*semaphore.Weighted) error {
 	for _, queue := range queues {

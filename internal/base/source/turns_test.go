@@ -18,19 +18,10 @@ func TestNobodyWaitsForAnotherSourcesBacklog(t *testing.T) {
 		for i := range 200 * sources {
 			flood.Go(func() { _ = turns.Do(ctx, Of(fmt.Sprintf("192.0.2.%d:1", i%sources)), work) })
 		}
-		waitOf := func(do func(func()) error) (waited time.Duration) {
-			synctest.Wait()
-			began := time.Now()
-			if err := do(func() { waited = time.Since(began) }); err != nil {
-				t.Fatal(err)
-			}
-			return waited
-		}
-		if waited := waitOf(func(f func()) error { return turns.Do(ctx, Of("198.51.100.1:1"), f) }); waited > sources*turn {
-			t.Errorf("a newcomer waited for %v", waited)
-		}
-		if waited := waitOf(func(f func()) error { return turns.DoFirst(ctx, f) }); waited > turn {
-			t.Errorf("the server's own work waited for %v", waited)
+		synctest.Wait()
+		began, waited := time.Now(), time.Duration(0)
+		if err := turns.Do(ctx, Of("198.51.100.1:1"), func() { waited = time.Since(began) }); err != nil || waited > sources*turn {
+			t.Errorf("a newcomer waited for %v: %v", waited, err)
 		}
 		end()
 		if flood.Wait(); len(turns.gates) > 0 {

@@ -40,11 +40,6 @@ func (c *Cluster) Everyone() int {
 	return count
 }
 
-// Removes reports whether an amendment removes an operator.
-func (c *Cluster) Removes(operator int) bool {
-	return slices.ContainsFunc(c.Amendments, func(a Amendment) bool { return slices.Contains(a.Remove, operator) })
-}
-
 // Rotates reports whether an amendment gives an operator new keys.
 func (c *Cluster) Rotates(operator int) bool {
 	return slices.ContainsFunc(c.Amendments, func(a Amendment) bool { return slices.Contains(a.Rotate, operator) })

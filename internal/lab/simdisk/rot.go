@@ -4,7 +4,6 @@ package simdisk
 type rot struct {
 	name   string
 	offset int64
-	reads  int
 }
 
 // Rot makes one byte of a file read wrongly, through crashes too, until the next
@@ -15,17 +14,9 @@ func (d *Disk) Rot(name string, offset int64) {
 	d.rot.name, d.rot.offset = name, offset
 }
 
-// RottenReads returns how many reads have ever been given a wrong byte.
-func (d *Disk) RottenReads() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.rot.reads
-}
-
 // spoil changes b, which was read from a file at offset, if it has the byte.
 func (r *rot) spoil(name string, b []byte, offset int64) {
 	if at := r.offset - offset; name == r.name && at >= 0 && at < int64(len(b)) {
 		b[at] ^= 1
-		r.reads++
 	}
 }

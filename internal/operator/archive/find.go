@@ -22,7 +22,6 @@ type Result struct {
 type Reader struct {
 	archive *Archive
 	files   map[uint64]*file
-	opened  int
 
 	page   *tally.Page
 	pageOf [2]uint64 // its batch and number
@@ -30,9 +29,6 @@ type Reader struct {
 
 // NewReader returns a Reader, which the caller must close.
 func (a *Archive) NewReader() *Reader { return &Reader{archive: a, files: map[uint64]*file{}} }
-
-// Opened returns how many times the reader has opened a list, or tried to. One request can take a lifetime's lists twice over.
-func (r *Reader) Opened() int { return r.opened }
 
 // Close closes the reader's files.
 func (r *Reader) Close() {
@@ -147,7 +143,6 @@ func (r *Reader) open(n uint64) (f *file, err error) {
 	if len(r.files) == maxFiles {
 		r.Close()
 	}
-	r.opened++
 	if f, err = openFile(r.archive.Dir, n); err == nil {
 		r.files[n] = f
 	}

@@ -106,12 +106,10 @@ type Desk struct {
 	checks             checks
 	allowance          allowance
 
-	machine    *native.Machine
-	cases      map[request.ID]*admitted
-	issuing    []func()      // calls of the operator, to be made in order and with no lock
-	shut       chan struct{} // closed, and replaced, to let the held calls go
-	rejections chan struct{} // likewise, soon after a rejection
-	rejecting  bool          // a timer will do that
+	machine *native.Machine
+	cases   map[request.ID]*admitted
+	issuing []func()      // calls of the operator, to be made in order and with no lock
+	shut    chan struct{} // closed, and replaced, to let the held calls go
 }
 
 // A signal wakes one goroutine, however often it is raised.
@@ -132,7 +130,7 @@ func New(o Operator, with Options) *Desk {
 		record: line.NewRecord(accounts), checks: newChecks(), admitted: line.Recent{Span: line.Span}, finished: line.Recent{Span: line.Span},
 		allowance: allowance{configured: with.PerSource, domain: with.Validator.RegisteredDomain, reserved: map[string]reserved{}},
 		machine:   native.New(with.Self, native.World{Policy: o.Newest(), Batch: o.Newest().OpenBatch(with.Now())}),
-		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}), rejections: make(chan struct{}),
+		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}),
 	}
 	d.line, d.machine.Rations = line.New[waiter](maxPlaces, d.record, with.Weigh), with.Rations
 	return d

@@ -23,8 +23,6 @@ const (
 	gatherTime = 5 * time.Millisecond
 	// timerTick is how late the machine's timers may be.
 	timerTick = 100 * time.Millisecond
-	// rejectionPause lets many rejections share one waking of those who watch for them.
-	rejectionPause = 500 * time.Millisecond
 )
 
 // An admitted is what a desk keeps with a request that the machine has open.
@@ -140,15 +138,7 @@ func (d *Desk) end(a *admitted, n native.News) {
 		return
 	}
 	d.finish(a)
-	if d.noteFailure(a); !d.rejecting {
-		d.rejecting = true
-		time.AfterFunc(rejectionPause, func() {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			close(d.rejections)
-			d.rejections, d.rejecting = make(chan struct{}), false
-		})
-	}
+	d.noteFailure(a)
 }
 
 // Status returns that of a request which is pending or rejected at this door, or else nil. The log outranks it.
@@ -167,13 +157,6 @@ func (d *Desk) Status(id request.ID) *api.Status {
 		s.Verdicts = append(s.Verdicts, api.NewVerdict(v.Operator, v.Verdict, here.Names))
 	}
 	return s
-}
-
-// Rejections returns a channel that is closed soon after this door next rejects a request.
-func (d *Desk) Rejections() <-chan struct{} {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.rejections
 }
 
 // Receive takes a packet from another operator. With one call at a time for each, a liar gets one core.

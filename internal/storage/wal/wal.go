@@ -182,19 +182,6 @@ func (l *Log) read(key mtc.Hash, find func() (*file, extent)) (data []byte, _ er
 	return nil, ErrNotFound
 }
 
-// ReadPart returns a range of what Read would. It is not checked, so the caller must do that.
-func (l *Log) ReadPart(key mtc.Hash, start, end int) ([]byte, error) {
-	f, x := l.find(key)
-	if f == nil || int64(frameSize+end) > x.size {
-		return nil, ErrNotFound
-	}
-	part := make([]byte, end-start)
-	return part, l.readers.with(l.fs, f.fileID, func(in File) error {
-		_, err := in.ReadAt(part, x.offset+int64(frameSize+start))
-		return err
-	})
-}
-
 func (l *Log) find(key mtc.Hash) (*file, extent) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
