@@ -40,7 +40,7 @@ func TestBusyOperatorsShareJunkAndAllTryAGoodSite(t *testing.T) {
 			visits++
 			return request.Verdict{}, slow + time.Duration(visits/7)*10*time.Second
 		}
-		if w.ready(a, "good.test"); visits != 7 || time.Since(began) < 2*slow+passes.Grace {
+		if w.ready(a, "good.test"); visits != 7 || (time.Since(began)-2*slow).Truncate(time.Second) != passes.Grace {
 			t.Errorf("a slow site was valid after %v, and had %d visits", time.Since(began), visits)
 		}
 	})

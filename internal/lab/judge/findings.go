@@ -72,6 +72,8 @@ type Load struct {
 	LostOrders int `json:"lost_orders"`
 	// Moved counts the good owners with stock clients whose front door was taken out.
 	Moved int `json:"moved"`
+	// Lapsed counts the good native requests that expired after their turn.
+	Lapsed int `json:"lapsed"`
 	// Losses counts the good requests that were not issued, by cause, and LostNames their names.
 	Losses    map[string]int `json:"losses,omitempty"`
 	LostNames int            `json:"lost_names"`
@@ -178,6 +180,7 @@ func (l *Load) merge(other Load) {
 	l.OnTime += other.OnTime
 	l.Spare += other.Spare
 	l.Moved += other.Moved
+	l.Lapsed += other.Lapsed
 	l.LostNames += other.LostNames
 	l.WaitingCalls.merge(other.WaitingCalls)
 	l.OrderCalls.merge(other.OrderCalls)

@@ -31,7 +31,7 @@ type Report struct {
 	WronglyRejected int     `json:"wrongly_rejected"`
 	Refused         int     `json:"refused"`
 	Deferred        int     `json:"deferred"` // good, with a certificate that is not from the batch of the receipt
-	Unusable        int     `json:"unusable"` // included, with no certificate that verified by two batches after the last chance
+	Unusable        int     `json:"unusable"` // included, with no certificate that verified by three batches after its last entry
 	OnTime          float64 `json:"on_time"`
 	PutOff          int     `json:"put_off"`         // good, and told to come back
 	TurnedAway      int     `json:"turned_away"`     // those of them that had no place in line
@@ -43,6 +43,7 @@ type Report struct {
 	Abandoned       int     `json:"abandoned"`       // good, and the client exited after the acknowledgement
 	Left            int     `json:"left_processing"` // good, with no outcome when the client or the run stopped waiting
 	Moved           int     `json:"moved"`           // good owners who had to take a stock client to another front door
+	Lapsed          int     `json:"lapsed"`          // good native requests that expired after their turn; the owner may have made another
 	WaitingCalls    float64 `json:"waiting_calls"`   // mean, before its receipt, of a good native request that was put off
 	OrderCalls      float64 `json:"order_calls"`     // mean, before its receipt, of a good order
 	AllOrderCalls   float64 `json:"all_order_calls"` // mean, to its end, of a good order
@@ -158,6 +159,7 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 		r.OnTime = 1 - ratio(float64(good.Offered-load.OnTime), float64(good.Offered-load.Spare))
 	}
 	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
+	r.Lapsed = load.Lapsed
 	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
 	r.Wait, r.SoundWait, r.Finalize = load.Wait.Spread(), load.SoundWait.Spread(), load.Finalize.Spread()
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()

@@ -74,6 +74,20 @@ func TestAFloodsRejectionNeedsAReasonToo(t *testing.T) {
 	}
 }
 
+func TestALapseIsCountedThoughAnOverloadExcusesIt(t *testing.T) {
+	for refused, want := range map[float64][]judge.Rule{0: {judge.Unsettled}, 0.5: nil} {
+		o := newOrderer(t, scenario.Prompt)
+		o.Flood, o.Keys, o.Scenario.Bounds.Refused = true, o.Population.SubjectKeys(), refused // A flood makes one call.
+		o.flooding = &http.Client{Transport: cannedAnswer(`{"results":[{"problem":{"type":"` + api.TypeExpired + `"}}]}`)}
+		o.Scenario.Liars, o.Scenario.Events = nil, nil
+		o.taken.Store(new(taking))
+		errands := []*errand{o.errand}
+		if o.submit(t.Context(), t.Context(), errands, o.requests(errands)); !slices.Equal(broken(o), want) || o.counts.Lapsed != 1 {
+			t.Errorf("with refused = %v, %d lapsed, and it found %v", refused, o.counts.Lapsed, broken(o))
+		}
+	}
+}
+
 func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
 	for client, want := range map[scenario.Client]time.Duration{
 		scenario.Lego: 30 * time.Second, scenario.Certbot: 90 * time.Second, scenario.Caddy: 5 * time.Minute, scenario.Dehydrated: time.Hour,

@@ -38,6 +38,10 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 	end := func(i int, ack client.Ack) {
 		e := errands[i]
 		l.submitting.Delete(ids[i])
+		lapsed := e.taken.Load() != nil && tooOld(ack.Err) && good(&e.Site)
+		if lapsed {
+			l.count(&e.Site, func(*judge.Outcomes) { l.counts.Lapsed++ })
+		}
 		switch rejection, rejected := errors.AsType[*client.RejectedError](ack.Err); {
 		case !l.checkAck(e, reqs[i], ack):
 		case ack.Err == nil:
@@ -53,7 +57,7 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		case e.taken.Load() != nil && ctx.Err() != nil && !e.Flood:
 			l.offered(e)
 			l.unsettled(&e.Site, "being checked at the end")
-		case e.taken.Load() != nil && tooOld(ack.Err) && good(&e.Site) && !l.mayLapse():
+		case lapsed && !l.mayLapse():
 			l.offered(e)
 			l.unsettled(&e.Site, "expired while it was being checked")
 		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
@@ -129,7 +133,7 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 
 // mayLapse reports whether a good request may expire after its turn, and be replaced by a new one.
 // Nothing is stored before the acknowledgement, so no door can help that if it goes down or has no quorum.
-// In a run that overloads on purpose, it counts as refused.
+// Nor can it in a run that overloads on purpose. An owner with no patience left then counts as refused.
 func (l *Load) mayLapse() bool {
 	return l.Scenario.Bounds.Refused > 0 || len(l.Scenario.Liars) > 0 || slices.ContainsFunc(l.Scenario.Events, scenario.Event.Disables)
 }
