@@ -84,8 +84,8 @@ func traceSeed(out io.Writer, run seeded.Simulation, seed uint64) error {
 }
 
 func exploreSeeds(cmd *cobra.Command, run seeded.Simulation, first, last uint64, workers, limit int) error {
-	// A run keeps a few megabytes and allocates far more.
-	debug.SetGCPercent(1000)
+	// A run allocates far more than it keeps.
+	debug.SetGCPercent(300)
 	out, began := cmd.OutOrStdout(), time.Now()
 	ran, failed, counts := 0, 0, map[string]int{}
 	seeded.Explore(cmd.Context(), run, first, last, workers, func(result seeded.Result) bool {
