@@ -40,22 +40,28 @@ type inclusionJSON struct {
 	Complete bool       `json:"complete,omitempty"`
 }
 
-// MarshalJSON implements json.Marshaler.
-func (in *Inclusion) MarshalJSON() ([]byte, error) {
-	out := inclusionJSON{in.Entry, in.Path, nil, in.sameAs, in.Complete}
+func (in *Inclusion) plain() *inclusionJSON {
+	out := &inclusionJSON{in.Entry, in.Path, nil, in.sameAs, in.Complete}
 	if in.Slice != nil {
 		out.Slice = in.Slice.Marshal()
 	} else if in.received != nil {
 		out.Slice = in.received.bytes
 	}
-	return json.Marshal(out)
+	return out
 }
+
+func (j *inclusionJSON) inclusion() *Inclusion {
+	return &Inclusion{Entry: j.Entry, Path: j.Path, Complete: j.Complete, received: &received{bytes: j.Slice}, sameAs: j.SameAs}
+}
+
+// MarshalJSON implements json.Marshaler.
+func (in *Inclusion) MarshalJSON() ([]byte, error) { return json.Marshal(in.plain()) }
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (in *Inclusion) UnmarshalJSON(b []byte) error {
 	var j inclusionJSON
 	err := json.Unmarshal(b, &j)
-	*in = Inclusion{Entry: j.Entry, Path: j.Path, Complete: j.Complete, received: &received{bytes: j.Slice}, sameAs: j.SameAs}
+	*in = *j.inclusion()
 	return err
 }
 
@@ -125,6 +131,11 @@ func (in *Inclusion) certificate(p *policy.Policy, r *request.Request) (*mtc.Cer
 // A Packer makes the results of one bulk answer, in order. It sends each signed slice once,
 // and no certificate that the client can make from one. Its zero value is ready.
 type Packer struct {
+	// Quorum, if set, lets it leave out the signatures that an entry does not need.
+	Quorum int
+	// Bare leaves out the inclusion beside a compact certificate, which proves as much in a fiftieth of the bytes.
+	Bare bool
+
 	count int
 	sent  map[sliceName]int
 }
@@ -146,9 +157,14 @@ func (k *Packer) Next(status *Status, err error) StatusResult {
 	}
 	s := status.Lean()
 	in := s.Inclusion
+	if k.Bare && len(s.Certificate) > 0 {
+		s.Inclusion = nil
+		return StatusResult{Status: s}
+	}
 	if k.sent == nil {
 		k.sent = map[sliceName]int{}
 	}
+	in.Slice = in.needed(k.Quorum)
 	name := sliceName{in.Slice.Number, in.Slice.Signers()}
 	if first, ok := k.sent[name]; ok {
 		in.Slice, in.received, in.sameAs = nil, nil, &first
@@ -156,6 +172,16 @@ func (k *Packer) Next(status *Status, err error) StatusResult {
 		k.sent[name] = n
 	}
 	return StatusResult{Status: s}
+}
+
+// needed returns the slice with only its first quorum of signatures, if all those are by validators. They are then
+// the standalone certificate's. Any finer choice would give one answer many copies of a slice.
+func (in *Inclusion) needed(quorum int) *window.SignedSlice {
+	first := &window.SignedSlice{Slice: in.Slice.Slice, Signatures: in.Slice.Signatures[:min(quorum, len(in.Slice.Signatures))]}
+	if quorum == 0 || first.Signers()&^in.Entry.Validators != 0 {
+		return in.Slice
+	}
+	return first
 }
 
 // Lean returns a copy of s and its inclusion, without a certificate that can be made from that. A
@@ -180,22 +206,48 @@ func (in *Inclusion) makes(der []byte) bool {
 	return (in.Slice.Signers()&in.Entry.Validators).Len() >= len(c.Signatures) && len(in.Slice.Signatures[0].Subtree) > 0
 }
 
-// UnmarshalJSON implements json.Unmarshaler. It gives every inclusion its slice's bytes.
+// A resultJSON is a [StatusResult] with no marshaler around its slice. Package json
+// scans all that passes through one, twice on the way in, and a slice is most of an answer.
+type resultJSON struct {
+	Status  *statusJSON `json:"status,omitempty"`
+	Problem *Problem    `json:"problem,omitempty"`
+}
+
+type statusJSON struct {
+	Status
+	Inclusion *inclusionJSON `json:"inclusion,omitempty"`
+}
+
+// Encode is e.Encode(r), at a fraction of the cost.
+func (r StatusResult) Encode(e *json.Encoder) error {
+	if r.Status == nil || r.Status.Inclusion == nil {
+		return e.Encode(r)
+	}
+	return e.Encode(resultJSON{&statusJSON{*r.Status, r.Status.Inclusion.plain()}, r.Problem})
+}
+
+// UnmarshalJSON implements json.Unmarshaler, and takes any bytes. It gives every inclusion its slice's bytes.
 func (s *StatusResponse) UnmarshalJSON(b []byte) error {
-	type plain StatusResponse
-	if err := json.Unmarshal(b, (*plain)(s)); err != nil {
+	var plain struct {
+		Results []resultJSON `json:"results"`
+	}
+	if err := json.Unmarshal(b, &plain); err != nil {
 		return err
 	}
+	s.Results = make([]StatusResult, len(plain.Results))
 	sent := map[int]*received{}
-	for i, result := range s.Results {
-		if result.Status == nil || result.Status.Inclusion == nil {
+	for i, result := range plain.Results {
+		if s.Results[i].Problem = result.Problem; result.Status == nil {
 			continue
 		}
-		in := result.Status.Inclusion
+		if s.Results[i].Status = &result.Status.Status; result.Status.Inclusion == nil {
+			continue
+		}
+		in := result.Status.Inclusion.inclusion()
 		if in.sameAs != nil {
 			in.received, in.sameAs = sent[*in.sameAs], nil // A wrong number fails in Parse.
 		}
-		sent[i] = in.received
+		s.Results[i].Status.Inclusion, sent[i] = in, in.received
 	}
 	return nil
 }

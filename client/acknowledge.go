@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -55,9 +57,21 @@ func (c *Client) verifyInclusion(ctx context.Context, source *viewSource, r *req
 		source.verified = map[*window.SignedSlice]error{}
 	}
 	if _, known := source.verified[in.Slice]; !known {
-		source.verified[in.Slice] = in.Slice.Verify(p)
+		source.verified[in.Slice] = c.verifySlice(p, in.Slice)
 	}
 	return source.verified[in.Slice]
+}
+
+// slicesKept is some seconds' worth, with each door's own choice of signatures.
+const slicesKept = 64
+
+// A sliceCheck names a signed slice's bytes, and the policy that they are checked by.
+type sliceCheck struct{ policy, slice mtc.Hash }
+
+// verifySlice checks a slice once, however many calls bring it.
+func (c *Client) verifySlice(p *policy.Policy, s *window.SignedSlice) error {
+	check := sliceCheck{p.RevisionHash(), sha256.Sum256(s.Marshal())}
+	return c.slices.Keep(check, sync.OnceValue(func() error { return s.Verify(p) }))()
 }
 
 var errUnconfirmed = errors.New("too few operators confirm the revocation")

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
@@ -63,6 +64,7 @@ type Client struct {
 	options  Options
 	observe  func(Exchange)
 	verifier *verify.Verifier
+	slices   *recent.Map[sliceCheck, func() error]
 
 	mu       sync.Mutex
 	chain    *window.Chain
@@ -96,6 +98,7 @@ type door struct {
 // New returns a client of the consortium that p describes.
 func New(p *policy.Policy, options Options) *Client {
 	c := &Client{
+		slices:   recent.New[sliceCheck, func() error](slicesKept),
 		policy:   p,
 		observe:  options.Observe,
 		options:  options,

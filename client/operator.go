@@ -151,7 +151,12 @@ func (o *Operator) call(ctx context.Context, path string, in, out any, count int
 	if a.code != http.StatusOK {
 		return a.failure()
 	}
-	if err := json.Unmarshal(a.body, out); err != nil {
+	if bulk, ok := out.(*api.StatusResponse); ok {
+		err = bulk.UnmarshalJSON(a.body) // json.Unmarshal would scan it twice first.
+	} else {
+		err = json.Unmarshal(a.body, out)
+	}
+	if err != nil {
 		return fmt.Errorf("the answer is not this API's JSON: %.200q", err.Error())
 	}
 	return nil

@@ -82,7 +82,8 @@ func (q *queuer) call(ctx context.Context, d *door) time.Duration {
 		wait = min(max(now.Sub(q.began).Round(time.Second), checkWait), longWait)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(max(deadline.Sub(now)-shortWait, shortWait), wait)
+		left := deadline.Sub(now)
+		wait = min(max(left-min(left*2/3, checkWait), shortWait), wait)
 	}
 	if !slices.Contains(q.at, d) {
 		if q.join(d); now.Sub(time.Unix(0, d.linedAt.Load())) > hedgeDelay {

@@ -19,6 +19,8 @@ const (
 	// crowdedHold is for a call that has nothing in line, while the listener's room is needed for ACME.
 	// Its requests go on without it.
 	crowdedHold = 500 * time.Millisecond
+	// lastTurn is how long a request must have left to live at its first turn, if a period is longer.
+	lastTurn = time.Minute
 )
 
 func errFull() error {
@@ -229,7 +231,7 @@ func (d *Desk) admit(p *place) bool {
 	a := &admitted{ticket: p.Ticket, owner: p.Owner, seats: w.seats}
 	w.seats = nil
 	claim, count := d.claimOf(p.Owner, w.request)
-	if err := d.checkAllowance(claim, count); err != nil {
+	if err := cmp.Or(d.checkTimeLeft(w), d.checkAllowance(claim, count)); err != nil {
 		d.with.Refused(1)
 		a.seats.end(err)
 		return false
@@ -241,6 +243,15 @@ func (d *Desk) admit(p *place) bool {
 	}
 	a.seats.dropDismissed()
 	return true
+}
+
+// checkTimeLeft keeps a first turn from a request that might expire before it is in the log. Its owner makes a new one.
+// One that has had a turn at another door may need this one, to finish or to be rejected. It needs mu.
+func (d *Desk) checkTimeLeft(w *waiter) error {
+	if !w.request.Method.IsChallenge() || d.timeLeft(w.request) >= min(d.machine.Policy.Period, lastTurn) || d.machine.Begun(w.id) {
+		return nil
+	}
+	return &api.RetryError{Reason: "the request is too near the end of its lifetime; make a new one", After: time.Second}
 }
 
 // Shut lets the held calls go to other doors, once the operator says that it is closed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -154,4 +155,21 @@ func TestShortLivedRequestsHaveTurnsAsOthersFinish(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoFirstTurnJustBeforeARequestExpires(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		entries := o.entries("early", "late", "begun")
+		time.Sleep(time.Until(o.policy.Close(o.policy.Lifetime-1)) - lastTurn - time.Second)
+		o.allow(10)
+		o.call(o.t.Context(), time.Second, entries[:1])
+		time.Sleep(2 * time.Second)
+		set(o, &o.silent, true)
+		o.Receive(2, native.Marshal(native.Ask{ID: entries[2].ID, Request: entries[2].Request}))
+		results, _ := o.Enter(o.t.Context(), entries[1:], time.Second)
+		if results[0].Err == nil || results[1].Status == nil {
+			t.Errorf("only the one that another door has begun may have a turn: %+v", results)
+		}
+		o.wantChecked("at the end", "early", "begun")
+	})
 }

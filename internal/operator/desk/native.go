@@ -252,9 +252,13 @@ func (d *Desk) job(c *native.Check) validate.Job {
 
 // lastCall leaves an owner a quarter of a period to hear of a rejection at several doors, before none takes its request.
 func (d *Desk) lastCall(r *request.Request) time.Time {
+	return time.Now().Add(d.timeLeft(r) - d.machine.Policy.Period/4)
+}
+
+// timeLeft returns what remains of a request's lifetime. It needs mu.
+func (d *Desk) timeLeft(r *request.Request) time.Duration {
 	p := d.machine.Policy
-	last := r.Batch + p.At(r.Batch).Lifetime - 1
-	return time.Now().Add(p.Close(last).Sub(d.with.Now()) - p.Period/4)
+	return p.Close(r.Batch + p.At(r.Batch).Lifetime - 1).Sub(d.with.Now())
 }
 
 // note adds this operator's verdict to its owner's record. A lying door can ask in any account's name, so a

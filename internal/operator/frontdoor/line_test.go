@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -42,14 +43,28 @@ func (l *stillLine) Enter(_ context.Context, entries []frontdoor.Entry, hold tim
 type countingRules struct {
 	frontdoor.Rules
 	screened int
+	takes    time.Duration
 }
 
 func (r *countingRules) Screen(req *request.Request) request.Verdict {
 	r.screened++
+	time.Sleep(r.takes)
 	return r.Rules.Screen(req)
 }
 
-func TestPlaceInLineIsCheckedOnce(t *testing.T) {
+func TestScreeningComesOutOfTheHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer, still := issuertest.New(t, policy.Policy{}), &stillLine{places: map[line.Ticket]bool{}}
+		door := frontdoor.New(issuer.Policy, &countingRules{Rules: issuer.Rules(), takes: time.Second}, still, issuer, time.Now)
+		if call(door, api.PathRequests+"?wait=3s", submission(issuer.Requests("a.test")...)); still.hold != 2*time.Second {
+			t.Errorf("it is held for %v more", still.hold)
+		}
+	})
+}
+
+func TestPlaceInLineIsCheckedOnce(t *testing.T) { synctest.Test(t, placeInLineIsCheckedOnce) }
+
+func placeInLineIsCheckedOnce(t *testing.T) {
 	issuer := issuertest.New(t, policy.Policy{})
 	still, rules := &stillLine{places: map[line.Ticket]bool{}}, &countingRules{Rules: issuer.Rules()}
 	door := frontdoor.New(issuer.Policy, rules, still, issuer, time.Now)

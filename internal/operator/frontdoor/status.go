@@ -59,19 +59,18 @@ func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, err)
 		return
 	}
-	d.stream(w, d.statuses(r.Context(), in.IDs))
+	d.stream(w, api.Packer{Quorum: d.policy.Quorum, Bare: true}, d.statuses(r.Context(), in.IDs))
 }
 
 // stream writes each result of a bulk answer as it is built. All of them together can
 // take 60 MB.
-func (d *door) stream(w http.ResponseWriter, statuses iter.Seq2[*api.Status, error]) {
+func (d *door) stream(w http.ResponseWriter, packer api.Packer, statuses iter.Seq2[*api.Status, error]) {
 	writeHeader(w, http.StatusOK)
 	encoder, before := json.NewEncoder(w), `{"results":[`
-	var packer api.Packer
 	for status, err := range statuses {
 		result := packer.Next(status, err)
 		_, _ = io.WriteString(w, before) // Encode reports a failure.
-		if encoder.Encode(result) != nil {
+		if result.Encode(encoder) != nil {
 			return // the caller has gone
 		}
 		before = ","

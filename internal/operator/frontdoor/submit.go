@@ -59,7 +59,7 @@ func (d *door) serveSubmission(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, err)
 		return
 	}
-	d.stream(w, func(yield func(*api.Status, error) bool) {
+	d.stream(w, api.Packer{Quorum: d.policy.Quorum}, func(yield func(*api.Status, error) bool) {
 		for _, result := range results {
 			if !yield(result.Status, result.Err) {
 				return
@@ -74,6 +74,7 @@ func (d *door) submit(r *http.Request, body []byte) ([]Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	until := time.Now().Add(hold) // A caller's deadline does not wait for the screening.
 	requests, err := readSubmission(body)
 	if err != nil {
 		return nil, err
@@ -85,7 +86,7 @@ func (d *door) submit(r *http.Request, body []byte) ([]Result, error) {
 	if len(s.entries) == 0 {
 		return s.results, nil
 	}
-	results, err := d.line.Enter(r.Context(), s.entries, hold)
+	results, err := d.line.Enter(r.Context(), s.entries, max(time.Until(until), minHold/2))
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -78,6 +79,7 @@ type Origins struct {
 	recent, requests table
 	batchDone        chan struct{} // wakes Run
 	untabled         sync.Map      // has the batches whose tables may be still to make
+	lastRead         [tilesKept]atomic.Pointer[[]byte]
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning

@@ -115,8 +115,10 @@ func (s *story) check(o *origins.Origins) {
 			if r.Index%256 > 5 && r.Index%256 < 253 {
 				continue
 			}
-			if got, err := o.RequestOf(r.Index); err != nil || got.ID != r.ID || !slices.Equal(got.Request.Names, r.Request.Names) {
-				s.Fatalf("entry %d has the request %v: %v", r.Index, got.ID, err)
+			for _, read := range []func(uint64) (apply.Record, error){o.RequestOf, o.FoundRequest} {
+				if got, err := read(r.Index); err != nil || got.ID != r.ID || !slices.Equal(got.Request.Names, r.Request.Names) {
+					s.Fatalf("entry %d has the request %v: %v", r.Index, got.ID, err)
+				}
 			}
 		}
 	}

@@ -9,6 +9,12 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
+// The tiles in memory hold some seconds' entries at the highest load, in at most 16 MiB.
+const (
+	tilesKept   = 32
+	maxTileKept = 512 << 10
+)
+
 // A run is the records of the entries that one slice put in one tile, as bytes32(records).
 // A tile's value is the chain of the batch's records before it, and then its runs. The run
 // that begins a tile is stored with that chain in front.
@@ -32,13 +38,40 @@ func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ erro
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
-	if o.Gap().Hides(index) {
-		return apply.Record{}, fmt.Errorf("%w: index %d", ErrGap, index)
-	}
-	runs, err := o.runsAt(index)
+	runs, err := o.runsFor(index)
 	if err != nil {
 		return apply.Record{}, err
 	}
+	return o.recordIn(runs, index)
+}
+
+// FoundRequest is [Origins.RequestOf] for an entry that has just been found, and so is not pruned.
+// The owners of a slice all ask at once, so it keeps the last few tiles that it has read.
+func (o *Origins) FoundRequest(index uint64) (apply.Record, error) {
+	kept := &o.lastRead[index/bundle.Width%tilesKept]
+	if runs := kept.Load(); runs != nil {
+		if record, err := o.recordIn(*runs, index); err == nil {
+			return record, nil
+		}
+	}
+	runs, err := o.runsFor(index)
+	if err != nil {
+		return apply.Record{}, err
+	}
+	if len(runs) <= maxTileKept {
+		kept.Store(&runs)
+	}
+	return o.recordIn(runs, index)
+}
+
+func (o *Origins) runsFor(index uint64) ([]byte, error) {
+	if o.Gap().Hides(index) {
+		return nil, fmt.Errorf("%w: index %d", ErrGap, index)
+	}
+	return o.runsAt(index)
+}
+
+func (o *Origins) recordIn(runs []byte, index uint64) (apply.Record, error) {
 	for r := wire.NewReader(runs); r.Len() > 0; {
 		records, err := apply.FindRecords(o.policy, r.Bytes(), index)
 		if err != nil {

@@ -109,7 +109,7 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	if entries = entries[:len(s.Entries)]; len(entries) == 0 {
 		return nil, r.unsigned()
 	}
-	record, err := r.origins.RequestOf(entries[len(entries)-1].Index)
+	record, err := r.origins.FoundRequest(entries[len(entries)-1].Index)
 	if err != nil {
 		return nil, indexError{err}
 	}

@@ -80,6 +80,9 @@ func (m *Machine) Pass(id request.ID) verdict.Fact {
 	return verdict.Fact{}
 }
 
+// Begun reports whether some door has had this operator check a request.
+func (m *Machine) Begun(id request.ID) bool { return m.checks[id] != nil || m.result(id) != nil }
+
 func (m *Machine) result(id request.ID) *result {
 	if r := m.results[id]; r != nil && m.now < r.until {
 		return r
