@@ -30,9 +30,9 @@ The design gave it its receipt's batch. But overdue batches close empty before a
 | Let the first batch take entries while overdue | Breaks the rules for a slice's time, for one batch in a log's life |
 | No end | An owner gets no rejection, and the index forgets a request after its lifetime |
 | The first batch that has any entry | An idle consortium never rejects |
-| **That, or the first that closed on time** | Chosen. It follows from the windows, and no slice before it can have the request, so the index is whole for it |
+| That, or the first that closed on time | Chosen at first. It follows from the windows, and no slice before it can have the request, so the index is whole for it |
 
-It costs one byte in each parcel's item, and nothing in `apply`. A rejection can come one batch later than the receipt promised, and more after a pause. An outage of two closes just after the first entry still rejects what was not yet packed.
+It costs one byte in each parcel's item, and nothing in `apply`. A rejection can come one batch later than the receipt promised, and more after a pause. An outage of two closes just after the first entry still rejected what was not yet packed, so [the review](bug-an-outage-rejects-held-requests.md) let the stamp move.
 
 Rejections are recorded from the entries' requests, which last 14 days, and not from the door's answer. The door's index lasts a lifetime, so one that was away would have had no answer.
 
@@ -45,4 +45,4 @@ Every operator packs. With `instant = false` a door makes an entry again if anot
 Each therefore takes a request back once it has an entry, and looks again after the close.
 
 At `3ef07810`, with seven operators and the load on four cores, `7b43e8ed` held 39,800 requests, 35,820 of them good. After the restart the pledges took 0.2 s, and reading the old log 1.5 s.
-All 35,820 were acknowledged 34 s after the restart, with one entry each. That is one run. The brief's 250,000 were not tried.
+All 35,820 were acknowledged 34 s after the restart, with one entry each. That is one run. [The review](review-of-the-upgrade.md) tried 250,000.

@@ -110,12 +110,12 @@ func (o *owner) submit(door *cluster.Node) (receipts []receipt) {
 }
 
 // wantOutcomes waits until each operator gives a certificate for each good request, and rejects each
-// other. One that came too late to check a site may have no reason, but some must.
+// other. One that came too late to check a site may have no reason, but a quorum must.
 func (o *owner) wantOutcomes(nodes []*cluster.Node, receipts []receipt) (certificates map[string][]byte) {
 	o.Helper()
 	certificates = map[string][]byte{}
 	for _, r := range receipts {
-		blamed := r.isGood()
+		reasons := 0
 		for _, n := range nodes {
 			var s *api.Status
 			o.await(func() (err error) {
@@ -124,16 +124,18 @@ func (o *owner) wantOutcomes(nodes []*cluster.Node, receipts []receipt) (certifi
 				}
 				return nil
 			})
-			blamed = blamed || slices.ContainsFunc(s.Verdicts, func(v api.Verdict) bool { return v.Problem != "" })
-			if r.isGood() != (s.Certificate != nil) {
+			if slices.ContainsFunc(s.Verdicts, func(v api.Verdict) bool { return v.Problem != "" }) {
+				reasons++
+			}
+			if r.isGood() != (s.Certificate != nil) || r.isGood() == (s.State == api.Rejected) {
 				o.Fatalf("%s says of %s: %+v", n.Name, r.name, s)
 			}
 			if r.isGood() {
 				certificates[r.name] = s.Certificate
 			}
 		}
-		if !blamed {
-			o.Errorf("no operator says why %s was rejected", r.name)
+		if !r.isGood() && reasons < o.Policy.Quorum {
+			o.Errorf("only %d operators say why %s was rejected", reasons, r.name)
 		}
 	}
 	return certificates

@@ -12,12 +12,13 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 // Two of a receipt's holders may be gone, and the two operators that must then take their place may never
-// have heard of the request. So each asks all its peers what they hold, and holds what f+1 do.
+// have heard of the request. So each asks all members what they hold, and holds what f+1 do.
 
 const (
 	// fetchSize is how many requests are asked for at once.
@@ -32,6 +33,7 @@ const (
 type adopter struct {
 	*Upgrade
 	holdings *holdings
+	members  policy.Set                          // The keys of those that have left do not count among the f.
 	slow     [policy.MaxOperator + 1]atomic.Bool // the peers that are too slow to be asked only for verdicts
 
 	mu      sync.Mutex
@@ -41,8 +43,9 @@ type adopter struct {
 // adopt returns once every peer has answered, or ctx ends.
 func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
 	a := &adopter{Upgrade: u, holdings: held, holders: map[request.ID]policy.Set{}}
+	a.members = u.Log.Policy().At(u.published()).Members() &^ policy.Set(0).With(u.Self)
 	var peers sync.WaitGroup
-	for peer := range u.peers().All() {
+	for peer := range a.members.All() {
 		peers.Go(func() {
 			for pause := askPause; a.hear(ctx, peer) != nil && pace.For(ctx, pause); {
 				pause = min(2*pause, 2*retryPause)
@@ -52,7 +55,7 @@ func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
 	peers.Wait()
 }
 
-func (a *adopter) hear(ctx context.Context, peer int) error {
+func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
 	listing, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	list, err := a.call(listing, peer, pathHeld, nil, lanesHeld*idSize*int(a.Log.Policy().At(a.begun.Load().Batch).Capacity))
@@ -64,11 +67,23 @@ func (a *adopter) hear(ctx context.Context, peer int) error {
 		if err == nil && len(wanted) > 0 {
 			err = a.fetch(ctx, peer, wanted)
 		}
-		if err != nil {
-			return err
+		failure = cmp.Or(failure, err)
+	}
+	if failure != nil {
+		a.forget(peer)
+	}
+	return failure
+}
+
+// forget takes back a peer's list, since its next may be all new.
+func (a *adopter) forget(peer int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, holders := range a.holders {
+		if a.holders[id] = holders &^ policy.Set(0).With(peer); a.holders[id] == 0 {
+			delete(a.holders, id)
 		}
 	}
-	return nil
 }
 
 // count adds a holder to some requests. It returns empty holds for those that have enough only
@@ -98,7 +113,7 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 
 // fetch asks the holders for the requests and their own verdicts, and stores the holds.
 func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
-	for _, peer := range slices.AppendSeq([]int{first}, (a.peers() &^ policy.Set(0).With(first)).All()) {
+	for _, peer := range slices.AppendSeq([]int{first}, (a.members &^ policy.Set(0).With(first)).All()) {
 		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool {
 			return !h.holders.Has(peer) || a.slow[peer].Load() && h.Request != nil
 		}))
@@ -125,12 +140,16 @@ func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold) {
 	if time.Since(began) > retryPause {
 		a.slow[peer].Store(true)
 	}
-	answers := wire.NewReader(data)
+	answers, p := wire.NewReader(data), a.Log.Policy().At(a.begun.Load().Batch)
 	for _, h := range holds {
-		if theirs, err := parseHold(h.id, answers.Bytes()); err == nil && theirs.ID(a.Log.Policy()) == h.id {
-			h.Request = cmp.Or(h.Request, theirs.Request)
-			h.learn(theirs, policy.Set(0).With(peer))
+		theirs, err := parseHold(h.id, answers.Bytes())
+		if err != nil || theirs.ID(p) != h.id {
+			continue
 		}
+		if h.Request == nil && proof.Check(p, []*request.Request{theirs.Request}, []request.ID{h.id})[0] == nil { // No ID covers that.
+			h.Request = theirs.Request
+		}
+		h.learn(theirs, policy.Set(0).With(peer))
 	}
 }
 

@@ -1,13 +1,13 @@
 package upgrade
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -66,9 +66,12 @@ func (u *Upgrade) Holds(id request.ID) bool {
 	return len(results) > 0 || err != nil
 }
 
-// pass returns this operator's own check of a held request. A stored no that was not final is as none.
+// pass returns this operator's own check of a held request. An old yes is as none, like a stored no that was not final.
 func (u *Upgrade) pass(h *hold) verdict.Fact {
-	if h.Yes.Has(u.Self) && (h.Revocation != nil || time.Since(time.Unix(h.checked, 0)) <= verdict.MaxAge) {
+	isRecent := func(checked int64) bool {
+		return h.Revocation != nil || time.Since(time.Unix(checked, 0)) <= verdict.MaxAge
+	}
+	if h.Yes.Has(u.Self) && isRecent(h.checked) {
 		return verdict.Of(request.Verdict{Checked: h.checked})
 	}
 	for _, no := range h.No {
@@ -77,8 +80,9 @@ func (u *Upgrade) pass(h *hold) verdict.Fact {
 		}
 	}
 	if held := u.held.Load(); held != nil {
-		if v, ok := held.fresh.Load(h.id); ok {
-			return verdict.Of(v.(request.Verdict))
+		fresh, _ := held.fresh.Load(h.id)
+		if v, ok := fresh.(request.Verdict); ok && (!v.Yes() || isRecent(v.Checked)) {
+			return verdict.Of(v)
 		}
 	}
 	return verdict.Fact{}
@@ -105,8 +109,8 @@ func (d desk) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	case h == nil || !it.Held || unread != nil || unknown != nil || slices.ContainsFunc(results, d.isFinal):
 	case d.isUnjudgedOrder(h):
 		return d.orders.Facts(p, it)
-	case h.Method == request.ACME && !h.Yes.Has(d.Self) && !bytes.Equal(h.Proof, it.Request.Proof):
-		// A revocation's authority is read from its proof, and the one that is verified is the item's.
+	case h.Method == request.ACME && !h.Yes.Has(d.Self) && order.VerifyProof(p, h.Request) != nil:
+		// A revocation's authority is read from its proof, and this operator has judged its own copy.
 	default:
 		f.Pass = d.pass(h)
 	}
@@ -120,6 +124,9 @@ func (u *Upgrade) isUnjudgedOrder(h *hold) bool {
 
 func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if h, _ := d.owed(it.ID); it.IsOrder() && (h == nil || d.isUnjudgedOrder(h)) { // If in doubt, it binds again.
+		if was.Bound && it.Held { // Its stamp moves with an outage, and only the key must stay.
+			it.Stamp = was.Stamp
+		}
 		return d.orders.Grant(parcel, it, was)
 	}
 	return request.Verdict{}

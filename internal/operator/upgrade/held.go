@@ -26,7 +26,7 @@ type hold struct {
 	inherited bool // from this operator's own log, with the verdicts of every lane
 	tally.Finding
 	checked int64 // the date of this operator's yes
-	// state is Waiting until the stamp has run out, and then Rejected, or Included if the log has its outcome.
+	// state is Waiting until its last batch has closed, and then Rejected, or Included if the log has its outcome.
 	state tally.State
 }
 

@@ -8,9 +8,12 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func TestWhatIsOwed(t *testing.T) {
@@ -59,7 +62,7 @@ func TestAHeldRequestOutlastsAPauseAndEndsAlikeEverywhere(t *testing.T) {
 		}
 		o := w.operators[0]
 		for _, entered := range [][]held{nil, {good}} {
-			if stamp, _ := o.Held(good.ID, w.open()); stamp != 6 || !o.packs(good) || o.says(bad) != "pending" {
+			if stamp, _ := o.Held(good.ID, w.open()); stamp != w.open()-1 || !o.packs(good) || o.says(bad) != "pending" {
 				t.Fatalf("in batch %d the stamp is %d, and the bad request is %s", w.open(), stamp, o.says(bad))
 			}
 			w.closeSlices(0, entered...)
@@ -77,15 +80,15 @@ func TestAHeldRequestOutlastsAPauseAndEndsAlikeEverywhere(t *testing.T) {
 	})
 }
 
-// The index has no slice before the stamp, so the stamp must not pass one that has an entry.
-func TestALateBatchThatHasAnEntryIsTheStamp(t *testing.T) {
+// The index has no slice before the stamp, so the stamp must not pass one that has the request.
+func TestAStampStaysWithItsEntry(t *testing.T) {
 	inWorld(t, func(w *world) {
-		first, second := w.hold("first", 1, 2, 3), w.hold("second", 1, 2, 3)
+		first := w.hold("first", 1, 2, 3)
 		w.leave(1, 2, 3)
 		w.start(w.operators[:3]...)
 		w.closeSlices(5*time.Hour, first)
 		w.closeSlices(4 * time.Hour)
-		if stamp, held := w.operators[0].Held(second.ID, 2); stamp != 0 || !held {
+		if stamp, held := w.operators[0].Held(first.ID, 2); stamp != 0 || !held {
 			t.Errorf("the stamp is %d, %t", stamp, held)
 		}
 	})
@@ -182,6 +185,86 @@ func TestAHolderThatSawNoOtherHoldStillChecksAndPacks(t *testing.T) {
 		w.start(w.operators[:3]...)
 		if w.start(w.operators[3]); !o.packs(h) || !o.pass(h).Holds() {
 			t.Errorf("it is %s, with the pass %+v", o.says(h), o.pass(h))
+		}
+	})
+}
+
+// counts reports whether a slice of the open batch could take a request.
+func (o *operator) counts(h held) bool {
+	stamp, held := o.Held(h.ID, o.world.open())
+	return held && seal.Item{Request: h.request, Stamp: stamp, Held: true}.CountsIn(o.world.Policy, o.world.open())
+}
+
+func TestAnOutageAfterTheFirstEntryCostsNoReceipt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first, second, bad := w.hold("first", 1, 2, 3), w.hold("second", 1, 2, 3), w.hold("bad", 1, 2, 3)
+		w.leave(1, 2, 3, 4)
+		w.start(w.operators[:3]...)
+		w.closeSlices(0, first)
+		for late := range 5 {
+			w.closeSlices(time.Duration(4-late)*time.Hour + 2*time.Minute)
+		}
+		for _, entered := range [][]held{nil, {second}} {
+			if o := w.operators[0]; !o.counts(second) || !o.packs(second) || o.counts(first) {
+				t.Fatalf("in batch %d the second is %s; the first counts: %t", w.open(), o.says(second), o.counts(first))
+			}
+			w.closeSlices(0, entered...)
+		}
+		w.start(w.operators[3])
+		for _, o := range w.operators {
+			if o.says(first) == "rejected" || o.says(second) == "rejected" || o.says(bad) != "rejected" || o.counts(bad) || o.counts(second) {
+				t.Errorf("operator %d says %s, %s and %s", o.number, o.says(first), o.says(second), o.says(bad))
+			}
+		}
+	})
+}
+
+// A door that has looked a request up before the log had the last window leaves it until the next batch.
+func TestARequestGoesToTheDoorAgainAtEachWindow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, o := w.hold("a", 1, 2, 3), w.operators[0]
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		o.issued.Clear()
+		if w.closeSlices(0); !o.packs(h) {
+			t.Error("it waits for its turn to end")
+		}
+	})
+}
+
+func TestANewYesThatAnOutageOutlastsIsCheckedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, o := w.hold("a", 1, 2, 3), w.operators[0]
+		w.leave(1, 2, 3)
+		w.start(w.operators...)
+		for _, other := range w.operators[1:] {
+			other.stop()
+		}
+		time.Sleep(verdict.MaxAge + 2*time.Minute)
+		if v := o.pass(h); !v.Holds() || time.Since(time.Unix(v.Verdict.Checked, 0)) > verdict.MaxAge {
+			t.Errorf("the pass is %+v", v)
+		}
+	})
+}
+
+// oneStamp is a desk that, like the orders', grants an order with its first stamp only.
+type oneStamp struct{ slicedriver.Desk }
+
+func (oneStamp) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if was.Bound && was.Stamp != it.Stamp {
+		return request.Verdict{Problem: request.ServerInternal}
+	}
+	return request.Verdict{}
+}
+
+func TestAHeldOrderIsGrantedAgainAfterItsStampHasMoved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := w.holdBy(request.ACME, "a", 1, 2, 3)
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		it := seal.Item{Request: h.request, ID: h.ID, Stamp: 3, Held: true}
+		if v := w.operators[0].Desk(oneStamp{}).Grant(seal.Ref{}, it, verdict.Order{Bound: true}); !v.Yes() {
+			t.Error("it is refused")
 		}
 	})
 }

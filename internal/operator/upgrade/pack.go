@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -36,22 +37,21 @@ type packer struct {
 
 	mu      sync.Mutex
 	due     []request.ID
-	resting []request.ID // until the next batch
-	unheard []request.ID // until the validator has room
+	resting []request.ID  // until the next window
+	window  chan struct{} // closed when that is published
+	unheard []request.ID  // until the validator has room
 }
 
 // pack returns when ctx ends.
 func (u *Upgrade) pack(ctx context.Context, held *holdings, issuer Issuer, validator Validator) {
 	k := &packer{Upgrade: u, holdings: held, issuer: issuer, validator: validator, began: time.Now(), checking: semaphore.NewWeighted(maxChecking)}
+	k.window = make(chan struct{})
 	var turns errgroup.Group
 	turns.SetLimit(maxPacking)
 	turns.Go(func() error { k.checkAll(ctx); return nil })
-	seen, batch := 0, uint64(0)
+	turns.Go(func() error { k.followWindows(ctx); return nil })
+	seen := 0
 	for pace.For(ctx, u.Log.Policy().Tick()/4) {
-		if s := issuer.Summary(); s.Batch > batch {
-			batch = s.Batch
-			k.add(&k.due, k.take(&k.resting)...)
-		}
 		all := held.all()
 		k.add(&k.due, k.ownShareFirst(splitIDs(all[min(seen, len(all)):]))...)
 		seen = len(all)
@@ -62,6 +62,16 @@ func (u *Upgrade) pack(ctx context.Context, held *holdings, issuer Issuer, valid
 		}
 	}
 	_ = turns.Wait() // None fails.
+}
+
+// followWindows gives each request a new turn at each window. Its stamp may have waited for that, and so has its entry.
+func (k *packer) followWindows(ctx context.Context) {
+	for seen := k.published(); pace.Poll(ctx, k.Log.Policy().Tick()/4, func() bool { return k.published() > seen }); {
+		k.mu.Lock()
+		close(k.window)
+		seen, k.window, k.due, k.resting = k.published(), make(chan struct{}), append(k.due, k.resting...), nil
+		k.mu.Unlock()
+	}
 }
 
 // ownShareFirst has each operator begin with other requests, so that it finds most of the rest in the log.
@@ -111,6 +121,21 @@ func (k *packer) issue(ctx context.Context, h *hold) {
 	if passers.Len() < p.Quorum {
 		return
 	}
+	k.mu.Lock()
+	window := k.window
+	k.mu.Unlock()
+	stage := k.await(ctx, h, passers, window)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if stage == slicer.Included && window == k.window {
+		k.resting = append(k.resting, h.id)
+	} else if !stage.Final() {
+		k.due = append(k.due, h.id)
+	}
+}
+
+// await leaves a request at the door for one turn. It returns zero if that brings no news.
+func (k *packer) await(ctx context.Context, h *hold, passers policy.Set, window <-chan struct{}) (stage slicer.Stage) {
 	news := make(chan slicer.Stage, 1)
 	defer k.issuer.Issue(h.Request, passers, func(a slicer.Answer) {
 		if a.Stage.Final() || a.Stage == slicer.Included && a.Entry.Batch >= k.published() {
@@ -123,12 +148,10 @@ func (k *packer) issue(ctx context.Context, h *hold) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(max(firstTurn, min(time.Since(k.began)/4, time.Minute))):
-		k.add(&k.due, h.id)
-	case stage := <-news:
-		if stage == slicer.Included {
-			k.add(&k.resting, h.id)
-		}
+	case <-window:
+	case stage = <-news:
 	}
+	return stage
 }
 
 // checkAll validates the requests on which this operator has no verdict that counts.

@@ -3,7 +3,6 @@ package upgrade
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/revocation"
 )
 
 // settle packs the held requests, records what became of each, and drops them all when their time has come.
@@ -50,8 +48,7 @@ func (u *Upgrade) offer(ctx context.Context, issuer Issuer, encoded []byte) {
 	}
 }
 
-// A recorder gives each hold its final state. It goes by the entries' requests, which are kept for
-// as long as the entries, so an operator that was away when the stamp ran out says the same as the others.
+// A recorder gives each hold its final state.
 type recorder struct {
 	*Upgrade
 	holdings *holdings
@@ -67,14 +64,14 @@ func (r *recorder) record(ctx context.Context) error {
 	}
 	r.open, r.seen, r.looked = append(r.open, splitIDs(all[min(r.seen, len(all)):])...), len(all), 0
 	var later []request.ID
-	entered := map[uint64]map[request.ID]bool{}
+	var taken roll
 	for some := range slices.Chunk(r.open, commitSize) {
 		var ended []*hold
 		for _, id := range some {
 			last, passed := r.lastChance(id.Batch())
 			if !passed {
 				later = append(later, id)
-			} else if h, err := r.end(id, last, entered); err != nil {
+			} else if h, err := r.end(id, last, &taken); err != nil {
 				return err
 			} else if h != nil {
 				ended = append(ended, h)
@@ -88,8 +85,8 @@ func (r *recorder) record(ctx context.Context) error {
 	return nil
 }
 
-// end returns a hold with its final state, or nil if it has that already. entered remembers the requests of batches.
-func (r *recorder) end(id request.ID, last uint64, entered map[uint64]map[request.ID]bool) (*hold, error) {
+// end returns a hold with its final state, or nil if it has that already.
+func (r *recorder) end(id request.ID, last uint64, taken *roll) (*hold, error) {
 	h, err := r.owed(id)
 	if h == nil || h.state != tally.Waiting || r.Log.Expired(last-1) {
 		return nil, err
@@ -99,47 +96,14 @@ func (r *recorder) end(id request.ID, last uint64, entered map[uint64]map[reques
 		h.state = tally.Included
 		return h, nil
 	}
-	h.state = tally.Rejected
-	for batch := last - 1; batch <= last && err == nil; batch++ {
-		if entered[batch] == nil {
-			entered[batch], err = r.requestsOf(batch)
-		}
-		if entered[batch][id] {
-			h.state = tally.Included
-		}
+	if err := errors.Join(err, taken.readUpTo(r.Upgrade, last+1)); err != nil {
+		return nil, err
 	}
-	if h.Revocation != nil && err == nil {
-		h.state, err = r.stateOfRevocation(h, last)
+	if h.state = tally.Rejected; taken.has(h) {
+		h.state = tally.Included
 	}
 	if v, ok := r.holdings.fresh.Load(id); ok {
 		h.hear(r.Self, v.(request.Verdict))
 	}
-	return h, err
-}
-
-func (r *recorder) requestsOf(batch uint64) (map[request.ID]bool, error) {
-	w, err := r.Log.Window(batch)
-	index, ids := r.index.Load(), map[request.ID]bool{}
-	if err != nil || index == nil {
-		return nil, errors.Join(err, errors.New("the batch is not here"))
-	}
-	for i := w.Head().Start; i < w.Size; i++ {
-		id, ok, err := index.Origins.RequestOf(i)
-		if !ok {
-			return nil, errors.Join(err, fmt.Errorf("the request of entry %d is not here", i))
-		}
-		ids[id] = true
-	}
-	return ids, nil
-}
-
-// stateOfRevocation goes by the lists of its two batches, since the index keeps no revocation for long.
-func (r *recorder) stateOfRevocation(h *hold, last uint64) (tally.State, error) {
-	first, errFirst := r.Log.Revocations(last - 1)
-	second, errSecond := r.Log.Revocations(last)
-	state := tally.Rejected
-	if revocation.Merge(first, second).Includes(h.Revocation.List) {
-		state = tally.Included
-	}
-	return state, errors.Join(errFirst, errSecond)
+	return h, nil
 }

@@ -72,7 +72,6 @@ type Keys interface {
 // An Issuer is the operator's core.
 type Issuer interface {
 	Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func())
-	Summary() slicer.Summary
 	Amend(context.Context, *policy.Amendment) error
 }
 
@@ -93,7 +92,7 @@ type Upgrade struct {
 	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
 	held    atomic.Pointer[holdings]
 	index   atomic.Pointer[origins]
-	stamps  stamps
+	chances chances
 }
 
 // Open changes nothing that an earlier release reads.

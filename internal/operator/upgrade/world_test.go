@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"os"
 	"strings"
@@ -125,8 +126,16 @@ type held struct {
 
 // hold has some operators hold a new request. Its site passes unless its name begins with "bad".
 func (w *world) hold(name string, holders ...int) held {
+	return w.holdBy(request.HTTP01, name, holders...)
+}
+
+func (w *world) holdBy(method request.Method, name string, holders ...int) held {
 	r := lanetest.Request(w.open(), 0)
-	r.Names = []string{name + ".test"}
+	r.Method, r.Names = method, []string{name + ".test"}
+	if method != request.ACME {
+		r.Account = nil
+		w.must(request.Sign(w.Policy, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), r))
+	}
 	parcel, body := lanetest.Parcel(w.open(), r)
 	w.write(kindParcel, parcel, body)
 	w.record(lane.Record{Holds: []lane.ParcelRef{{Name: parcel, Batch: w.open()}}}, holders...)
@@ -270,8 +279,6 @@ func (o *operator) start() {
 	w.Cleanup(o.stop)
 }
 
-func (o *operator) Summary() slicer.Summary { return slicer.Summary{Batch: o.log.Count()} }
-
 func (o *operator) Issue(r *request.Request, _ policy.Set, news func(slicer.Answer)) func() {
 	o.issued.Store(r.Names[0], news)
 	return func() { o.issued.Delete(r.Names[0]) }
@@ -283,7 +290,7 @@ func (o *operator) Amend(_ context.Context, a *policy.Amendment) error {
 }
 
 func (o *operator) Submit(job validate.Job) {
-	if o.checked.Store(job.ID, true); strings.HasPrefix(job.Request.Names[0], "bad") {
+	if o.checked.Store(job.ID, job.Request); strings.HasPrefix(job.Request.Names[0], "bad") {
 		job.Done(request.Refusal(request.Unauthorized, 0, "fresh"))
 	} else {
 		job.Done(request.Verdict{Checked: time.Now().Unix()})
