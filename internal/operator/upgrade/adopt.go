@@ -38,12 +38,14 @@ type adopter struct {
 
 	mu      sync.Mutex
 	holders map[request.ID]policy.Set // of the requests that too few are known to hold
+	heard   policy.Set                // to the end of their lists
 }
 
 // adopt returns once every peer has answered, or ctx ends.
 func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
 	a := &adopter{Upgrade: u, holdings: held, holders: map[request.ID]policy.Set{}}
 	a.members = u.Log.Policy().At(u.published()).Members() &^ policy.Set(0).With(u.Self)
+	u.adopter.Store(a)
 	var peers sync.WaitGroup
 	for peer := range a.members.All() {
 		peers.Go(func() {
@@ -53,6 +55,21 @@ func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
 		})
 	}
 	peers.Wait()
+}
+
+// mayAdopt reports whether the peers' lists may yet show that a request was held.
+func (u *Upgrade) mayAdopt(id request.ID) bool {
+	a := u.adopter.Load()
+	if u.begun.Load() == nil || u.held.Load() == nil || id.Batch() > u.lastLane() {
+		return false
+	} else if a == nil {
+		return true
+	}
+	_, passed := u.lastChance(id.Batch())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	unheard := (a.members &^ a.heard).Len()
+	return unheard > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
 }
 
 func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
@@ -71,8 +88,14 @@ func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
 	}
 	if failure != nil {
 		a.forget(peer)
+		return failure
 	}
-	return failure
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.heard = a.heard.With(peer); a.heard == a.members {
+		a.holders = nil
+	}
+	return nil
 }
 
 // forget takes back a peer's list, since its next may be all new.

@@ -121,3 +121,12 @@ func TestOneThatHasLeftMakesNoRequestHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestALiarsListDoesNotMakeAReceiptUnknown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, never := w.hold("good", 1, 2, 3), w.hold("never")
+		if o := w.hearLiarLast(w.hold("other"), 0, func() {}); o.says(h) == unknown || o.says(never) != unknown {
+			t.Errorf("of a request that one peer lists: %s; of another: %s", o.says(h), o.says(never))
+		}
+	})
+}

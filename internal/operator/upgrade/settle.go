@@ -29,7 +29,7 @@ func (u *Upgrade) settle(ctx context.Context, held *holdings, issuer Issuer, val
 		if err := r.record(ctx); err != nil {
 			u.Logger.Debug("cannot yet tell what became of the held requests", "error", err)
 		}
-		last, passed := u.lastChance(u.begun.Load().Batch + 1) // No lane was further on.
+		last, passed := u.lastChance(u.lastLane())
 		if passed && len(r.open) == 0 {
 			stopPacking()
 		}

@@ -135,6 +135,9 @@ func (r *roll) has(h *hold) bool {
 	return r.entered[h.id]
 }
 
+// lastLane returns the last batch in which an earlier release can have held a request.
+func (u *Upgrade) lastLane() uint64 { return u.begun.Load().Batch + 1 }
+
 // published returns how many windows the log serves.
 func (u *Upgrade) published() uint64 {
 	if latest := u.Log.Latest(); latest != nil {

@@ -18,6 +18,15 @@ import (
 // Status describes a request that has an outcome of format 1 or 2, or was held. The caller has not found it
 // in any slice. It fails with [api.ErrUnknown], [api.ErrExpired] or an [*api.RetryError].
 func (u *Upgrade) Status(id request.ID) (*api.Status, error) {
+	unsure := u.mayAdopt(id) // first, or the request could come between the two
+	s, err := u.status(id)
+	if unsure && errors.Is(err, api.ErrUnknown) {
+		return nil, errFetching()
+	}
+	return s, err
+}
+
+func (u *Upgrade) status(id request.ID) (*api.Status, error) {
 	h, err := u.owed(id)
 	if err != nil || u.begun.Load() == nil {
 		return nil, errFetching()

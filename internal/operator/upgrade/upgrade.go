@@ -91,6 +91,7 @@ type Upgrade struct {
 	begun   atomic.Pointer[beginning] // set last by Start
 	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
 	held    atomic.Pointer[holdings]
+	adopter atomic.Pointer[adopter]
 	index   atomic.Pointer[origins]
 	chances chances
 }
