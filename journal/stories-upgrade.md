@@ -29,7 +29,7 @@
 
 All are now parts of `TestUpgrade`, five at a time, and wait for conditions. The lab's load no longer speaks to earlier releases, so they follow some twenty requests by name and not hundreds by the judge.
 They pass on two cores with all processes stopped for 1 to 6 s every 2 to 10 s. With stops of 3 to 12 s, longer than their period, 8 of 27 failed: six for [a bug](bug-an-emptied-operator-has-no-reasons.md), and two while the release still ran.
-None lost a good request. Since then a failed validation under the release is tried again, and a reason is wanted of some operator and not of each: one that returns after the rejection cannot check the site.
+None lost a good request. Since then a failed validation under the release is tried again, and a reason is wanted of a quorum and not of each operator: one that returns after the rejection cannot check the site.
 
 | Drill | Its story now |
 |---|---|
