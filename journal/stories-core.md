@@ -22,7 +22,7 @@ Tests with no package are in `protocol/slicer`. "Simulation" means that the audi
 | Retired keys count for nothing | `TestNoReceiptOnKeysThatEnd`, `TestNewKeysBuildOnNoYesOfTheOld`, `old-keys-*`, `evicted-verdicts-*` | seal's `TestOnlyTheKeysOfTheParcelsBatchCount`, `TestANewKeyDoesNotCompleteAnEntryOfTheOld`, message's `TestRetiredKeysVoteInNone…` |
 | No liar breaks an acknowledgement: by forks, noes, late or backdated yeses, or an outage (three were known issues) | `node/backing_test.go`, `sim/backing_test.go`, `TestKnownBugALongOutageRejects…`, `TestKnownBugABackdatedYes…`, `TestKnownBugANoThatIsTakenBack…`, `receipt-on-*` | The acknowledgement is a signed slice. `TestAnAcknowledgedRequestOutlastsAnyOutage`; simulation checks each against the log. Native's door keeps an operator's first answer |
 | No entry rests on an old check | `tally/age_test.go`, `node/aging_test.go`, `TestALongOutageAgesEveryYes` | `TestNoEntryIsMadeEightHoursAfterItsChecks`, `TestAnEndorserWithAWrongClockIsNotCounted`. A slice under a lock is still finished as it stands: `TestALockOutlastsAnOutage` |
-| A stranded entry is made again, and a sixth passer is a spare (was a known issue) | `entry-looked-at-once`, `TestKnownBugOrderWithFivePassersHasNoSpare` | `TestASixthPassMendsAShortEntry`, `TestARepackWaitsForASlowSixthPasser` |
+| A stranded entry is made again, and a sixth passer is a spare | `entry-looked-at-once` | `TestASixthPassMendsAShortEntry`, `TestARepackWaitsForASlowSixthPasser` |
 | Five yeses, each with a good proof | `TestAgainstNaiveTally`, `TestHoldsNoParcelWithABadProof`, `TestBrokenCopyDoesNotHideTheOwners` | The simulation's second statement of the rule; its liars pack honest requests with forged proofs |
 | A revocation covers every entry, and a listed key gets none | `tally/revoke_test.go`, `TestRevocations` | apply's `TestARevocationCoversEveryEntryOfItsRequest` and `TestAListedKeyBarsItsNegationToo`; `--revoke` |
 | Liars cannot fill memory or a batch (was a known issue) | `TestFloods`, `TestALiarHasOnlySoMuchWritten`, `TestALaneOfTinyParcelsFitsItsMemory`, `TestKnownBugEachReportedFork…`, `TestJunkThatOnlyALiarHolds…` | `TestTwoLiarsTakeBoundedMemory`, `TestOneDoorsParcelsTakeABudgetAndLapse`, `TestAParcelWithNoYesIsNotStored`; `scenarios/fill-memory.toml` |
