@@ -206,6 +206,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [review-of-the-rations](review-of-the-rations.md) | Where a ration refused honest work, and two drills that failed now and then | Current |
 | [review-of-orders-and-sockets](review-of-orders-and-sockets.md) | Stored orders, the close that waits, and the sockets' marks | Current |
 | [review-of-slices](review-of-slices.md) | The core that issues in slices, and its stores | Current |
+| [review-of-the-replaced-tests](review-of-the-replaced-tests.md) | Which tests the switch made weaker, and which are strict again | Current |
 | [review-of-the-operators-fixes](review-of-the-operators-fixes.md) | Key changes, revoking against CAA, and the checks' fixes | Current |
 | [review-of-the-readers-fixes](review-of-the-readers-fixes.md) | The owner's commands, mirrors, the status page, and whether a test got weaker | Current |
 

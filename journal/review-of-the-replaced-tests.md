@@ -30,7 +30,6 @@ The new liar and the new upgrade drills were not read.
 | `TestFloodOfStatusCallsShutsNobodyOut` compares two doors | A flood that slowed every door alike would pass |
 | `TestWaitingIsCheap` allows three look-ups for an early poll, where it allowed none | The product makes just three. That is a real cost, which grows with polls and slices |
 | The operator's drills order up to three times, and wait three times as long for an answer | They no longer show a request that is lost by expiring |
-| `TestLyingFrontDoor` does not push the untouched request again in each later batch | Only `TestWhatAYesNeeds` and the simulator show that it gets no second entry |
 | The upgrade drills follow twenty requests with no load, and one drill of stuck accounts is gone | The lab cannot speak to earlier releases |
 | `TestPaceOutlastsARestInAFullBatch` | The behaviour is gone, with no figure for what that costs |
 | No drill kills `lantern request` between its receipt and its certificate | That wait remains with `instant = false`. The client's unit tests resume from a receipt |
