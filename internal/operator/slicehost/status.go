@@ -86,7 +86,7 @@ func (r Reading) revoked(id request.ID, g origins.Grant) (*api.Status, error) {
 }
 
 func (r Reading) unsigned() error {
-	if r.view.Recovering {
+	if r.view.Recovering || r.view.Signed()+1 < r.view.Published { // After a start, the log has yet to take the signatures.
 		return ErrCatchingUp()
 	}
 	return ErrUnsigned

@@ -140,3 +140,19 @@ func TestADoorClosesWithItsCoreThoughATaskStillWaits(t *testing.T) {
 		o.await("its door is closed", func() bool { return o.node(1).View().Closed() != nil })
 	})
 }
+
+// A recovery can end before the log has taken any signature again.
+func TestASignedEntryIsNotCalledUnsignedAfterAStart(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		r, n := o.requests(1)[0], o.node(1)
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		o.obtain(1, 1)
+		started := *n.View()
+		started.Signatures = slicer.Signatures{}
+		_, err = slicehost.Read(n.store, func() *slicehost.View { return &started }, n.Origins()).Describe(r.ID(o.policy))
+		if !errors.As(err, new(*api.RetryError)) {
+			t.Errorf("it says %v", err)
+		}
+	})
+}
