@@ -43,8 +43,11 @@ func TestOrderWaitsInAHandoverForThoseWhoStay(t *testing.T) {
 		w.sitesShow(operators(2), request.Verdict{}, 10*time.Second)
 		w.slowest(5 * time.Second) // The door learns that it is late.
 		w.sitesShow(operators(2), request.Verdict{}, 10*time.Second)
-		closes := w.handOver()
+		closes, began := w.handOver(), time.Now()
 		o := w.ready(a, "a.test")
+		if took := time.Since(began); took < 10*time.Second {
+			t.Errorf("its owner may take the response down after %v, before one who stays has seen it", took)
+		}
 		time.Sleep(time.Until(closes) + time.Second)
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 	})
