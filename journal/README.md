@@ -183,6 +183,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
 | [the-last-check](the-last-check.md) | What was run after the fixes, and how it came out | Current |
 | [judging-slices](judging-slices.md) | Judging a run whose certificates come before the close | Current |
+| [slow-batches](slow-batches.md) | Short batches on slow operators | Experiment |
 | [stories-acme](stories-acme.md) | ACME's tests across the switch to slices | Current |
 | [stories-client](stories-client.md) | The client's and the owner's tests, in slices | Current |
 | [stories-core](stories-core.md) | The old core's stories, replayed against slices | Current |
