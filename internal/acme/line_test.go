@@ -194,7 +194,7 @@ func TestChallengeWhoseClientHasGoneIsDroppedAndIsNoFailure(t *testing.T) {
 		w.desk.set(func() { w.desk.shut = true })
 		w.begin(a, o)
 		if time.Sleep(5 * time.Minute); w.desk.length() > 0 || w.visits() > 0 || len(w.desk.notes) > 0 {
-			t.Errorf("%d places, %d visits, and the notes %v", w.desk.length(), w.visits(), w.desk.notes)
+			t.Fatalf("%d places, %d visits, and the notes %v", w.desk.length(), w.visits(), w.desk.notes)
 		}
 		w.desk.set(func() { w.desk.shut = false })
 		must(a.NewOrder(w.ctx, "a.test"))
