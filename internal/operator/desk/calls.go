@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -304,8 +305,15 @@ func (d *Desk) report(ctx context.Context, c *call) {
 			continue
 		}
 		here := d.Status(e.ID) // First, or one that is settled in between would be in neither.
-		if r.Status = cmp.Or(d.logged(ctx, e.ID), here); r.Status == nil {
+		switch logged, err := d.operator.Logged(ctx, e.ID); {
+		case err == nil:
+			r.Status = logged.Lean()
+		case here == nil:
 			r.Err = errUnanswered()
+		case here.State == api.Rejected && errors.As(err, new(*api.RetryError)): // The log may have it.
+			r.Err = err
+		default:
+			r.Status = here
 		}
 	}
 }

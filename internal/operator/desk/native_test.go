@@ -253,3 +253,14 @@ func TestACheckEndsWhileItsOwnerCanStillCall(t *testing.T) {
 		}
 	})
 }
+
+// The log may have the request, whose key has since been listed or whose site has taken its response down.
+func TestADoorThatIsFetchingTheLogCallsNothingRejected(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.verdict, noSite)
+		set(o, &o.fetching, true)
+		if _, err := o.Submit(o.t.Context(), []*request.Request{o.entries("a")[0].Request}); !errors.As(err, new(*api.RetryError)) {
+			o.t.Errorf("got %v", err)
+		}
+	})
+}

@@ -54,6 +54,8 @@ type office struct {
 	log     map[request.ID]*api.Status
 
 	turnedAway atomic.Int64
+
+	fetching bool // its log cannot tell
 }
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
@@ -158,7 +160,9 @@ func (o *office) reach(id request.ID, stage slicer.Stage) {
 func (o *office) Logged(_ context.Context, id request.ID) (*api.Status, error) {
 	o.lock.Lock()
 	defer o.lock.Unlock()
-	if o.log[id] == nil {
+	if o.fetching {
+		return nil, &api.RetryError{Reason: "fetching"}
+	} else if o.log[id] == nil {
 		return nil, api.ErrUnknown
 	}
 	return o.log[id], nil
