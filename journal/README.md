@@ -222,5 +222,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [cpu-second-round](cpu-second-round.md) | CPU for each certificate, in format 2 | Current |
 | [measuring-format-2](measuring-format-2.md) | Format 2 on separate machines | Superseded by [measuring-the-line-and-workers](measuring-the-line-and-workers.md) |
 | [measuring-the-line-and-workers](measuring-the-line-and-workers.md) | The line and the workers on separate machines, and two seeds that failed | Most figures are superseded by [measuring-the-entrance](measuring-the-entrance.md) |
-| [measuring-the-entrance](measuring-the-entrance.md) | The runs behind [Performance](../docs/performance.md) | Current |
+| [measuring-the-entrance](measuring-the-entrance.md) | The runs behind [the figures before slices](figures-before-slices.md) | Superseded |
+| [figures-before-slices](figures-before-slices.md) | The last figures of the core before slices | Superseded |
+| [what-slices-cost](what-slices-cost.md) | Where an overload's CPU and turns went, and the runs behind [Performance](../docs/performance.md) | Current |
 | [intermittent-failures](intermittent-failures.md) | An acknowledgement with no receipt, a taken port, a batch that was not full, and a door that starved the close | Current |

@@ -48,7 +48,7 @@ After the close, that door cut off or kept waiting more polls and downloads. We 
 
 ## The runs
 
-The runs in turn in [Performance](../docs/performance.md) use `lantern-lab node` on eight loopback addresses, with three cores for each operator and its sites.
+The runs in turn in [Performance](figures-before-slices.md) use `lantern-lab node` on eight loopback addresses, with three cores for each operator and its sites.
 
 | Run | Seed | Changed from the scenario |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Measuring the entrance and the scouts
 
-[Performance](../docs/performance.md) has the figures. [The runs before these](measuring-the-line-and-workers.md) have the release's `acme-hour`, and the native rate with workers.
+[Performance](figures-before-slices.md) has the figures. [The runs before these](measuring-the-line-and-workers.md) have the release's `acme-hour`, and the native rate with workers.
 
 | Run | Seed | Changed from the scenario | Machines for owners |
 |---|---|---|---|

@@ -45,4 +45,4 @@ On the same four cores. No promise was broken in any of these runs.
 |---|---|---|
 | `idle-burst`, a quarter of a core | 700 issued | 1,528 and 386. With an eighth: 330, 1,088 and 406 |
 | `junk-overload-native` | 90% of its best rate | 76% at last; 62% and 31% on the way |
-| `hard-day-native` | Acknowledged within 6 s | 5.5 to 7.5 s |
+| `hard-day-native` | Acknowledged within 4 s | 5.5 to 7.5 s |
