@@ -181,6 +181,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [suspicions-about-doors](suspicions-about-doors.md) | Seven suspicions, and why `worker-faults` loses requests | Current |
 | [contradictions](contradictions.md) | Thirty places where the documents disagreed | Current |
 | [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
+| [promises-checked-after-the-switch](promises-checked-after-the-switch.md) | The promises of slices, checked by clients and rules of their own | Current |
 | [the-last-check](the-last-check.md) | What was run after the fixes, and how it came out | Current |
 | [judging-slices](judging-slices.md) | Judging a run whose certificates come before the close | Current |
 | [slow-batches](slow-batches.md) | Short batches on slow operators | Experiment |
