@@ -212,6 +212,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [review-of-the-operators-fixes](review-of-the-operators-fixes.md) | Key changes, revoking against CAA, and the checks' fixes | Current |
 | [review-of-the-readers-fixes](review-of-the-readers-fixes.md) | The owner's commands, mirrors, the status page, and whether a test got weaker | Current |
 | [review-of-the-switch](review-of-the-switch.md) | A second reading of the switch to slices | Current |
+| [review-of-the-upgrade](review-of-the-upgrade.md) | The pledges, held requests and their liars | Current |
 
 ## Speed
 
