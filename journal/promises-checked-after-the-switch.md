@@ -63,7 +63,7 @@ can now make a `processing` order `invalid`, and a window no longer protects a s
 | `power` | All six, with slow syncs, lose power at the moment of an acknowledgement |
 | `upgrade`, `upgrade-pause` | From `7b43e8ed` with receipts outstanding, and lost disks. The first then turns `instant` on, and the second pauses for longer than a lifetime |
 
-All ran on four cores of a busy virtual machine, which from the fourth row on got only a half to two thirds of its CPU time.
+All ran on four cores of a busy virtual machine, which in the fourth and fifth rows got only a half to two thirds of its CPU time.
 
 | Commit | Seed | Scenarios | Findings |
 |---|---|---|---|
@@ -72,6 +72,10 @@ All ran on four cores of a busy virtual machine, which from the fourth row on go
 | f455123a | 303 | `stale-door` | 6 |
 | b82637d3 | 404 | `outage`, `upgrade-pause`, `power`, `full-disks`, `pauses` | 5. Finding 1 was gone |
 | 2b3f6057 | 505 | `hour-letter`, `churn`, `bare` | 3, 5, 8 |
+| d3e666bb, with the four fixes | 1812 | `hour`, `churn-letter`, `power`, `bare-hour`, `upgrade`, `outage` | 3 |
+
+The last row had 4,844 entries, 402 revocations and 164,000 answers after an acknowledgement. Five of its runs broke no rule. In `bare-hour` one more order was 404 at one operator after all six disks had been lost,
+though its door had fetched it again and others later found it there. A search ends a second after it began if four peers deny the order. Why the door's answer did not count is not known.
 
 ## What was found
 
