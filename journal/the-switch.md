@@ -32,3 +32,12 @@ No promise forbids such an entry, and the rules of 7b43e8ed allowed it, so both 
 
 A run of the commit before the switch failed in CI, with eleven tests that keep real time. Its busy steps took twice as long as on our machine. `.ci/run` now measures how much CPU the host gives before each such step,
 and runs fewer at once to match. It repeats nothing, and no test's limit depends on it. We have not seen it work on such a machine.
+
+Our own machine gives about half of its 32 cores when all are busy, and all that is asked of it when under half are. So the thirteen hungriest scenarios now get ten usable cores each.
+
+| Failed on the busy machine | Cause | Done |
+|---|---|---|
+| `ci/bare-quorum`, `ci/flood`, `ci/throttled-host` | Short of CPU, orders expired | More cores. They passed with those |
+| `TestLyingFrontDoor/add-name`, once | Its port wanted a no from all five honest operators. It had three: a door asks no more after three final noes, so we take the other two to have been late | It wants three, which is what a rejection took at 7b43e8ed. It can no longer see a yes from the other two. The log must still have no forged entry |
+| `TestUpgrade`, "a close that is locked", with stalls of 3 to 12 s | After a stall some operators precommit for no value, so the state that it tests never came about | It sets the state up again, at most three times |
+| Four planted bugs | One no longer compiled, one needed a fault that only the old simulator had, one test had gone blind, and one was caught only by a time-out | Each is mended |

@@ -159,7 +159,7 @@ func (v *victim) push(r *request.Request) slicer.Answer {
 	return <-answers[0]
 }
 
-// rejected pushes requests that must get no entry. The honest operators must have said no to each that was in date.
+// rejected pushes requests that must get no entry. Enough honest operators to bar it must have said no to each that was in date.
 func (v *victim) rejected(requests ...*request.Request) {
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
@@ -167,7 +167,7 @@ func (v *victim) rejected(requests ...*request.Request) {
 		pushes.Go(func() {
 			a := v.push(r)
 			honest := slices.DeleteFunc(slices.Clone(a.Reasons), func(no slicer.Reason) bool { return no.Operator <= len(v.liars) })
-			if a.Entry != nil || !r.Expired(v.lab.Policy, a.Stamp) && len(honest) < v.lab.Policy.Quorum {
+			if a.Entry != nil || !r.Expired(v.lab.Policy, a.Stamp) && len(honest) <= v.lab.Policy.Faults() {
 				v.Errorf("a forged request is %v: %v", a.Stage, a.Reasons)
 			}
 		})

@@ -4,6 +4,9 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,11 +42,34 @@ func (c consortium) wantSlicesAfter(batch uint64) {
 	c.awaitRun(append([]string{"audit", "--policy", c.PolicyPath}, c.URLs()...)...)
 }
 
+// allHaveVoted waits until all say so, or one is ready.
+func (c consortium) allHaveVoted() (all bool) {
+	c.await(func() (waiting error) {
+		for _, n := range c.Operators {
+			health, err := n.Health(c.Context())
+			said := fmt.Sprintf("%+v", health)
+			if _, absent := os.Stat(filepath.Join(n.Data, "wal", "ready")); absent == nil || strings.Contains(said, "this one is ready") {
+				return nil
+			}
+			if !strings.Contains(said, "has voted on that batch's close") {
+				waiting = fmt.Errorf("%s has neither voted nor is ready: %s, %w", n.Name, said, err)
+			}
+		}
+		all = waiting == nil
+		return waiting
+	})
+	return all
+}
+
 // goBackForAClose upgrades after all have precommitted. The batch may be decided, and only the release can tell.
 func (b builds) goBackForAClose(t *testing.T) {
 	o, receipts, batch := b.cutInAClose(t, scenario.Precommitted)
-	for _, n := range o.Operators {
-		o.awaitHealth(n, "has voted on that batch's close")
+	for tries := 1; !o.allHaveVoted(); tries++ { // After a stall, some precommit for no value.
+		if tries == 3 {
+			t.Fatal("operators that had precommitted are ready")
+		}
+		o.stop(o.Operators...)
+		o, receipts, batch = b.cutInAClose(t, scenario.Precommitted)
 	}
 	o.stop(o.Operators...)
 	o.install(b.release)
