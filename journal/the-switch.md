@@ -41,3 +41,4 @@ Our own machine gives about half of its 32 cores when all are busy, and all that
 | `TestLyingFrontDoor/add-name`, once | Its port wanted a no from all five honest operators. It had three: a door asks no more after three final noes, so we take the other two to have been late | It wants three, which is what a rejection took at 7b43e8ed. It can no longer see a yes from the other two. The log must still have no forged entry |
 | `TestUpgrade`, "a close that is locked", with stalls of 3 to 12 s | After a stall some operators precommit for no value, so the state that it tests never came about | It sets the state up again, at most three times |
 | Four planted bugs | One no longer compiled, one needed a fault that only the old simulator had, one test had gone blind, and one was caught only by a time-out | Each is mended |
+| `TestVisitsHoldNoMoreThanTheyAreCharged`, 4 of 90 runs; older than the switch | It counted garbage that two collections had not yet freed | Six collections: 0 of 150 |

@@ -126,8 +126,9 @@ func (c countingConn) Write(b []byte) (int, error) {
 
 func liveHeap() int {
 	var m runtime.MemStats
-	runtime.GC()
-	runtime.GC() // for the pools
+	for range 6 { // Pools and clean-ups each let go only at a later collection.
+		runtime.GC()
+	}
 	runtime.ReadMemStats(&m)
 	return int(m.HeapAlloc)
 }
