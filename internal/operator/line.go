@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -17,7 +18,7 @@ import (
 )
 
 func (o *Operator) openDesk() {
-	o.desk = desk.New(o, desk.Options{
+	o.desk = desk.New(nativeDoor{o}, desk.Options{
 		Self: o.number, Validator: o.validator, Check: func(job validate.Job) { o.checker.Submit(job) },
 		Send:    func(to int, packet []byte) { o.network.Send(to, peer.Native, packet) },
 		Rations: o.rations, DiskFull: o.space.Full, Unable: o.isUnable,
@@ -38,6 +39,11 @@ func (o *Operator) lacksLists() bool {
 	v := o.view()
 	return !v.Recovering && o.store.ListsHeld() < v.Windows
 }
+
+// nativeDoor is an operator as its desk sees it. A native client can go to another door at once.
+type nativeDoor struct{ *Operator }
+
+func (d nativeDoor) Closed() error { return cmp.Or(d.Operator.Closed(), d.view().Adrift()) }
 
 // clerk is an operator as its ACME server sees it: an acme.Issuer.
 type clerk struct{ *Operator }

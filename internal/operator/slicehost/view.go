@@ -76,3 +76,17 @@ func (v *View) Closed() error {
 func ErrCatchingUp() error {
 	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
 }
+
+// Adrift returns an [*api.RetryError] if so many peers' clocks are far from this operator's that it could seal nothing.
+func (v *View) Adrift() error {
+	far := 0
+	for _, p := range v.Peers {
+		if p.Up && p.ClockOffset.Abs() > slicer.MaxDrift {
+			far++
+		}
+	}
+	if far == 0 || far <= v.Policy.Faults() {
+		return nil
+	}
+	return &api.RetryError{Reason: "this operator's clock is far from the others'", After: time.Second}
+}

@@ -239,7 +239,7 @@ func TestOneThatNeverAnswersCostsHalfATickAndNotTheWholeWait(t *testing.T) {
 
 func TestAnEndorserWithAWrongClockIsNotCounted(t *testing.T) {
 	c := newCast(t, policy.Policy{Instant: true, Period: time.Hour}, 7)
-	c.op(7).skew = 2 * maxDrift
+	c.op(7).skew = 2 * MaxDrift
 	if got := c.op(1).issue().Entry.Validators; got != everyone&^set(7) {
 		t.Errorf("validated by %v", got)
 	}

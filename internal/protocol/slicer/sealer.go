@@ -20,8 +20,8 @@ const (
 	resendEvery = 2 * time.Second
 	// doubtFor is how long an operator's yes hastens no seal, once it has left an entry short.
 	doubtFor = 10 * time.Minute
-	// maxDrift is how far an endorser's clock may be from its door's.
-	maxDrift = time.Minute
+	// MaxDrift is how far an endorser's clock may be from its door's.
+	MaxDrift = time.Minute
 )
 
 // A sealer sends this door's parcels, and seals the endorsements that come back.
@@ -173,7 +173,7 @@ func (s *sealer) receiveReply(from int, r *message.Reply) {
 // counts reports whether an endorsement will still count when its slice is decided.
 func (s *sealer) counts(e *seal.Endorsement) bool {
 	own := s.state.Number()
-	return max(own, e.Slice)-min(own, e.Slice) <= s.newest.Lapse()/2 && s.clock.Sub(e.Clock).Abs() <= maxDrift
+	return max(own, e.Slice)-min(own, e.Slice) <= s.newest.Lapse()/2 && s.clock.Sub(e.Clock).Abs() <= MaxDrift
 }
 
 // review seals the parcels that are ripe, and gives the door back the requests of those that have ended.
