@@ -1,6 +1,6 @@
 # After a start, an operator called included requests pending
 
-**Found by** [the check of the promises](promises-checked-after-the-switch.md). Eight power cuts with slow syncs gave 48 such answers, at b82637d3 on four shared cores.
+**Found by** [the check of the promises](promises-checked-after-the-switch.md). Eight power cuts with slow syncs gave 48 such answers, at aa5f84d2 on four shared cores.
 
 **Cause.** A status shows an entry of the open batch only with a head whose signatures the log has taken. A recovery can end before the first task that gives it those.
 For that moment, every entry and revocation of the open batch looked like one whose slice was still being signed.

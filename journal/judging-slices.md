@@ -31,7 +31,7 @@ It now runs on the clock of `testing/synctest`, with no sockets.
 
 ## Figures
 
-At 442c54c9: the four `seconds` scenarios with TLS, at 7 good requests a second and not 400, with `around = "70s"` and `drain = "45s"`. There was one run of each, two at a time on four cores.
+At af6f4768: the four `seconds` scenarios with TLS, at 7 good requests a second and not 400, with `around = "70s"` and `drain = "45s"`. There was one run of each, two at a time on four cores.
 They show the protocol's delay on those links, and nothing about capacity. Times are p50 / p99, in seconds.
 
 | Scenario | `wait_s` at sound doors | Finalize to certificate | Close to publication | Lost, of 960 |
@@ -55,10 +55,10 @@ None has run at full size.
 
 | Cores | The core of holds | Slices |
 |---|---|---|
-| Four | 0 | 0 at 7302f4c9, and 0 at de00e259 |
-| Two, side by side on a busy machine | 3 | 221 at de00e259 |
-| Two, on a busier one | not run | 1,058 at de00e259 |
-| Four, shared with other scenarios | not run | 575 at 85913425 |
+| Four | 0 | 0 at b63de4b8, and 0 at ef26d05c |
+| Two, side by side on a busy machine | 3 | 221 at ef26d05c |
+| Two, on a busier one | not run | 1,058 at ef26d05c |
+| Four, shared with other scenarios | not run | 575 at faa0cf2c |
 
 An operator takes about as much CPU as before: 23 s against 21. But a starved close takes half of a period of 6 s, so a batch has two or three slices,
 and an order ends two batches after its stamp. In the last run that cost 561 of the 575. `ci/all-at-once` lost 1,531 of 3,000 on two cores of the busier machine. This is not fixed.

@@ -67,12 +67,12 @@ All ran on four cores of a busy virtual machine, which in the fourth and fifth r
 
 | Commit | Seed | Scenarios | Findings |
 |---|---|---|---|
-| 85913425 | 101 | `outage`, `churn`, `bare`, `stale-door`, `upgrade`, `hour` | 1, 4, 7 |
-| de00e259 | 202 | `pauses`, `bare-hour`, `hour-letter`, `folders`, `churn-letter`, `stale-door` | 1, 3, 5 |
-| f455123a | 303 | `stale-door` | 6 |
-| b82637d3 | 404 | `outage`, `upgrade-pause`, `power`, `full-disks`, `pauses` | 5. Finding 1 was gone |
-| 2b3f6057 | 505 | `hour-letter`, `churn`, `bare` | 3, 5, 8 |
-| d3e666bb, with the four fixes | 1812 | `hour`, `churn-letter`, `power`, `bare-hour`, `upgrade`, `outage` | 3 |
+| faa0cf2c | 101 | `outage`, `churn`, `bare`, `stale-door`, `upgrade`, `hour` | 1, 4, 7 |
+| ef26d05c | 202 | `pauses`, `bare-hour`, `hour-letter`, `folders`, `churn-letter`, `stale-door` | 1, 3, 5 |
+| 652e1c30 | 303 | `stale-door` | 6 |
+| aa5f84d2 | 404 | `outage`, `upgrade-pause`, `power`, `full-disks`, `pauses` | 5. Finding 1 was gone |
+| c857155d | 505 | `hour-letter`, `churn`, `bare` | 3, 5, 8 |
+| f7759d7f, with the four fixes | 1812 | `hour`, `churn-letter`, `power`, `bare-hour`, `upgrade`, `outage` | 3 |
 
 The last row had 4,844 entries, 402 revocations and 164,000 answers after an acknowledgement. Five of its runs broke no rule. In `bare-hour` one more order was 404 at one operator after all six disks had been lost,
 though its door had fetched it again and others later found it there. A search ends a second after it began if four peers deny the order. Why the door's answer did not count is not known.

@@ -13,7 +13,7 @@ The new liar and the new upgrade drills were not read.
 | 43 planted bugs were dropped, though their code and tests remain: the archive's, the allowances', the keys' and the peers'. No story listed them | Their text still applied | Restored, and each was caught. One names the test that its story moved to |
 | Two planted bugs of the handover went with the old node, and their rules did not | Their tests had been ported | Planted in `slicer`, and caught |
 | `TestAStartUndoesHalfADowngrade` was deleted, and its code kept | No story | Restored, with a planted bug |
-| `ci/second-entry` made no second entry. Its slow operators took 2 s, which a door now waits | 0 repeated entries | They take 3 s, in a period of 3 s. Five runs of five passed with the checker, with 14 to 17 repeats (0d3b47c3, four busy cores). No bound demands a repeat |
+| `ci/second-entry` made no second entry. Its slow operators took 2 s, which a door now waits | 0 repeated entries | They take 3 s, in a period of 3 s. Five runs of five passed with the checker, with 14 to 17 repeats (27215ef5, four busy cores). No bound demands a repeat |
 | A good request that expired after its turn left no trace, if that was excused | See below | The report counts it as `lapsed` |
 | The scouts' test wanted a wait of at least 2 s more, where it was 10 | Follows from the design | It wants 2 to 3 s more |
 

@@ -32,7 +32,7 @@ All were on four cores.
 
 - **The race detector,** just before the fixes: seven operators and a mirror, 315 requests of which half by ACME, 12 revocations, an emptied disk and a power cut. No race, and no violation.
 - **The simulator,** with the fixes: seeds 771001 to 771150 of `--amend --revoke` passed.
-- **Fuzzing,** at 4afc2cba, a minute on one core for each: the parsers of `native`, `pledge`, `lane` (reports), `tally`, `seal`, `message` and `order` (two), the client's answers, and the calls of the front door and the log server.
+- **Fuzzing,** at 0d0bed72, a minute on one core for each: the parsers of `native`, `pledge`, `lane` (reports), `tally`, `seal`, `message` and `order` (two), the client's answers, and the calls of the front door and the log server.
   Each had 90,000 to 1,100,000 inputs, and none failed. The slicer's `FuzzLiar` got through only 19 in its minute, which shows nothing.
 
 ## Doubts that were not tested

@@ -28,8 +28,8 @@ All were on four cores of a busy machine.
 
 | What | Result |
 |---|---|
-| The manual by hand, from `7b43e8ed` to `de00e259`, with seven operators and two mirrors | As written. certbot's order across the upgrade was issued. After `--instant` its old account had a certificate in 3.3 s. It and `lantern revoke` each revoked one of format 2 |
-| 255,000 receipts at four operators, a power cut, and `de00e259` | All had one entry within 160 s. An operator took at most 802 MiB, and `wal/held` 108 MiB. One run, not repeated after the fixes |
+| The manual by hand, from `7b43e8ed` to `ef26d05c`, with seven operators and two mirrors | As written. certbot's order across the upgrade was issued. After `--instant` its old account had a certificate in 3.3 s. It and `lantern revoke` each revoked one of format 2 |
+| 255,000 receipts at four operators, a power cut, and `ef26d05c` | All had one entry within 160 s. An operator took at most 802 MiB, and `wal/held` 108 MiB. One run, not repeated after the fixes |
 | After the fixes, a power cut just after the first entry, for six closes at a lifetime of three | The other requests were entered, and the first was not entered again |
 | 150 seeds of the simulator, patched to move the stamp | Two failed because its judge gave an entered request the moved stamp. They passed with that patched too |
 | `TestUpgrade` after the fixes | All nine parts pass. It now wants `rejected` for a bad request, with a reason from a quorum |

@@ -21,7 +21,7 @@ granted up to an hour before its list, and an upgraded log has its requests in t
 
 ## A mass revocation read a tile for each entry
 
-The door and each endorser looked up every entry of a list, to find its request's others. `BenchmarkOld`, at 11707fea on four cores, with the files in memory:
+The door and each endorser looked up every entry of a list, to find its request's others. `BenchmarkOld`, at f9706ca0 on four cores, with the files in memory:
 
 | For one entry | Time | 840,000 of them |
 |---|---|---|

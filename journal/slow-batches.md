@@ -1,6 +1,6 @@
 # Short batches on slow operators
 
-The changes here are **not in the product**. They are in [a patch](experiments/slow-batches.patch) to 0d3b47c3, which has had only part of its checks.
+The changes here are **not in the product**. They are in [a patch](experiments/slow-batches.patch) to 27215ef5, which has had only part of its checks.
 
 ## The problem
 

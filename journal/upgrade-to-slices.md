@@ -44,5 +44,5 @@ Taking one peer's word would let a liar switch a new request to the held path at
 Every operator packs. With `instant = false` a door makes an entry again if another door's lacks a passer, so by reading the door's rule seven doors could make five entries for a request.
 Each therefore takes a request back once it has an entry, and looks again after the close.
 
-At `3ef07810`, with seven operators and the load on four cores, `7b43e8ed` held 39,800 requests, 35,820 of them good. After the restart the pledges took 0.2 s, and reading the old log 1.5 s.
+At `bcc671eb`, with seven operators and the load on four cores, `7b43e8ed` held 39,800 requests, 35,820 of them good. After the restart the pledges took 0.2 s, and reading the old log 1.5 s.
 All 35,820 were acknowledged 34 s after the restart, with one entry each. That is one run. [The review](review-of-the-upgrade.md) tried 250,000.

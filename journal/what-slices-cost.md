@@ -1,6 +1,6 @@
 # What slices cost in an overload
 
-**Problem.** On four cores with the probe, `short-overload` issued 1,887, 2,361 and 2,118 at 818dfd02, and 3,409 with the core before slices (0be99203, one run). `starved-burst` issued 424 against 937.
+**Problem.** On four cores with the probe, `short-overload` issued 1,887, 2,361 and 2,118 at 529a1fa4, and 3,409 with the core before slices (0be99203, one run). `starved-burst` issued 424 against 937.
 
 ## Causes
 
@@ -8,7 +8,7 @@
 - **CPU.** A run took 75 to 83 CPU-s in all, against 62. That fills four cores, the lab's name server starves, and operators stop giving room because their resolvers seem to fail.
 - **A slow start.** At a period of 4 s the doors begin with 128 requests, and double that with each trip to the log. The first batch had about 500 entries, against 965.
 
-| Of an operator's CPU, at 818dfd02 | |
+| Of an operator's CPU, at 529a1fa4 | |
 |---|---|
 | Submissions | 15% |
 | Statuses, mostly the probe's | 14% |
@@ -21,7 +21,7 @@ The owners' process spent 21% on decoding JSON, and 6% on slices' signatures. An
 
 **Wrong guess:** that the heads' signatures at a tick of 250 ms were the cost. They are not among an operator's 170 costliest functions.
 
-## Changes, in 4518fb92
+## Changes, in 05a9cb0e
 
 Times are the best of nine, on a busy machine.
 
@@ -42,7 +42,7 @@ On five cores of a quiet machine `short-overload` now issues 3,905 and 3,858, wi
 - **With half of four cores' time taken by the host,** `short-overload` issued 585, and `starved-burst` none. So CI keeps the eased forms. In `starved-burst` the core's loop gets 4% of an operator's CPU, and callers 43%. Nothing puts finishing first there.
 - **The strict judge was put back, and taken out again.** On those half-speed cores, requests expired after their turn in four scenarios of CI: 516 in `cpu-collapse`, 345 in `idle-burst`, 20 in `throttled-host` and 10 in `junk-overload-native`.
   So where a scenario allows refusals, those still count as refused. A door would have to know how long a trip to the log takes before any has ended.
-- **A native certificate still costs far more than before slices.** In one run each, side by side on two busy cores with a period of 16 s, 0be99203 and 4518fb92 issued 560 and 236 per CPU-second on `clean-http` (2,000 requests), and 190 and 180 on `clean-acme` (1,000).
+- **A native certificate still costs far more than before slices.** In one run each, side by side on two busy cores with a period of 16 s, 0be99203 and 05a9cb0e issued 560 and 236 per CPU-second on `clean-http` (2,000 requests), and 190 and 180 on `clean-acme` (1,000).
   The runs in turn beside 7b43e8ed gave no figures for it, since they passed it a flag that it lacks.
 - **Finalize takes 3.5 s at 100 a second, and 1.7 s at 7.** It is quicker with two operators dead. The cause was not looked for.
 
