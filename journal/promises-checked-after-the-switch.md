@@ -112,3 +112,14 @@ that the page on upgrading names. Besides, an owner who is between two polls whe
 - A revocation at a period of an hour with `instant = false`. Nothing can be revoked before the first close, and no run reaches the second. Short periods cover it.
 - Amendments that change operators, and upgrades from the three earlier releases.
 - Package `client`, the owner's commands, the verifier, stock clients, the status page and the operator's tools.
+
+## All fourteen, at 4afd021a
+
+One of the switch's authors ran the same scenarios and checker once more, at seed 707: all at once on 32 cores, beside the race detector's tests. Nine kept every rule. No rule about entries, heads or certificates broke. None of these has been traced or fixed.
+
+| Scenario | Broken | Times |
+|---|---|---|
+| `upgrade-pause` | An order with an entry was `invalid` at one operator, and `valid` at another | 43 |
+| `bare`, `bare-hour` | An acknowledged order was 404, beyond the known issue of every disk being lost | 7, 20 |
+| `upgrade` | A good native request with no acknowledgement was rejected. It may be the known issue of a request that is sent in the pause | 1 |
+| `churn` | A door said `rejected` 0.5 s after another had said `included` | 1 |
