@@ -13,7 +13,7 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    # Imports point one way: see "The source" in docs/architecture.md.
+    # Imports point one way: see "The source" in docs/design/architecture.md.
     depguard:
       rules:
         public:

@@ -1,5 +1,5 @@
 // Package api defines the paths and JSON bodies of an operator's HTTP API,
-// which docs/api.md describes. Package client speaks it.
+// which docs/reference/api.md describes. Package client speaks it.
 package api
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// The paths of the read interface, which docs/log.md describes. Operators and
+// The paths of the read interface, which docs/reference/log.md describes. Operators and
 // mirrors serve them alike.
 const (
 	PathTip     = "/v1/tip"     // GET a Tip

@@ -1,7 +1,7 @@
 # Prometheus alert rules for an hourly period. Scrape an operator's admin
 # address as the job "lantern", and a mirror's as "lantern-mirror". Workers need
 # no scraping: their core reports on them. Each runbook annotation
-# is a heading in docs/runbooks.md.
+# is a heading in docs/operators/runbooks.md.
 groups:
   - name: lantern
     rules:

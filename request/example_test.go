@@ -30,7 +30,7 @@ func TestManualsExample(t *testing.T) {
 		t.Fatal(err)
 	}
 	token := request.Token(r.OrderID(p), r.Names[0])
-	manual, err := os.ReadFile("../docs/api.md")
+	manual, err := os.ReadFile("../docs/reference/api.md")
 	if err != nil {
 		t.Fatal(err)
 	}

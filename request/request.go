@@ -2,7 +2,7 @@
 // comes back before the outcome: the signed request, the challenge responses
 // that it implies, the operators' verdicts, and the receipt.
 //
-// It does no I/O. docs/api.md gives every format byte by byte.
+// It does no I/O. docs/reference/api.md gives every format byte by byte.
 package request
 
 import (

@@ -16,7 +16,7 @@ import (
 )
 
 // vectorsDir is published, for those who write a verifier. Its README says how to read it.
-const vectorsDir = "../docs/vectors"
+const vectorsDir = "../docs/reference/vectors"
 
 var rewrite = flag.Bool("rewrite", false, "make the test vectors anew")
 

@@ -11,7 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// These values were computed from docs/formats.md without this module's code.
+// These values were computed from docs/reference/formats.md without this module's code.
 // If one changes, every stored window and certificate is void.
 func TestDocumentedEncodings(t *testing.T) {
 	const (

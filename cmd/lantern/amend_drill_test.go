@@ -24,7 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A handbook runs the commands of docs/runbooks.md on the machines of a cluster.
+// A handbook runs the commands of docs/operators/runbooks.md on the machines of a cluster.
 type handbook struct {
 	*testing.T
 	*rig.Rig
@@ -134,7 +134,7 @@ const current = "Get the current policy file"
 
 // newHandbook starts a consortium whose machines have their files as the docs lay them out.
 func newHandbook(t *testing.T, period string) *handbook {
-	text, err := os.ReadFile("../../docs/runbooks.md")
+	text, err := os.ReadFile("../../docs/operators/runbooks.md")
 	h := &handbook{T: t, text: string(text)}
 	h.must(err)
 	h.Rig = labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "` + period + `" }`, Configure: func(_ int, c *config.Config) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 )
 
-// These tests show limits that docs/threat-model.md states.
+// These tests show limits that docs/design/threat-model.md states.
 
 func TestAnAcknowledgedOrderOutlivesItsAccount(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {

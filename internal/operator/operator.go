@@ -180,7 +180,7 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 func (o *Operator) Run(ctx context.Context) (err error) {
 	defer func() {
 		if errors.Is(err, wal.ErrDamaged) {
-			err = errors.Join(err, errors.New(`see "Lost disk" in docs/runbooks.md`))
+			err = errors.Join(err, errors.New(`see "Lost disk" in docs/operators/runbooks.md`))
 		}
 		err = errors.Join(err, o.upgrade.Close(), o.dir.Close())
 	}()

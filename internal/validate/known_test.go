@@ -25,7 +25,7 @@ func TestOddSitesAreRefused(t *testing.T) {
 			r := site.setUp(w)
 			v, _ := w.start()
 			if w.next(w.submit(v, r, urgent)).Yes() {
-				w.Error("the site passes: update the limits in docs/threat-model.md")
+				w.Error("the site passes: update the limits in docs/design/threat-model.md")
 			}
 		})
 	}

@@ -77,7 +77,7 @@ func (r *Rules) read() (err error) {
 	}
 	if len(l.blocked) < r.fewest && len(r.policy.TestSuffixes) == 0 {
 		return fmt.Errorf("blocked_keys: %d keys are listed, too few to include Debian's weak keys, which a public CA must refuse; "+
-			"name the lists from github.com/CVE-2008-0166/dwk_blocklists, as docs/checking-sites.md shows", len(l.blocked))
+			"name the lists from github.com/CVE-2008-0166/dwk_blocklists, as docs/operators/checking-sites.md shows", len(l.blocked))
 	}
 	r.lists.Store(l)
 	return nil

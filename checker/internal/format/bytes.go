@@ -1,5 +1,5 @@
 // Package format reads and verifies Lantern's signed bytes. It is written from
-// docs/formats.md, docs/log.md and docs/api.md, and not from the product's code.
+// docs/reference/formats.md, docs/reference/log.md and docs/reference/api.md, and not from the product's code.
 package format
 
 import (

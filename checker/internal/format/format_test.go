@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// The examples are those of docs/formats.md and docs/api.md.
+// The examples are those of docs/reference/formats.md and docs/reference/api.md.
 
 func TestExampleEntry(t *testing.T) {
 	oid, _ := validatorsOID("32473.1")

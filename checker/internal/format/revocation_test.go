@@ -8,7 +8,7 @@ import (
 
 func TestRevocationVectors(t *testing.T) {
 	read := func(name string) []byte {
-		data, err := os.ReadFile("../../../docs/vectors/" + name)
+		data, err := os.ReadFile("../../../docs/reference/vectors/" + name)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-// A folder is one of those in docs/vectors.
+// A folder is one of those in docs/reference/vectors.
 type folder string
 
 const draft5, draft9 folder = "format3-draft5", "format3-draft9"
 
 func (f folder) read(t testing.TB, name string) []byte {
 	t.Helper()
-	data, err := os.ReadFile(filepath.Join("../../../docs/vectors", string(f), name))
+	data, err := os.ReadFile(filepath.Join("../../../docs/reference/vectors", string(f), name))
 	if err != nil {
 		t.Fatal(err)
 	}

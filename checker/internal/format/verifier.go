@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// These are the results of docs/vectors that a [Verifier] tells apart. Any other
+// These are the results of docs/reference/vectors that a [Verifier] tells apart. Any other
 // error means that what it was given is not valid.
 var (
 	ErrConflict       = errors.New("conflict")

@@ -7,7 +7,7 @@ import (
 )
 
 // A Line has the members of every type of line that the checker reads.
-// docs/record.md says which type has which.
+// docs/reference/record.md says which type has which.
 type Line struct {
 	Type string
 	Time time.Time

@@ -45,7 +45,7 @@ func apache(o *owner) *server {
 	return s
 }
 
-// TestApacheOrdersAndServesTheWorkingCertificate follows mod_md's recipe in docs/acme.md.
+// TestApacheOrdersAndServesTheWorkingCertificate follows mod_md's recipe in docs/owners/acme.md.
 func TestApacheOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})

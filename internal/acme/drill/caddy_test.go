@@ -14,7 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 )
 
-// TestCaddyOrdersAndServesTheWorkingCertificate follows Caddy's recipe in docs/acme.md.
+// TestCaddyOrdersAndServesTheWorkingCertificate follows Caddy's recipe in docs/owners/acme.md.
 func TestCaddyOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})

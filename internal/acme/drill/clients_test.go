@@ -25,7 +25,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A setUp sets a stock client up with the settings of docs/acme.md. It returns
+// A setUp sets a stock client up with the settings of docs/owners/acme.md. It returns
 // the names that the certificate must cover, and a function that obtains or
 // renews it and returns the chain's file.
 type setUp func(*owner) (names []string, run func(renew bool) string)
@@ -50,7 +50,7 @@ func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 // keyFiles says where each client keeps its key, from its chain's folder. NAME is the site's.
 var keyFiles = map[string]string{"certbot": "privkey.pem", "lego": "NAME.key", "dehydrated": "privkey.pem", "acme-tiny": "site.key", "caddy": "NAME.key"}
 
-// install follows "Serving the certificate" of docs/acme.md, for a client that has a key
+// install follows "Serving the certificate" of docs/owners/acme.md, for a client that has a key
 // file. It returns a function that runs the timer, once the client has renewed.
 func (o *owner) install(chain, key string) func() {
 	if key == "" {

@@ -137,7 +137,7 @@ func caddyServer(o *owner) *server {
 	return s
 }
 
-// visit fetches the page with the Go client of docs/servers.md, until the server
+// visit fetches the page with the Go client of docs/owners/servers.md, until the server
 // presents the certificate in a file.
 func (s *server) visit(file string) {
 	s.Helper()
@@ -234,7 +234,7 @@ func TestRenewalBehindItsOwnCertificate(t *testing.T) {
 	s.eventually(s.redirectsChallenges)
 	if conn, err := tls.Dial("tcp", s.https, &tls.Config{ServerName: s.name, InsecureSkipVerify: true}); err == nil {
 		conn.Close()
-		t.Error("nginx now answers crypto/tls: update docs/servers.md")
+		t.Error("nginx now answers crypto/tls: update docs/owners/servers.md")
 	}
 
 	s.run("certbot", s.certbot("renew", "--force-renewal", "--no-random-sleep-on-renew")...)

@@ -21,7 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// docs/threat-model.md states this limit.
+// docs/design/threat-model.md states this limit.
 func TestALyingDoorCanHandOutACertificateThatDoesNotVerify(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t, labtest.Options{Scenario: consortium(time.Hour)})

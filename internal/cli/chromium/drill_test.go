@@ -191,7 +191,7 @@ func requireVersion(t *testing.T) {
 	logtest.Must(t, err)
 	major := regexp.MustCompile(`Chromium (\d+)\.`).FindSubmatch(out)
 	if major == nil || !slices.Contains(strings.Fields(chromium.Versions), string(major[1])) {
-		t.Fatalf("profiles are written for Chromium %s, and this is %s. See journal/browser.md for what a later one needs", chromium.Versions, out)
+		t.Fatalf("profiles are written for Chromium %s, and this is %s. See journal/decisions/browser.md for what a later one needs", chromium.Versions, out)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 // TestStockRenewalKeepsTheSiteUp has certbot renew two sites. One follows the recipe
-// of docs/acme.md, and the other serves certbot's own files, which no browser takes.
+// of docs/owners/acme.md, and the other serves certbot's own files, which no browser takes.
 func TestStockRenewalKeepsTheSiteUp(t *testing.T) {
 	requireVersion(t)
 	const naiveSite, day = "naive.example.com", 26 * time.Second

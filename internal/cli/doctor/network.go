@@ -76,7 +76,7 @@ func (e *exam) faults(h *api.Health) {
 		case time.Now().Before(e.inForce.Start):
 			e.note(Warn, "health", f.Why, "")
 		default:
-			e.note(Fail, "health", f.Why, `see "It is not healthy" in docs/runbooks.md`)
+			e.note(Fail, "health", f.Why, `see "It is not healthy" in docs/operators/runbooks.md`)
 		}
 	}
 	if len(faults) == 0 {
@@ -130,7 +130,7 @@ func (e *exam) firewall(ctx context.Context, p *policy.Policy, c validate.Config
 		return
 	}
 	if err := validate.ProbeNetwork(ctx, p, c); err != nil {
-		e.note(Warn, "firewall", err, `see "When the fault is the operator's" in docs/checking-sites.md`)
+		e.note(Warn, "firewall", err, `see "When the fault is the operator's" in docs/operators/checking-sites.md`)
 	} else {
 		e.ok("firewall", "connections to the ports of challenges get out")
 	}
@@ -161,7 +161,7 @@ func (e *exam) lists() {
 		return
 	}
 	if rules.BlockedKeys() == 0 {
-		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/checking-sites.md")
+		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/operators/checking-sites.md")
 	} else {
 		e.ok("blocked keys", "%d are listed", rules.BlockedKeys())
 	}
@@ -195,7 +195,7 @@ func (e *exam) peers(ctx context.Context) {
 		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
 		if errors.Is(errs[i], peer.ErrOtherProtocol) {
 			otherRelease++
-			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see docs/upgrading.md")
+			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see docs/operators/upgrading.md")
 		} else if errs[i] != nil {
 			e.note(Warn, subject, errs[i], peerFix(errs[i]))
 		} else if o.Number != e.Number {

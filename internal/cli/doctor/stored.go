@@ -36,11 +36,11 @@ func (e *exam) stored(context.Context) {
 	if datadir.Check(e.config.Data, e.Policy, e.Number) != nil {
 		return // It is reported with the machine.
 	}
-	const runbook = `; see "Damaged files" in docs/runbooks.md`
+	const runbook = `; see "Damaged files" in docs/operators/runbooks.md`
 	const refetch = "the operator moves it aside and fetches it again" + runbook
 	in := datadir.Layout(e.config.Data)
 	folders := []folder{
-		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/runbooks.md`},
+		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/operators/runbooks.md`},
 		{in.Recent, checkIndex, Fail, refetch},
 		{in.Requests, checkIndex, Fail, refetch},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},

@@ -135,7 +135,7 @@ func (e *exam) roster(context.Context) {
 	}
 	for role, setting := range e.config.LeftToWorkers() {
 		if !slices.ContainsFunc(roster.Members(), func(m credential.Member) bool { return m.May(role) }) {
-			e.note(Fail, "workers", fmt.Sprintf("%s is not set, and no worker may %s", setting, role), "see docs/workers.md")
+			e.note(Fail, "workers", fmt.Sprintf("%s is not set, and no worker may %s", setting, role), "see docs/operators/workers.md")
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (e *exam) workers(h *api.Health) {
 		if w.State == api.WorkerOK {
 			e.ok("worker", "%s is connected, to %s", w.Name, strings.Join(w.Roles, " and "))
 		} else {
-			e.note(Warn, "worker", w, "run `lantern worker doctor` on its machine, or dismiss it: see docs/workers.md")
+			e.note(Warn, "worker", w, "run `lantern worker doctor` on its machine, or dismiss it: see docs/operators/workers.md")
 		}
 	}
 }

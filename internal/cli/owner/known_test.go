@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
-// These show what an owner loses to the rules of journal/site-directory-rules.md.
+// These show what an owner loses to the rules of journal/decisions/site-directory-rules.md.
 
 func TestKnownBugAReloadRunsTwiceInOneRun(t *testing.T) {
 	simulateDays(t, "for one site that has changed, and one that is due", func(w *world) {

@@ -23,7 +23,7 @@ import (
 
 // runbook returns the blocks of commands in one section of the runbooks.
 func (u user) runbook(title string) (blocks []string) {
-	text, err := os.ReadFile("../../../docs/runbooks.md")
+	text, err := os.ReadFile("../../../docs/operators/runbooks.md")
 	u.check(err)
 	_, section, _ := strings.Cut(string(text), "\n## "+title+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")

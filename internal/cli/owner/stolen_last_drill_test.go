@@ -25,7 +25,7 @@ func TestStolenKeyStepsRevokeAKeyThatTheSiteNeverTookIn(t *testing.T) {
 	u.saveKey("privkey1.pem", issuertest.NewKey())
 	u.request(true, "--out", "client", "--key", "privkey1.pem", "--webroot", root, "site.test")
 
-	manual, err := os.ReadFile("../../../docs/site-owner.md")
+	manual, err := os.ReadFile("../../../docs/owners/site-owner.md")
 	u.check(err)
 	_, section, _ := strings.Cut(string(manual), "### If a key is stolen")
 	section, _, _ = strings.Cut(section, "\n## ")

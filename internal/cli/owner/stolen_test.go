@@ -9,7 +9,7 @@ import (
 
 // StolenKeySteps returns the manual's lines for a stolen key, for a site and a policy.
 func StolenKeySteps(site, policy string) string {
-	_, steps, _ := strings.Cut(string(must(os.ReadFile("../../../docs/site-owner.md"))), "### If a key is stolen")
+	_, steps, _ := strings.Cut(string(must(os.ReadFile("../../../docs/owners/site-owner.md"))), "### If a key is stolen")
 	_, steps, _ = strings.Cut(steps, "```sh\n")
 	steps, _, _ = strings.Cut(steps, "```")
 	return strings.NewReplacer("/etc/lantern/sites/example.com", site, "/etc/lantern/policy.toml", policy).Replace(steps)

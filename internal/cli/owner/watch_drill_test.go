@@ -26,7 +26,7 @@ func TestTheManualsWatchKnowsASitesOwnEntries(t *testing.T) {
 	u.check(u.command("revoke", "--key", "site.test/account.key", "site.test/previous.pem").Run())
 	u.check(u.command("renew", "site.test").Run())
 
-	manual, err := os.ReadFile("../../../docs/site-owner.md")
+	manual, err := os.ReadFile("../../../docs/owners/site-owner.md")
 	u.check(err)
 	line := regexp.MustCompile(`(?m)^lantern watch .* --site .*`).FindString(string(manual))
 	line = strings.NewReplacer("/etc/lantern/sites/", "", "example.com", "site.test", "policy.toml", lab.PolicyPath).Replace(line)

@@ -43,7 +43,7 @@ type habits struct {
 	patient bool
 }
 
-// habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/acme.md says.
+// habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/owners/acme.md says.
 func habitsOf(c scenario.Client, table *scenario.Consortium) habits {
 	h := defaultHabits(c)
 	if !table.IsInstant() {

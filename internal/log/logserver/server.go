@@ -1,5 +1,5 @@
 // Package logserver serves a log store over HTTP, for operators and mirrors
-// alike. docs/log.md describes the interface.
+// alike. docs/reference/log.md describes the interface.
 //
 // Reading must never slow issuance, so every response draws on one of three
 // fixed shares of the machine: heads, the newest batches, and history.

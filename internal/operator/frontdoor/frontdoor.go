@@ -1,4 +1,4 @@
-// Package frontdoor serves an operator's public HTTP API, which docs/api.md
+// Package frontdoor serves an operator's public HTTP API, which docs/reference/api.md
 // describes. It stands between the internet and the issuer: it lets into the
 // line only requests that are signed and well formed, and holds status calls open
 // until there is news.

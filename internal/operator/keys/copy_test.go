@@ -7,7 +7,7 @@ import (
 )
 
 // The copy in the safe was made before the first signature, and so names no log.
-// docs/threat-model.md states this limit.
+// docs/design/threat-model.md states this limit.
 func TestAnEarlyCopyOfAKeyCanSignForASecondLog(t *testing.T) {
 	f := newKeyFile(t)
 	early, err := os.ReadFile(f.path)

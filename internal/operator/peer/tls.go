@@ -24,7 +24,7 @@ const handshakeTimeout = 5 * time.Second
 var ErrWrongKey = errors.New("its key is not the peer key in the policy")
 
 // ErrOtherProtocol means that the other end runs a release with which this one cannot talk.
-var ErrOtherProtocol = errors.New("it runs a release with another peer protocol, and counts as down until both have the same: see docs/upgrading.md")
+var ErrOtherProtocol = errors.New("it runs a release with another peer protocol, and counts as down until both have the same: see docs/operators/upgrading.md")
 
 // refusesProtocol reports whether a handshake ended with the alert no_application_protocol.
 func refusesProtocol(err error) bool {

@@ -155,7 +155,7 @@ func (a *agreement) finishWindow() error {
 	return a.Log.PublishUnder(p, a.old.decided)
 }
 
-// report says how far the agreement has come: docs/upgrading.md quotes it.
+// report says how far the agreement has come: docs/operators/upgrading.md quotes it.
 func (a *agreement) report(s pledge.Statement) {
 	own := "has said nothing"
 	switch {

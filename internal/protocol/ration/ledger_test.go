@@ -78,7 +78,7 @@ func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
 	}
 }
 
-// The disk is that of docs/operator.md, less its write-ahead log, accounts, padded evidence and
+// The disk is that of docs/operators/operator.md, less its write-ahead log, accounts, padded evidence and
 // what is kept free.
 // Each batch also leaves some that no ledger counts.
 func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {

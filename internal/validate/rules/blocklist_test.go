@@ -99,6 +99,6 @@ func TestAKeyHashBarsOnlyItsOwnExponent(t *testing.T) {
 	list, err := loadText(t, fmt.Sprintf("%x\n", sha256.Sum256(unusual)))
 	expect(t, "loading", err, "")
 	if list.Check(unusual) == nil || list.Check(usual) != nil {
-		t.Error("the hash does not bar exactly its own exponent: update the limits in docs/threat-model.md")
+		t.Error("the hash does not bar exactly its own exponent: update the limits in docs/design/threat-model.md")
 	}
 }

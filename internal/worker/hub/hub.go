@@ -33,7 +33,7 @@ const (
 type Config struct {
 	// Listen is the host:port that workers dial. Without it there are none, since they need machines
 	// and credentials. Set it when one machine is short of CPU or files, or to keep clients and sites from
-	// the signing key: four raise the native rate by over half (journal/measuring-the-line-and-workers.md).
+	// the signing key: four raise the native rate by over half (journal/decisions/measuring-the-line-and-workers.md).
 	Listen string `toml:"listen,omitempty"`
 	// Credentials is the folder that lists them. The default is "workers".
 	Credentials string `toml:"credentials,omitempty"`

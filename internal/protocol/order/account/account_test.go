@@ -241,7 +241,7 @@ func TestDoorHandsAKeyToOneAccount(t *testing.T) {
 	}
 }
 
-// This test and the next show limits that docs/threat-model.md states.
+// This test and the next show limits that docs/design/threat-model.md states.
 //
 // The door has given the account's URL as that of an authorization, which the client gives up.
 func TestALyingDoorCanCloseAnAccount(t *testing.T) {

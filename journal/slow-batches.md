@@ -1,44 +1,0 @@
-# Short batches on slow operators
-
-The changes here are **not in the product**. They are in [a patch](experiments/slow-batches.patch) to 27215ef5, which has had only part of its checks.
-
-## The problem
-
-`ci/bare-quorum` [loses good orders on two cores](judging-slices.md#on-too-few-cores). A trace of each vote, seal and close, and the code, gave these causes.
-
-1. Too little CPU. The operators took 132 CPU-seconds in a run with 48 s of load. On cores of which the host kept 40 to 55%, handshakes between peers ran out of their 5 s, and a restart cost 30 s without a quorum.
-2. A round's timeouts are at their least in every slice. With two liars, one honest vote that a timeout spoils costs the round. One slice took five rounds, and its batch had no other with entries.
-3. A parcel that a close ends counts as a failed try. The repack then waits a quarter of the period for liars who do not answer, in the order's last batch.
-4. A door stamps an order with a batch whose time is up, which leaves it one batch and not two.
-
-## Options
-
-The simulator shows the loss without noise: the links of `acme-hour`, a period of 6 s, 200 orders in a minute, seed 1, and syncs of 200 ms. These are the orders lost.
-
-| Change | Two lying | Two dead | In the patch |
-|---|---|---|---|
-| None | 7 | 14 | |
-| For 2: the unit of timeouts is at least four times what signatures lately took, up to 2 s | 13 | 6 | Yes |
-| For 3: a close is no failed try | 9 | 0 | Yes |
-| For 4: no packing once the time is up, but for an order's last stamp | 7 | 14 | Yes |
-| Those three | 0 | 0 | Yes |
-| Those three, and a last slice, dated back, before a close that would drop seals | 7 | 0 | No |
-
-- That is one seed, so small differences mean little. The simulator finalizes each order as it is made, so only a unit test shows the gain for 4.
-- The gain is narrow. With syncs of 250 ms and two lying, 57 were lost with the three changes and without. The last slice made that 8, but it delays each window by a slice.
-- Not waiting for a peer that has answered no parcel for 5 s failed `TestARepackWaitsForASlowSixthPasser`. A slow honest peer never answers a parcel that is settled first, so it looks mute.
-  That rule was still in the runs with the last slice, in those at 250 ms, and in the next.
-- Side by side, each on two of those starved cores, `ci/bare-quorum` lost 2,384 of 2,400 without the changes and 1,899 with them. Of those, 7 and 18 were wrongly rejected. The patch is no cure for the first cause.
-
-## What the patch has passed
-
-The unit tests of `slicer` and `agree`, lint, its four planted bugs, 800 seeds of `sim --revoke`, and 200 of `sim --outage --amend --revoke`.
-It still needs `sim --amend --revoke`, the other planted bugs, the drills and the scenarios. The lab's stalling leader goes by the least timeouts, so it does not try to exploit longer ones.
-
-## From finalize to certificate
-
-The p99 of 10 s with two dead, and of 16 s with two lying, was not measured again. These waits add up to about that, by reading alone.
-
-- An entry is short after 3 s, even if its missing validators are known to be down.
-- A parcel that gains nothing waits 4 s for a reachable peer that does not answer, and its repack 8 s.
-- The repack of a short entry waits 5 s for such a peer.
