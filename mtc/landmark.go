@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -68,8 +69,11 @@ func landmarkSizes(size uint64, batches []Subtree) []uint64 {
 
 // TrustAnchors is what a client says that it can verify of one CA's certificates.
 type TrustAnchors struct {
-	// CA is set if it takes the standalone form.
+	// CA is set if it trusts the CA. By the draft it then takes the standalone form,
+	// but it may demand a signature by a CA key, as Chromium does, and Lantern has none.
 	CA bool
+	// Standalone is set if it checks the standalone form with the operators' keys.
+	Standalone bool
 	// Last is its newest landmark, and stands for all active ones up to that.
 	// It is zero if the client has none.
 	Last uint64
@@ -92,8 +96,15 @@ func MarshalTrustAnchors(caID string, last uint64) []byte {
 	var b cryptobyte.Builder
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
 		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(appendBinaryID(nil, id)) })
+		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(standaloneID(caID)) })
 	})
 	return b.BytesOrPanic()
+}
+
+// standaloneID is Lantern's own trust anchor ID. It is not below the CA ID, whose arcs are the draft's.
+func standaloneID(caID string) []byte {
+	enterprise, _, _ := strings.Cut(caID, ".")
+	return appendBinaryID(nil, enterprise+".76.4."+caID)
 }
 
 // ParseTrustAnchors reads the body of the extension. It returns false if that is
@@ -105,12 +116,14 @@ func ParseTrustAnchors(caID string, body []byte) (a TrustAnchors, ok bool) {
 	}
 	log := strconv.Itoa(LogNumber)
 	ca, single, group := KeyID(caID), appendBinaryID(nil, caID+landmarkArc+log), appendBinaryID(nil, caID+landmarkGroupArc+log)
+	standalone := standaloneID(caID)
 	for !ids.Empty() {
 		var id cryptobyte.String
 		if !ids.ReadUint8LengthPrefixed(&id) {
 			return TrustAnchors{}, false
 		}
-		a.CA = a.CA || bytes.Equal(id, ca)
+		a.Standalone = a.Standalone || bytes.Equal(id, standalone)
+		a.CA = a.CA || a.Standalone || bytes.Equal(id, ca)
 		if n, ok := lastComponent(id, group); ok {
 			a.CA, a.Last = true, max(a.Last, n)
 		}

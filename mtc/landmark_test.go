@@ -20,8 +20,8 @@ func TestLandmarkList(t *testing.T) {
 }
 
 func TestTrustAnchors(t *testing.T) {
-	// As Chromium 156 spells 32473.1.2.1.60.
-	if got := hex.EncodeToString(mtc.MarshalTrustAnchors("32473.1", 60)); got != "00080781fd590102013c" {
+	// As Chromium 156 spells 32473.1.2.1.60, and then 32473.76.4.32473.1.
+	if got := hex.EncodeToString(mtc.MarshalTrustAnchors("32473.1", 60)); got != "0012"+"0781fd590102013c"+"0981fd594c0481fd5901" {
 		t.Errorf("got %s", got)
 	}
 	for _, c := range []struct {
@@ -43,7 +43,7 @@ func TestTrustAnchors(t *testing.T) {
 	} {
 		body, _ := hex.DecodeString(c.body)
 		a, ok := mtc.ParseTrustAnchors("32473.1", body)
-		if ok != c.ok || a.CA != c.ca {
+		if ok != c.ok || a.CA != c.ca || a.Standalone {
 			t.Errorf("%s: got %+v, %t", c.body, a, ok)
 		}
 		for want, batches := range map[bool][]uint64{true: c.has, false: c.lacks} {
@@ -63,7 +63,7 @@ func FuzzTrustAnchors(f *testing.F) {
 			t.Errorf("refused, but got %+v", a)
 		}
 		want := uint64(last >> 1)
-		if a, ok := mtc.ParseTrustAnchors("32473.1", mtc.MarshalTrustAnchors("32473.1", want)); !ok || !a.CA || a.Last != want {
+		if a, ok := mtc.ParseTrustAnchors("32473.1", mtc.MarshalTrustAnchors("32473.1", want)); !ok || !a.CA || !a.Standalone || a.Last != want {
 			t.Errorf("landmark %d came back as %+v", want, a)
 		}
 	})

@@ -31,6 +31,8 @@ type settings struct {
 	NewKey    bool   `toml:"new_key,omitempty"`
 	Account   string `toml:"account,omitempty"`
 	Reload    string `toml:"reload,omitempty"` // for the shell
+	// Ordinary names the files of another CA's certificate. Only the owner writes it, and only servers read it.
+	Ordinary []string `toml:"ordinary,omitempty"`
 }
 
 func parseSettings(data []byte) (*settings, error) {

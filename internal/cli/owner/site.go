@@ -191,6 +191,9 @@ func (s *site) saveSettings() error {
 	if s.settings == s.recorded {
 		return nil
 	}
+	if s.recorded != nil {
+		s.settings.Ordinary = s.recorded.Ordinary
+	}
 	text, err := s.settings.marshal()
 	if err != nil {
 		return err
