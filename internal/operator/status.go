@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// barrierTimeout bounds the wait for peers to confirm that a request is unknown.
+	// barrierTimeout bounds the wait for peers to confirm that the log lacks a request.
 	barrierTimeout = 3 * time.Second
 	// A call looks up lookupTurn IDs, or builds about turnBytes of answers, before it queues again.
 	lookupTurn = 64
@@ -47,7 +47,8 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*ap
 	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.awaitBarrier}.all(ctx, ids)
 }
 
-// status is what the log says of a request, or else this operator's doors.
+// status is what the log says of a request, or else this operator's doors. A door's rejection comes
+// with api.ErrUnknown, since it too holds only if no other door has had the request included.
 func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, error) {
 	status, err := o.Logged(ctx, id)
 	if !errors.Is(err, api.ErrUnknown) {
@@ -57,8 +58,8 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 	switch {
 	case errors.Is(err, slicehost.ErrUnsigned) && (status == nil || status.State != api.Pending):
 		return &api.Status{ID: id, State: api.Pending}, nil
-	case status == nil:
-		return nil, api.ErrUnknown
+	case status == nil, status.State == api.Rejected:
+		return status, api.ErrUnknown
 	}
 	return status, nil
 }
@@ -94,7 +95,15 @@ type described struct {
 	err    error
 }
 
-// all calls a request unknown only after the barrier, for which it waits once.
+// afterBarrier takes a request that the log lacks, with the barrier's outcome for its error.
+func (a described) afterBarrier() described {
+	if a.status != nil && errors.Is(a.err, api.ErrUnknown) {
+		return described{status: a.status}
+	}
+	return described{err: a.err}
+}
+
+// all calls a request unknown or rejected only after the barrier, for which it waits once.
 func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
 		var unknown error // the answer for such a request, once the barrier has ended
@@ -105,6 +114,7 @@ func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status
 						unknown = cmp.Or(l.barrier(ctx), api.ErrUnknown)
 						break
 					}
+					a = a.afterBarrier()
 				}
 				if rest = rest[1:]; !yield(a.status, a.err) {
 					return

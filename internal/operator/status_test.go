@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -40,6 +41,35 @@ func TestARequestIsUnknownOnlyAfterTheBarrier(t *testing.T) {
 		}
 		if answers != len(ids) {
 			t.Errorf("%d of %d are answered", answers, len(ids))
+		}
+	}
+}
+
+func TestARequestIsRejectedOnlyAfterTheBarrier(t *testing.T) {
+	late, bad := request.ID{1}, request.ID{2}
+	for refusal, want := range map[error]string{nil: "[included rejected]", errors.New("later"): "[included later]"} {
+		caughtUp := false
+		l := lookup{
+			queue:   func(_ context.Context, f func()) error { f(); return nil },
+			barrier: func(context.Context) error { caughtUp = true; return refusal },
+			status: func(_ context.Context, id request.ID) (*api.Status, error) {
+				if id == late && caughtUp {
+					return &api.Status{State: api.Included}, nil
+				}
+				return &api.Status{State: api.Rejected}, api.ErrUnknown
+			},
+		}
+		var got []any
+		for status, err := range l.all(t.Context(), []request.ID{late, bad}) {
+			if status != nil {
+				got = append(got, status.State)
+			}
+			if err != nil {
+				got = append(got, err)
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("got %v, want %s", got, want)
 		}
 	}
 }

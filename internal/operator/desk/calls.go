@@ -156,21 +156,27 @@ func receipts(results []frontdoor.Result) (all []*request.Receipt, err error) {
 
 // begin seats each request of a call, and returns the channel that [Desk.Shut] will close.
 func (d *Desk) begin(ctx context.Context, c *call) (shut <-chan struct{}) {
-	found := make([]*api.Status, len(c.entries))
+	found, wasOpen := make([]*api.Status, len(c.entries)), make([]bool, len(c.entries))
+	d.mu.Lock()
+	for i, e := range c.entries {
+		wasOpen[i] = d.cases[e.ID] != nil
+	}
+	d.mu.Unlock()
 	for i, e := range c.entries {
 		found[i] = d.logged(ctx, e.ID)
 	}
 	d.step(func() {
 		for i, status := range found {
-			d.seat(seat{c, i}, status)
+			d.seat(seat{c, i}, status, wasOpen[i])
 		}
 		shut = d.shut
 	})
 	return shut
 }
 
-// seat takes what the log has of a request, which may be nil. It needs a step.
-func (d *Desk) seat(s seat, logged *api.Status) {
+// seat takes what the log has of a request, which may be nil, and whether the machine had it before
+// the log was read. It needs a step.
+func (d *Desk) seat(s seat, logged *api.Status, wasOpen bool) {
 	e := s.entries[s.index]
 	switch a := d.cases[e.ID]; {
 	case logged != nil && (s.inside || !d.isShort(logged)):
@@ -178,6 +184,8 @@ func (d *Desk) seat(s seat, logged *api.Status) {
 		s.advance(done)
 	case a != nil:
 		d.attend(a, s)
+	case wasOpen: // It has ended meanwhile.
+		s.advance(done)
 	case d.machine.Knows(e.ID) && e.Request.Method.IsChallenge(): // It is rejected. Any other is judged afresh.
 		s.advance(done)
 	case logged != nil:
@@ -192,6 +200,9 @@ func (d *Desk) seat(s seat, logged *api.Status) {
 
 // isShort reports whether a request that the log has may need another entry.
 func (d *Desk) isShort(s *api.Status) bool {
+	if s.State == api.Pending { // An earlier release held it. Operators that do not know that check it only if they are asked.
+		return true
+	}
 	if s.Settled() || s.LastChancePassed || len(s.Entries) == 0 {
 		return false
 	}
@@ -299,6 +310,8 @@ func (d *Desk) putOff(p *place) {
 
 // report gives a status to each request of a dismissed call that has had its turn.
 func (d *Desk) report(ctx context.Context, c *call) {
+	var rejected []request.ID
+	var waiting []*frontdoor.Result
 	for i, e := range c.entries {
 		r := &c.results[i]
 		if r.Err != nil || r.Status != nil {
@@ -310,10 +323,21 @@ func (d *Desk) report(ctx context.Context, c *call) {
 			r.Status = logged.Lean()
 		case here == nil:
 			r.Err = errUnanswered()
-		case here.State == api.Rejected && errors.As(err, new(*api.RetryError)): // The log may have it.
-			r.Err = err
+		case here.State == api.Rejected: // This operator may be behind the log.
+			rejected, waiting = append(rejected, e.ID), append(waiting, r)
 		default:
 			r.Status = here
 		}
+	}
+	for status, err := range d.operator.Statuses(ctx, rejected) {
+		switch r := waiting[0]; {
+		case err == nil:
+			r.Status = status.Lean()
+		case errors.Is(err, api.ErrUnknown):
+			r.Err = errUnanswered()
+		default:
+			r.Err = err
+		}
+		waiting = waiting[1:]
 	}
 }

@@ -14,6 +14,7 @@ package desk
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -37,7 +38,7 @@ const (
 	accounts = 8 << 20
 )
 
-// An Operator is what a desk works for. It must be safe for concurrent use, and only Logged may block.
+// An Operator is what a desk works for. It must be safe for concurrent use, and only Logged and Statuses may block.
 type Operator interface {
 	Newest() *policy.Policy
 	// Closed returns an *api.RetryError if no request could be acknowledged here just now.
@@ -47,6 +48,8 @@ type Operator interface {
 	Passed(id request.ID, passers policy.Set)
 	// Logged returns what the log alone says of a request.
 	Logged(context.Context, request.ID) (*api.Status, error)
+	// Statuses is as in frontdoor.Issuer. It gives a rejection only once peers have confirmed that the log lacks the request.
+	Statuses(context.Context, []request.ID) iter.Seq2[*api.Status, error]
 }
 
 // A Validator is the state of a [validate.Validator].

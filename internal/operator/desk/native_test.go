@@ -264,3 +264,22 @@ func TestADoorThatIsFetchingTheLogCallsNothingRejected(t *testing.T) {
 		}
 	})
 }
+
+// Its owner has its certificate from another door, and has taken the response down.
+func TestADoorThatIsBehindCallsNothingRejected(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.verdict, noSite)
+		set(o, &o.behind, true)
+		o.allow(1)
+		o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[certificate]", 0)
+	})
+}
+
+func TestAHeldRequestThatIsSentAgainIsAskedAbout(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		list := o.entries("a")
+		set(o, &o.log, map[request.ID]*api.Status{list[0].ID: {ID: list[0].ID, State: api.Pending}})
+		o.want(o.call(o.t.Context(), time.Minute, list), "[certificate]", 0)
+		o.wantChecked("in the end", "a")
+	})
+}

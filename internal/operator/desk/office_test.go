@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -56,6 +57,7 @@ type office struct {
 	turnedAway atomic.Int64
 
 	fetching bool // its log cannot tell
+	behind   bool // its log gets every request at the barrier
 }
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
@@ -166,6 +168,23 @@ func (o *office) Logged(_ context.Context, id request.ID) (*api.Status, error) {
 		return nil, api.ErrUnknown
 	}
 	return o.log[id], nil
+}
+
+func (o *office) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return func(yield func(*api.Status, error) bool) {
+		for _, id := range ids {
+			if locked(o, &o.behind) {
+				o.reach(id, slicer.Complete)
+			}
+			status, err := o.Logged(ctx, id)
+			if here := o.Status(id); here != nil && errors.Is(err, api.ErrUnknown) {
+				status, err = here, nil
+			}
+			if !yield(status, err) {
+				return
+			}
+		}
+	}
 }
 
 // allow has every operator tell of room for so many more names.
