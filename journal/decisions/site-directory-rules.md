@@ -35,8 +35,6 @@ Each row has an expected-to-fail test in `known_test.go` of `internal/cli/owner`
 |---|---|
 | Never two DNS hook calls at once, and no site waits for another's hook | With one call running, a second either waits or overlaps. Killing the first fails hooks that wait for their provider. So sites take turns, and a call that has run for a minute may have another program beside it. Each side loses something |
 | A reload command runs once in a run | Site A's files have changed, and B shares its command and awaits a batch. One reload for both makes A wait for B, for three hours if B fails. It does run once if no order is awaited, or if only the orders of one batch change files |
-| `cert.pem` is the newest certificate | If that is revoked, a server that reads it is down beside a good certificate. The revoked one is in `certs/`, with `.aside` after its name. Under its own name, Go servers built on earlier releases would present it |
-| `server.pem` has the newest certificate that is 25 hours old | After an outage, clients first hear of a batch that is already old, and those that are behind refuse it. One that was only collected late looks the same. Cosignatures say when operators signed, but not when clients could reach them: going by those would serve a certificate that nobody has heard of, after an outage of the public listeners alone |
 | The key's group may read every file that has the key | If `key.pem` links into a folder that shuts the group out, a readable copy makes the key more readable than it was |
 
 One more is a choice, for which a cure exists and has not been tried. The copy of the current key in `keys/` is mode 600: it outlives `key.pem`, so each run would have to

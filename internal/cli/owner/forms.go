@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,7 @@ func (s *site) addCompact(ctx context.Context, all []*kept) error {
 			s.printf("Warning: %s: the compact form does not verify yet, and lantern renew will try again: %v", s.dir, err)
 			continue
 		}
-		s.noteArrival(k, s.now())
+		s.noteArrival(ctx, k, s.now())
 		if err := errors.Join(s.store(k, compactSuffix, der), s.sync(keptDir)); err != nil {
 			return err
 		}
@@ -76,16 +77,25 @@ func (s *site) batchOf(k *kept) uint64 {
 	return batch
 }
 
-// noteArrival takes the time at which k's compact form came, or zero if that is not known.
-// If that was over a period late, its batch may have been published late too.
-func (s *site) noteArrival(k *kept, at time.Time) {
+// noteArrival works out since when clients can have heard of k's batch. It takes the time at which
+// the compact form came, or zero if that is not known. If that was over a period late, either the
+// batch was late or only this site was, and the operators' timestamps say which.
+func (s *site) noteArrival(ctx context.Context, k *kept, at time.Time) {
 	closed := k.NotBefore
 	if s.Policy.Sliced(k.NotBefore, k.NotAfter) {
 		closed = s.Policy.Close(s.batchOf(k))
 		k.arrived = closed
 	}
-	if at.Sub(closed) > s.Policy.Period {
+	if at.Sub(closed) <= s.Policy.Period {
+		return
+	}
+	batch := s.batchOf(k)
+	ask, _ := s.published.LoadOrStore(batch, sync.OnceValue(func() time.Time { return s.client.Published(ctx, batch) }))
+	switch published := ask.(func() time.Time)(); {
+	case published.IsZero() || published.After(at):
 		k.arrived = at
+	case published.After(closed):
+		k.arrived = published
 	}
 }
 

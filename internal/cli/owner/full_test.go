@@ -41,7 +41,7 @@ func TestAFullDiskDropsNoRequest(t *testing.T) {
 	}
 	for name, change := range map[string]func(*world){
 		"for a new key": func(w *world) { w.NewKey = true },
-		"for a CSR":     func(w *world) { w.CSR = w.file(csr(x509.CertificateRequest{})) },
+		"for a CSR":     func(w *world) { w.Names, w.CSR = []string{"b.test"}, w.file(csr(x509.CertificateRequest{})) },
 	} {
 		simulateDays(t, name, func(w *world) {
 			w.site()
@@ -97,7 +97,7 @@ func TestARequestWhoseReceiptFindsNoRoomIsResumed(t *testing.T) {
 	}
 	simulateDays(t, "by the next renew", func(w *world) {
 		w.site()
-		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		w.Names, w.CSR = []string{"b.test"}, w.file(csr(x509.CertificateRequest{}))
 		s := must(must(newSession(w.Context(), w.Options)).openSite(w.Dir, must(w.read(newPrinter(nil)))))
 		order := must(s.order(must(s.solver(w.Challenge)), false, true))
 		save := order.Acknowledged

@@ -113,7 +113,7 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if _, err := s.saveSigner(key); err != nil {
 		return all, err
 	}
-	k, err := s.keep(der, s.now())
+	k, err := s.keep(ctx, der, s.now())
 	if err != nil {
 		return all, err
 	}

@@ -225,14 +225,14 @@ func (s *site) readKept() (all []*kept, _ error) {
 
 // keep puts a certificate on disk for good, with its key if the site has that. arrived is
 // when it came, or zero if that is not known.
-func (s *site) keep(der []byte, arrived time.Time) (*kept, error) {
+func (s *site) keep(ctx context.Context, der []byte, arrived time.Time) (*kept, error) {
 	k, err := newKept(der)
 	if err != nil {
 		return nil, err
 	}
 	if k.key = s.keyOf(k.Certificate); k.compact != nil {
 		k.standalone = nil // It is fetched, and so verified.
-		s.noteArrival(k, arrived)
+		s.noteArrival(ctx, k, arrived)
 	}
 	if err := s.makeDir(keptDir); err != nil {
 		return nil, err

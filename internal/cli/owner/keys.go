@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"encoding/base64"
+	"fmt"
 
 	"github.com/cloudflare/circl/sign"
 
@@ -34,7 +35,7 @@ func (s *site) subject(change bool) (spki []byte, err error) {
 	var key crypto.Signer
 	switch {
 	case s.settings.PublicKey != "":
-		return base64.StdEncoding.DecodeString(s.settings.PublicKey)
+		return s.foreignSubject()
 	case s.settings.Key != "":
 		key, err = s.readKey(s.settings.Key)
 	case change:
@@ -47,6 +48,19 @@ func (s *site) subject(change bool) (spki []byte, err error) {
 		return nil, err
 	}
 	return s.saveSigner(key)
+}
+
+// foreignSubject returns the key of a CSR. The server is given that beside server.pem, so no run can
+// change the two together a day later, and changing server.pem now would lock browsers out.
+func (s *site) foreignSubject() ([]byte, error) {
+	spki, err := base64.StdEncoding.DecodeString(s.settings.PublicKey)
+	k := s.certificateIn(serverFile)
+	if err != nil || k == nil || bytes.Equal(k.PublicKey, spki) || len(overlap(k.Names, s.settings.Names)) == 0 ||
+		k.compact == nil || !k.issuedUnder(s.Policy) || k.nearlyOver(s.now()) || s.has(k.file(revokedSuffix)) {
+		return spki, err
+	}
+	return nil, fmt.Errorf("the CSR is for another key than %s, which browsers need for a day after a new certificate is issued: "+
+		"request into a new directory with --out, and then give the server that one's %s and the new key together", s.path(serverFile), serverFile)
 }
 
 // changingKey reports whether the unfinished request is for a new key.

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -42,43 +41,6 @@ func TestKnownBugAReloadRunsTwiceInOneRun(t *testing.T) {
 	})
 }
 
-func TestKnownBugCertPEMIsNotTheNewestIfThatIsRevoked(t *testing.T) {
-	simulateDays(t, "and cannot be replaced", func(w *world) {
-		_, newer := w.twoCertificates()
-		w.revoke(newer)
-		w.bad.Store("a.test", true)
-		w.timer()
-		var failure error
-		if certificateIn(w.Dir, certificateFile).Index != newer.Index {
-			failure = errors.New("cert.pem has the older certificate")
-		}
-		knownbug.Shows(w, failure)
-	})
-}
-
-func TestKnownBugServerPEMMovesOnLate(t *testing.T) {
-	wantNewest := func(w *world) {
-		var failure error
-		if certificateIn(w.Dir, serverFile).Index != certificateIn(w.Dir, certificateFile).Index {
-			failure = errors.New("server.pem lacks a certificate that is over 25 hours old")
-		}
-		knownbug.Shows(w, failure)
-	}
-	simulateDays(t, "in a run that reaches no operator", func(w *world) {
-		w.renew(Renewal{Force: true}, w.site())
-		time.Sleep(3 * day)
-		w.offline(func() { w.timer() })
-		wantNewest(w)
-	})
-	simulateDays(t, "if the certificate is collected late", func(w *world) {
-		w.site()
-		w.cutShort(w.Job)
-		time.Sleep(3 * day)
-		w.wantState(w.timer(), Renewed, "")
-		wantNewest(w)
-	})
-}
-
 func TestKnownBugALinkedKeysGroupCannotReadServerPEM(t *testing.T) {
 	f, key := &folder{dir: t.TempDir()}, filepath.Join(t.TempDir(), "key")
 	put(newKeyText(), key)
@@ -89,19 +51,4 @@ func TestKnownBugALinkedKeysGroupCannotReadServerPEM(t *testing.T) {
 		failure = fmt.Errorf("server.pem has mode %v", mode)
 	}
 	knownbug.Shows(t, failure)
-}
-
-func TestKnownBugACSRForANewKeySkipsTheDay(t *testing.T) {
-	simulateDays(t, "though clients have yet to hear of its certificate", func(w *world) {
-		w.CSR = w.file(csr(x509.CertificateRequest{}))
-		old := certificateIn(w.site(), serverFile)
-		time.Sleep(2 * day)
-		w.CSR = w.file(csr(x509.CertificateRequest{}))
-		must(Run(w.Context(), w.Job))
-		var failure error
-		if certificateIn(w.Dir, serverFile).Index != old.Index {
-			failure = errors.New("server.pem has the new certificate at once")
-		}
-		knownbug.Shows(w, failure)
-	})
 }

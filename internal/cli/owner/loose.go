@@ -39,7 +39,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		if err := s.spare(file); err != nil {
 			return all, err
 		}
-		k, err := s.keep(k.der(), time.Time{})
+		k, err := s.keep(ctx, k.der(), time.Time{})
 		if err != nil {
 			return all, err
 		}

@@ -41,6 +41,8 @@ type session struct {
 	compacts    *maker
 	revocations revocations
 	notice      notice
+	// published has, by batch, a func() time.Time that asks once when it was signed.
+	published sync.Map
 	// reloading has a *sync.Mutex for each reload command, held while it runs.
 	reloading sync.Map
 	// servers answer http-01, by address. They are started one at a time.

@@ -113,7 +113,7 @@ func TestAStrayFileIsNotUrgent(t *testing.T) {
 func TestRevokingASiteNamesAKeyThatItLacks(t *testing.T) {
 	simulateDays(t, "after a request with a CSR", func(w *world) {
 		w.site()
-		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		w.Names, w.CSR = []string{"b.test"}, w.file(csr(x509.CertificateRequest{}))
 		must(Run(w.Context(), w.Job))
 		if jobs, err := (Revocation{Options: w.Options, Certificate: w.Dir}).forEachKey(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), serverFile) {
 			w.Errorf("%d revocations, and %v", len(jobs), err)

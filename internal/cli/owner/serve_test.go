@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -99,9 +100,8 @@ func TestARevocationIsRemembered(t *testing.T) {
 		})
 		w.wantServed(older)
 	})
-	simulateDays(t, "by such a run, if no other has heard of the revocation", func(w *world) {
-		older, newer := w.twoCertificates()
-		w.revoke(newer)
+	simulateDays(t, "by such a run, once the revoked one is a day old", func(w *world) {
+		older := revokeNewer(w)
 		time.Sleep(2 * day)
 		w.offline(func() { w.timer() })
 		w.wantServed(older)
@@ -140,17 +140,6 @@ func TestServesNothingWithoutItsKey(t *testing.T) {
 		w.Key = w.file([]byte(newKeyText()))
 		time.AfterFunc(time.Minute, func() { put(newKeyText(), w.Key) })
 		w.wantServed(certificateIn(w.site(), certificateFile))
-	})
-	simulateDays(t, "the owner gives the server a new key, and the site its CSR", func(w *world) {
-		for range 2 {
-			key := issuertest.NewKey()
-			w.CSR = w.file(must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key)))
-			must(Run(w.Context(), w.Job))
-			if !isKey(key, certificateIn(w.Dir, serverFile).PublicKey) {
-				w.Error("server.pem does not go with the server's key")
-			}
-			time.Sleep(2 * day)
-		}
 	})
 	simulateDays(t, "the newest was kept without it", func(w *world) {
 		w.NewKey = true
@@ -294,5 +283,65 @@ func TestACertificateWaitsUntilClientsCanKnowIt(t *testing.T) {
 		defer cancel()
 		must(w.tryRenew(ctx, Renewal{}, w.Dir))
 		w.wantServed(first)
+	})
+}
+
+func TestCertPEMIsTheNewestThatWorks(t *testing.T) {
+	simulateDays(t, "while a newer one is revoked, and once that is replaced", func(w *world) {
+		older, newer := w.twoCertificates()
+		w.revoke(newer)
+		w.bad.Store("a.test", true)
+		if result := w.timer(); !result.Revoked || !result.Urgent || !result.NotAfter.Equal(newer.NotAfter) {
+			w.Errorf("the result hides the revocation: %+v", result)
+		}
+		w.wantServed(older, certificateFile, standaloneFile)
+		w.bad.Clear()
+		if w.timer(); certificateIn(w.Dir, certificateFile).Index <= newer.Index {
+			w.Error("cert.pem lacks the successor")
+		}
+	})
+}
+
+func TestServerPEMMovesOnInTime(t *testing.T) {
+	simulateDays(t, "in a run that reaches no operator", func(w *world) {
+		w.renew(Renewal{Force: true}, w.site())
+		time.Sleep(3 * day)
+		w.offline(func() { w.timer() })
+		w.wantServed(certificateIn(w.Dir, certificateFile))
+	})
+	simulateDays(t, "if the certificate is collected late", func(w *world) {
+		w.site()
+		w.cutShort(w.Job)
+		time.Sleep(3 * day)
+		w.wantState(w.timer(), Renewed, "")
+		w.wantServed(certificateIn(w.Dir, certificateFile))
+	})
+	simulateDays(t, "but not offline to a copy that has been damaged", func(w *world) {
+		older, _ := w.twoCertificates()
+		k := (&folder{dir: w.Dir}).certificateIn(certificateFile)
+		damaged := bytes.Clone(k.compact)
+		damaged[len(damaged)-3] ^= 1 // in its path
+		put(string(encodeCertificate(damaged))+snapshot(w.Dir)[keyFile], w.Dir, k.file(compactSuffix))
+		time.Sleep(3 * day)
+		w.offline(func() { w.timer() })
+		w.wantServed(older)
+	})
+}
+
+func TestACSRForANewKeySkipsNoDay(t *testing.T) {
+	simulateDays(t, "unless what is served is revoked", func(w *world) {
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		old := certificateIn(w.site(), serverFile)
+		time.Sleep(2 * day)
+		key := issuertest.NewKey()
+		w.CSR = w.file(must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key)))
+		before := snapshot(w.Dir)
+		if _, err := Run(w.Context(), w.Job); err == nil || !strings.Contains(err.Error(), "--out") || !maps.Equal(before, snapshot(w.Dir)) {
+			w.Fatalf("it must refuse, and change nothing: %v", err)
+		}
+		w.revoke(old)
+		if must(Run(w.Context(), w.Job)); !isKey(key, certificateIn(w.Dir, serverFile).PublicKey) {
+			w.Error("server.pem does not go with the server's key")
+		}
 	})
 }

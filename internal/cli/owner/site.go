@@ -137,7 +137,7 @@ func (s *site) endCleanup(ctx context.Context, err error) {
 
 // accept takes the certificate that the site's order has brought, and returns its newest.
 func (s *site) accept(ctx context.Context, der []byte) (*kept, error) {
-	k, err := s.keep(der, s.now())
+	k, err := s.keep(ctx, der, s.now())
 	if err != nil {
 		return nil, err
 	}
