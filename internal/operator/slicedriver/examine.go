@@ -33,22 +33,30 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 	return with.Desk.Sync()
 }
 
+// held gives a request that was not held the stamp of the batch.
 func (with Tools) held(id request.ID, batch uint64) (stamp uint64, held bool) {
-	if with.Held == nil {
-		return 0, false
+	if with.Held != nil {
+		if stamp, held = with.Held(id, batch); held {
+			return stamp, true
+		}
 	}
-	return with.Held(id, batch)
+	return batch, false
 }
 
 func (with Tools) examine(t *slicer.Examine) error {
 	granted := false
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
+			stamp, held := with.held(it.ID, parcel.Batch)
+			if held != it.Held && !it.IsOrder() {
+				// Operators can differ on whether a request with no receipt was held. Each judges it as it knows it.
+				it.Stamp, it.Held = stamp, held
+			}
 			facts, err := with.facts(t, it)
 			if err != nil {
 				return err
 			}
-			facts.HeldStamp, facts.Held = with.held(it.ID, parcel.Batch)
+			facts.HeldStamp, facts.Held = stamp, held
 			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
 			if v.Yes() {
 				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true
