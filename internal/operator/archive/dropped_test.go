@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -142,17 +141,15 @@ func TestMarksThatHaveRunOutOfRoomDenyNothing(t *testing.T) {
 }
 
 // Release 0c3b93c keeps no marks, and nobody can make them from thin pages.
-func TestKnownBugAListWithoutMarksForgetsALapsedRequest(t *testing.T) {
+func TestAListWithoutMarksDeniesNoLapsedRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, time.Hour)
 		f := w.flood(40_000)
 		a, _ := w.start(Options{Self: 1, Read: w.read})
 		settle()
 		must(t, os.Remove(droppedPath(a.Dir, 0)))
-		_, _, err := find(a, f.lapsed.ID)
-		if errors.Is(err, ErrLapsed) {
-			err = nil
+		if _, _, err := find(a, f.lapsed.ID); !errors.Is(err, ErrUnsure) {
+			t.Errorf("got %v", err)
 		}
-		knownbug.Shows(t, err)
 	})
 }

@@ -24,6 +24,7 @@ type agreement struct {
 
 	calls   sync.WaitGroup
 	asked   policy.Set
+	heard   policy.Set
 	level   policy.Set // the peers that have said they wait with no later window
 	answers chan answer
 }
@@ -70,7 +71,10 @@ func (a *agreement) readLog() (_ pledge.Point, shown bool) {
 	case latest.Format < window.Format3:
 		a.end = pledge.After(latest.Window)
 	case latest.Boundary3 == 0:
-		return pledge.Point{}, true
+		// The log looks the same after a founding. Any quorum has a holder of each receipt.
+		if a.holds.Load() || a.isForgotten(0) || a.heard.With(a.Self).Len() >= a.Log.Policy().Quorum {
+			return pledge.Point{}, true
+		}
 	default:
 		if last, err := a.Log.Window(latest.Boundary3 - 1); err == nil {
 			return pledge.After(last.Window), true
@@ -113,6 +117,9 @@ func (a *agreement) receive(got answer) {
 		return
 	}
 	a.machine.Receive(got.peer, got.Statement)
+	if a.heard = a.heard.With(got.peer); got.holds {
+		a.holds.Store(true)
+	}
 	if p := a.Log.Policy().At(a.end.Batch); !got.Begun && got.Batch <= a.end.Batch {
 		a.level = a.level.With(got.peer)
 		a.current.Store((a.level.With(a.Self) & p.Members()).Len() >= p.Quorum)

@@ -250,6 +250,8 @@ func TestANewYesThatAnOutageOutlastsIsCheckedAgain(t *testing.T) {
 // oneStamp is a desk that, like the orders', grants an order with its first stamp only.
 type oneStamp struct{ slicedriver.Desk }
 
+func (oneStamp) Sync() error { return nil }
+
 func (oneStamp) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if was.Bound && was.Stamp != it.Stamp {
 		return request.Verdict{Problem: request.ServerInternal}

@@ -34,12 +34,16 @@ type word struct {
 	pledge.Statement
 	signature      []byte // its own, on a window that it has decided and the log lacked
 	window, header []byte // of a [beginning]
+	holds          bool   // it keeps held requests; only for peers
 }
 
 func (w *word) marshal() []byte {
 	var out wire.Writer
 	for _, part := range [][]byte{w.Marshal(), w.signature, w.window, w.header} {
 		out.Bytes(part)
+	}
+	if w.holds {
+		out.Bool(true)
 	}
 	out.Hash(sha256.Sum256(out))
 	return out
@@ -48,7 +52,7 @@ func (w *word) marshal() []byte {
 func parseWord(data []byte) (*word, error) {
 	r := wire.NewReader(data)
 	s, err := pledge.Parse(r.Bytes())
-	w := &word{s, r.Bytes(), r.Bytes(), r.Bytes()}
+	w := &word{s, r.Bytes(), r.Bytes(), r.Bytes(), r.Len() > sha256.Size && r.Bool()}
 	if sum := sha256.Sum256(data[:len(data)-r.Len()]); r.Hash() != sum {
 		r.Fail("wrong checksum")
 	}
@@ -63,7 +67,7 @@ func (u *Upgrade) Register(mux *http.ServeMux) {
 	mux.Handle(archive.PeerPattern, u.archive)
 	mux.HandleFunc("POST "+pathPledges, func(out http.ResponseWriter, _ *http.Request) {
 		if w := u.word.Load(); w != nil {
-			_, _ = out.Write((&word{Statement: w.Statement, signature: w.signature}).marshal()) // The peer asks again.
+			_, _ = out.Write((&word{Statement: w.Statement, signature: w.signature, holds: u.holds.Load()}).marshal()) // The peer asks again.
 		}
 	})
 	mux.HandleFunc("POST "+pathStart, func(out http.ResponseWriter, _ *http.Request) {

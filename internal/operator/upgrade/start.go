@@ -80,6 +80,11 @@ func (u *Upgrade) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	kept, err := exists(u.path(heldFolder))
+	if err != nil {
+		return err
+	}
+	u.holds.Store(kept || old != nil)
 	w, err := u.load(startFile)
 	if err == nil && !w.Begun {
 		w, err = u.begin(ctx, old)
@@ -125,6 +130,10 @@ func (u *Upgrade) begin(ctx context.Context, old *earlier) (*word, error) {
 	}
 	if w.Batch > 0 {
 		u.Logger.Info("slices begin", "batch", w.Batch, "pledges", w.Pledges.Signers())
+	} else if u.holds.Load() { // The next start asks no peer.
+		if err := u.Disk.MakeDir(u.path(heldFolder), 0o700); err != nil {
+			return nil, err
+		}
 	}
 	return w, u.store(startFile, w)
 }

@@ -69,8 +69,10 @@ func (u *Upgrade) unlisted(id request.ID, err error, passed bool) (*api.Status, 
 	switch {
 	case err == nil:
 		return nil, api.ErrUnknown
-	case errors.Is(err, archive.ErrGone), errors.Is(err, archive.ErrUnsure):
+	case errors.Is(err, archive.ErrGone):
 		return nil, api.ErrExpired
+	case errors.Is(err, archive.ErrUnsure):
+		return nil, fmt.Errorf("%w: it has no entry, and an earlier release kept no record of whether it was made; send a new one", api.ErrExpired)
 	case errors.Is(err, archive.ErrLapsed) && passed:
 		return &api.Status{ID: id, State: api.Rejected, Detail: "Too few operators gave a verdict in time. Send a new request."}, nil
 	case errors.Is(err, archive.ErrLapsed):

@@ -87,6 +87,7 @@ type Upgrade struct {
 
 	waiting atomic.Pointer[string]
 	current atomic.Bool
+	holds   atomic.Bool               // an earlier release has run, here or at a peer. If slices begin in batch 0, the log does not show that.
 	word    atomic.Pointer[word]      // for the peers
 	begun   atomic.Pointer[beginning] // set last by Start
 	earlier atomic.Pointer[earlier]   // nil if there is none, like the next

@@ -329,7 +329,9 @@ func (sliced) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false
 func (sliced) Repeats(request.ID) (*revocation.List, error)  { return nil, nil }
 func (sliced) Gap() apply.Gap                                { return apply.Gap{} }
 
-func (sliced) MayRepeat(uint64) bool { return false }
+func (sliced) MayRepeat(uint64) bool         { return false }
+func (sliced) Whole() uint64                 { return 0 }
+func (sliced) Listed(mtc.Hash) (bool, error) { return false, nil }
 
 func (s sliced) RequestOf(index uint64) (request.ID, bool, error) {
 	found, _ := s.world.entered.Load(index)

@@ -19,8 +19,12 @@ leave the names out for an operator that missed the batch. A random ID hits a ma
 | Marks within the thin pages | Their names would differ from those of `0c3b93c`, and three peers might never agree |
 | Every request with three verdicts | Two liars can give each honest operator other requests, and add their noes. All would keep five times the liars' shares |
 
-**Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`. `TestKnownBugAListWithoutMarksForgetsALapsedRequest` is expected to fail.
+**Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`.
 
 **A review of the fix.** Natively, `expired` is the lesser wrong: it claims no outcome, no certificate exists, and the client sends a new request, as it does after a lapse.
 Through ACME the fix made a new bug. The door took `expired` for a failure to read, so an invalid order went back to `processing`, and could block its successor's `replaces`.
 Such an order is now invalid: `TestAnOrderWhoseRequestIsForgottenIsInvalid`.
+
+**Lists with no marks have no cure.** `0c3b93c` kept only the hashes of the pages that it thinned, and deleted the pages. So a request that lapsed and one that was never made leave the same bytes at every operator.
+`rejected` would be false for one, and `unknownRequest` for the other. `expired` means that no outcome is kept, which is true of both, and its detail now says just what is known: there is no entry, and no record
+of whether the request was made. `TestAListWithoutMarksDeniesNoLapsedRequest` replaces the test that was expected to fail.
