@@ -226,20 +226,29 @@ func (o *Operator) Origin(ctx context.Context, index uint64) (*api.Origin, error
 
 // Enact carries out the operators' decision to revoke, and returns the last batch
 // whose list has a part of it. Parts that are already revoked are left out, so
-// after any failure it can be called again.
+// after any failure it can be called again. Like [Client.Revoke], it outlasts an outage.
 func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged func(Ack)) (last uint64, _ error) {
-	c.LearnAmendments(ctx)
-	reqs, err := d.Requests(c.inForce(), c.openBatch())
-	if err != nil {
-		return 0, err
-	}
 	failure := ErrAlreadyRevoked
-	for _, outcome := range c.carryOut(ctx, 0, reqs, acknowledged) {
-		switch {
-		case outcome.Err == nil:
-			last, failure = max(last, outcome.Batch), nil
-		case !errors.Is(outcome.Err, ErrAlreadyRevoked):
-			return 0, outcome.Err
+	for letDowns, again := 0, true; again; {
+		c.LearnAmendments(ctx)
+		reqs, err := d.Requests(c.inForce(), c.openBatch())
+		if err != nil {
+			return 0, err
+		}
+		outcomes := c.carryOut(ctx, 0, reqs, acknowledged)
+		if again = false; slices.ContainsFunc(outcomes, func(o Outcome) bool { return wasJudged(o.Err) }) {
+			letDowns++
+		}
+		for i, outcome := range outcomes {
+			switch {
+			case outcome.Err == nil:
+				last, failure = max(last, outcome.Batch), nil
+			case errors.Is(outcome.Err, ErrAlreadyRevoked):
+			case letDowns < maxLetDowns && ctx.Err() == nil && c.cameToNothing(reqs[i], outcome.Err):
+				again = true
+			default:
+				return 0, outcome.Err
+			}
 		}
 	}
 	return last, failure

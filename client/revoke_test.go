@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -230,21 +231,40 @@ func TestALiarCannotKeepAnOwnerWaitingForAList(t *testing.T) {
 }
 
 func TestARevocationOutlastsAnOutage(t *testing.T) {
-	simulate(t, "of ten periods", func(t *testing.T, w *world) {
-		_, wish := w.issued(t)
-		w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
-			if w.sinceClose(10) < 0 {
-				return &api.RetryError{After: 10 * time.Minute}
+	for _, by := range []string{"an owner", "the operators"} {
+		simulate(t, "of ten periods, by "+by, func(t *testing.T, w *world) {
+			cert, wish := w.issued(t)
+			w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+				if w.sinceClose(10) < 0 {
+					return &api.RetryError{After: 10 * time.Minute}
+				}
+				s.State, s.Batch = api.Revoked, new(uint64(11))
+				return nil
+			}}), 1, 2, 3, 4, 5, 6, 7)
+			ctx, cancel := context.WithCancel(t.Context())
+			wish.Acknowledged = func(client.Ack) { cancel() }
+			var err error
+			if by == "an owner" {
+				_, err = w.client.Revoke(ctx, wish)
+			} else {
+				_, err = w.client.Enact(ctx, w.decision(t, cert.Index), wish.Acknowledged)
 			}
-			s.State, s.Batch = api.Revoked, new(uint64(11))
-			return nil
-		}}), 1, 2, 3, 4, 5, 6, 7)
-		ctx, cancel := context.WithCancel(t.Context())
-		wish.Acknowledged = func(client.Ack) { cancel() }
-		if _, err := w.client.Revoke(ctx, wish); ctx.Err() == nil {
-			t.Errorf("it gave up: %v", err)
+			if ctx.Err() == nil {
+				t.Errorf("it gave up: %v", err)
+			}
+		})
+	}
+}
+
+func (w *world) decision(t *testing.T, index uint64) *request.Decision {
+	d := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(index)}, nil)}
+	for operator := range w.Policy.Members().All() {
+		_, key := policytest.Keys(operator, 0).Signers()
+		if err := d.Approve(w.Policy, operator, key); err != nil {
+			t.Fatal(err)
 		}
-	})
+	}
+	return d
 }
 
 func TestARevocationIsAcknowledgedByThree(t *testing.T) {

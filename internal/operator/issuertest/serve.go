@@ -88,12 +88,22 @@ func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.
 func (i *Issuer) Serve(issuer Fake) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, i.Rules(), noLine{issuer}, byStatus{issuer}, time.Now)
+	door := frontdoor.New(i.Policy, takesDecisions{i.Rules()}, noLine{issuer}, byStatus{issuer}, time.Now)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
 	mux.HandleFunc("GET "+api.PathNotice, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) })
 	return mux
+}
+
+// takesDecisions are rules that also pass the operators' decisions, which have no names.
+type takesDecisions struct{ frontdoor.Rules }
+
+func (rules takesDecisions) Screen(r *request.Request) request.Verdict {
+	if r.Method == request.Approval {
+		return request.Verdict{}
+	}
+	return rules.Rules.Screen(r)
 }
 
 // A Network carries calls to the operators without sockets, so that a test can
