@@ -365,7 +365,7 @@ func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
 		return nil, notFound("that is not an order's URL")
 	}
-	o, err := s.Orders.Store.Order(id)
+	o, err := s.Orders.Find(id)
 	switch {
 	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
 		if err := s.limits.seek(r); err != nil {
@@ -375,10 +375,7 @@ func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 			s.limits.found(r)
 		}
 	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
-		if _, err := s.Orders.Seek(r.Context(), id); err != nil && !errors.Is(err, order.ErrUnknown) {
-			return nil, err
-		}
-		o, err = s.Orders.Store.Order(id)
+		o, err = s.Orders.Reassure(r.Context(), id)
 	case err == nil && s.lacksStamp(r.Context(), o) && s.limits.seek(r) == nil:
 		if found, err := s.Orders.Seek(r.Context(), id); err == nil && found.Stamped { // Otherwise it ends with its lifetime.
 			s.limits.found(r)

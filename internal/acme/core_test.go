@@ -11,10 +11,12 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -119,6 +121,7 @@ func (w *world) enter(id request.ID, r *request.Request, validators policy.Set) 
 	} else {
 		w.unsliced = append(w.unsliced, subject)
 	}
+	w.records.Store(r.OrderID(w.policy), apply.Record{Request: r, ID: id, Stamp: uint64(len(w.windows)), Validators: validators, Index: index})
 	w.statuses[id], w.unclosed = status, append(w.unclosed, status)
 }
 
@@ -166,6 +169,17 @@ func (w *world) Logged(_ context.Context, id request.ID) (*api.Status, error) {
 		return status, nil
 	}
 	return nil, api.ErrUnknown
+}
+
+func (w *world) entered(order mtc.Hash, from, to uint64) (apply.Record, error) {
+	if err := w.unreadable.Load(); err != nil {
+		return apply.Record{}, *err
+	}
+	stored, _ := w.records.Load(order)
+	if r, ok := stored.(apply.Record); ok && from <= r.Request.Batch && r.Request.Batch <= to {
+		return r, nil
+	}
+	return apply.Record{}, api.ErrUnknown
 }
 
 // Submit takes a revocation.

@@ -24,8 +24,11 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	}
 	finalized := *o // The disk may not have that yet.
 	finalized.KeyHash = sha256.Sum256(r.Key)
+	if o.IsFinalized() && o.KeyHash != finalized.KeyHash {
+		return response{}, order.ErrOtherKey
+	}
 	var u *submission
-	if o.KeyHash != finalized.KeyHash || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
+	if !o.IsFinalized() || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
 		if u, err = s.pack(c, o, r); err != nil {
 			return response{}, err
 		}
@@ -51,7 +54,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission,
 			return nil, err
 		}
 	}
-	if err := s.Orders.Finalize(o.ID, r); err != nil {
+	if err := s.Orders.Finalize(o, r); err != nil {
 		return nil, err
 	}
 	u := s.submit(o, r, c.account.Key)

@@ -2,8 +2,6 @@ package acme
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -24,20 +22,6 @@ func TestKnownBugOrderWithFivePassersHasNoSpare(t *testing.T) {
 		w.start(7)
 		w.stop(5)
 		knownbug.Shows(w.t, a.Finalize(w.ctx, o, newKey()))
-	})
-}
-
-// An operator fetches a finalized order only when a client asks for it, and the log is not indexed by order.
-func TestKnownBugAnOrderIsLostWithTheLastOfItsDisks(t *testing.T) {
-	inInstantWorld(t, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		for n := range w.policy.Members().All() {
-			w.stop(n)
-			w.ok(os.RemoveAll(filepath.Join(w.dirs[n], "orders")))
-			w.start(n)
-		}
-		knownbug.Shows(w.t, a.Poll(w.ctx, o))
 	})
 }
 

@@ -2,6 +2,7 @@ package acme
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +62,9 @@ func TestFinalizeRepeatedElsewhereShowsTheOrder(t *testing.T) {
 		}
 		w.ok(repeat(4))
 		w.ok(repeat(2))
+		w.dirs[1] = t.TempDir()
+		w.start(1)
+		w.ok(repeat(1))
 	})
 }
 
@@ -194,5 +198,50 @@ func TestAllNamesMustPassAtTheSameOperators(t *testing.T) {
 		w.ok(a.Validate(w.ctx, half(o, 0), request.DNS01))
 		w.sitesShow(operators(7), timedOut, 0)
 		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "connection", "for a.test, another name of this order: timed out")
+	})
+}
+
+// loseOrders has every operator lose its orders, in turn.
+func (w *world) loseOrders() {
+	for n := range w.policy.Members().All() {
+		w.stop(n)
+		w.ok(os.RemoveAll(filepath.Join(w.dirs[n], "orders")))
+		w.start(n)
+	}
+}
+
+func TestAnIssuedOrderOutlastsEveryDisk(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.loseOrders()
+		for n := range w.policy.Members().All() {
+			must(w.at(n, a).Collect(w.ctx, &acmeclient.Order{URL: urlAt(n, o.URL), Status: statusProcessing}))
+		}
+	})
+}
+
+func TestNobodyDeniesAnOrderWhileTheLogCannotTell(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.loseOrders()
+		w.unreadable.Store(new(error(&api.RetryError{Reason: "it is catching up"})))
+		w.refused(a.Poll(w.ctx, o), 503, typeServerInternal, "cannot tell")
+	})
+}
+
+func TestDoorOnAnOldDiskDoesNotCheckAnIssuedOrderAgain(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		old := w.backUp(1)
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.loseOrders()
+		w.restartFrom(1, old)
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
+			t.Errorf("it is %s", o.Status)
+		}
 	})
 }

@@ -89,7 +89,7 @@ func (r *waitingRoom) empty(ctx context.Context, rate int) {
 func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 	base, poll := c.base, &heldPoll{order: o.ID, deadline: c.deadline}
 	poll.look = func() (response, error) {
-		o, err := s.Orders.Store.Order(poll.order)
+		o, err := s.Orders.Find(poll.order)
 		if err != nil {
 			return response{}, err
 		}

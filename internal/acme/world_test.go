@@ -80,6 +80,7 @@ type world struct {
 	refusals int // of the next tries of a core
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
+	records  sync.Map // an apply.Record, by order
 	unclosed []*api.Status
 	asked    int // calls to Logged
 }
@@ -155,7 +156,7 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Entered: w.entered, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -57,10 +58,18 @@ func (c clerk) Submit(ctx context.Context, revocations []*request.Request) ([]*r
 // Logged rules out an order of any age, since orders are kept past the horizon.
 func (c clerk) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
 	status, err := c.Operator.Logged(ctx, id)
-	if errors.Is(err, slicehost.ErrNeverEntered) {
-		err = api.ErrUnknown
+	return status, forOrder(err)
+}
+
+// forOrder makes a failure api.ErrUnknown exactly if no slice has the request.
+func forOrder(err error) error {
+	switch {
+	case errors.Is(err, slicehost.ErrNeverEntered):
+		return api.ErrUnknown
+	case errors.Is(err, slicehost.ErrUnsigned): // An order from before an upgrade can be entered after its last batch.
+		return &api.RetryError{Reason: "the order's slice is being signed", After: time.Second}
 	}
-	return status, err
+	return err
 }
 
 // Issue counts an order's acknowledgement, as the desk does those of other requests.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -14,12 +16,8 @@ import (
 // *api.RetryError. A request is unknown only if the index has all of the windows that the log served before
 // the call.
 func (o *Operator) Logged(_ context.Context, id request.ID) (*api.Status, error) {
-	index := o.origins.Load()
-	if index == nil {
-		return nil, slicehost.ErrCatchingUp()
-	}
-	r := slicehost.Read(o.store, o.view, index)
-	if o.origins.Load() != index { // The view may be of a later life of the core.
+	r, ok := o.reading()
+	if !ok {
 		return nil, slicehost.ErrCatchingUp()
 	}
 	status, err := r.Describe(id)
@@ -29,6 +27,25 @@ func (o *Operator) Logged(_ context.Context, id request.ID) (*api.Status, error)
 		}
 	}
 	return status, o.explain(err)
+}
+
+// entered is [slicehost.Reading.Order].
+func (o *Operator) entered(order mtc.Hash, from, to uint64) (apply.Record, error) {
+	r, ok := o.reading()
+	if !ok {
+		return apply.Record{}, slicehost.ErrCatchingUp()
+	}
+	record, err := r.Order(order, from, to)
+	return record, o.explain(err)
+}
+
+func (o *Operator) reading() (_ slicehost.Reading, ok bool) {
+	index := o.origins.Load()
+	if index == nil {
+		return slicehost.Reading{}, false
+	}
+	r := slicehost.Read(o.store, o.view, index)
+	return r, o.origins.Load() == index // The view may be of a later life of the core.
 }
 
 // explain turns the failure of a read into one for a client.

@@ -5,13 +5,17 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -37,5 +41,28 @@ func TestAnOrderWithNoEntryIsStillRuledOutPastTheHorizon(t *testing.T) {
 	}
 	if _, err := (clerk{o}).Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrUnknown) {
 		t.Errorf("the ACME server is told %v", err)
+	}
+}
+
+// An order from before an upgrade is entered after its own last batch, so it would be called invalid.
+func TestAnOrderIsNotRuledOutWhileItsSliceIsSigned(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	script, r := originstest.New(t, p), sealtest.Item(p, 1, 0).Request
+	r.Method = request.ACME
+	script.Enter(r)
+	o := open(t, configure(t, p))
+	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p}})
+	o.origins.Store(script.Slices)
+	if status, err := (clerk{o}).Logged(t.Context(), r.ID(p)); status != nil || !errors.As(err, new(*api.RetryError)) {
+		t.Errorf("the ACME server is told %v, %v", status, err)
+	}
+	if record, err := o.entered(r.OrderID(p), 0, 0); err != nil || record.ID != r.ID(p) {
+		t.Errorf("its order has the request %v: %v", record.ID, err)
+	}
+	for _, recovering := range []bool{false, true} {
+		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Recovering: recovering}})
+		if _, err := o.entered(mtc.Hash{}, 0, 0); errors.Is(err, api.ErrUnknown) == recovering {
+			t.Errorf("recovering: %v, but of another order it says %v", recovering, err)
+		}
 	}
 }

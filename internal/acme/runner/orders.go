@@ -40,6 +40,9 @@ type Orders struct {
 	retention  retention
 	pruned     uint64 // belongs to the loop
 	out        packer // likewise
+	// doubtful has the IDs of this front door's orders that were not finalized on the disk
+	// that it started from, which may be old, with their batches.
+	doubtful sync.Map
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
 	clients calls
@@ -49,13 +52,10 @@ type Orders struct {
 	began   time.Time
 	stored  *promise // of the next step
 	durable *promise // likewise, but it outwaits a failing disk
-	seeks   map[mtc.Hash]*promise
+	seeks   map[mtc.Hash]*search
 	places  map[mtc.Hash]*place
 	unsent  []*order.Order // as of the start
 	watches map[mtc.Hash][]watch
-	// doubtful has this front door's orders that were not finalized on the disk
-	// that it started from, which may be old, with their batches.
-	doubtful map[mtc.Hash]uint64
 }
 
 func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
@@ -71,15 +71,15 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
 		}),
 		durable: newPromise(), stopped: make(chan struct{}), Passed: func(request.ID, policy.Set) {},
-		seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
-		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},
+		seeks: map[mtc.Hash]*search{}, places: map[mtc.Hash]*place{},
+		watches: map[mtc.Hash][]watch{},
 	}
 	s.posted.drained, s.clients.enter = s.flush, s.enter
 	for _, open := range unfinalized {
 		if len(open.Unsent) > 0 {
 			s.unsent = append(s.unsent, open)
 		} else {
-			s.doubtful[open.ID] = open.Batch
+			s.doubtful.Store(open.ID, open.Batch)
 		}
 	}
 	return s, nil
@@ -203,8 +203,13 @@ func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 }
 
 // Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.
-func (s *Orders) Finalize(id mtc.Hash, r *request.Request) error {
-	_, err := s.change(id, func(m *order.Machine) error { return m.Finalize(id, r) })
+func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
+	_, err := s.change(o.ID, func(m *order.Machine) error {
+		if o.IsFinalized() { // perhaps only in the log
+			_ = m.Adopt(order.Found{Order: o.ID, Terms: o.Terms, Binding: order.Binding{KeyHash: o.KeyHash}}) // Finalize fails likewise.
+		}
+		return m.Finalize(o.ID, r)
+	})
 	return err
 }
 
@@ -294,7 +299,11 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			messages[i] = ask
 			s.accounts.warm(ask.Thumbprint)
 		case order.Seek:
+			var err error
 			s.Store.Warm(message.Order)
+			message.Entered, err = s.logged(message.Order)
+			message.Unsure = errors.Is(err, order.ErrUnsure)
+			messages[i] = message
 		}
 	}
 	s.ahead(func(m *order.Machine) {
@@ -305,19 +314,12 @@ func (s *Orders) receive(from int, messages []order.Message) {
 }
 
 func (s *Orders) run(ctx context.Context) {
-	var weighing sync.WaitGroup
 	s.repeat(ctx, func() (int, time.Duration) {
 		ready := s.step(ctx)
-		for _, sought := range ready.Sought {
-			if len(sought.Claims) > 0 {
-				weighing.Go(func() { s.weighClaims(ctx, sought) })
-			}
-		}
 		s.prune()
 		return len(ready.Orders), ready.Wait
 	})
 	close(s.stopped)
-	weighing.Wait()
 	s.Store.Close()
 }
 
@@ -373,9 +375,9 @@ func (s *Orders) endWaits(ready *order.Ready) {
 		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
-		if len(sought.Claims) == 0 {
-			s.endSeek(sought.Order, sought.Err)
-		}
+		s.seeks[sought.Order].claims = sought.Claims
+		s.seeks[sought.Order].settle(sought.Err)
+		delete(s.seeks, sought.Order)
 	}
 }
 
@@ -413,11 +415,9 @@ func (s *Orders) prune() {
 	if err := s.Store.Prune(oldest); err != nil {
 		s.Logger.Error("cannot clear old ACME orders", "error", err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for id, batch := range s.doubtful {
-		if batch < oldest {
-			delete(s.doubtful, id)
+	for id, batch := range s.doubtful.Range {
+		if batch.(uint64) < oldest {
+			s.doubtful.Delete(id)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -63,6 +64,9 @@ type Options struct {
 	Doubted func() policy.Set
 	// Logged returns what the log has of a request.
 	Logged func(context.Context, request.ID) (*api.Status, error)
+	// Entered returns the record of an entry of an order that was made in a batch between two, both included.
+	// Its error is api.ErrUnknown only if it can tell that there is none.
+	Entered func(order mtc.Hash, from, to uint64) (apply.Record, error)
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
 	Send   func(to int, packet []byte)
 	Now    func() time.Time

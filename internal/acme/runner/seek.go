@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -11,22 +12,44 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// Doubts reports whether this front door may have forgotten that it finalized an order.
-func (s *Orders) Doubts(o *order.Order) (doubtful bool) {
-	if o.IsFinalized() || len(o.Unsent) > 0 {
-		return false
+// logged returns an order that has an entry, or [order.ErrUnknown], or [order.ErrUnsure].
+func (s *Orders) logged(id mtc.Hash) (*order.Order, error) {
+	switch r, err := s.Entered(id, s.OldestKept(), math.MaxUint64); {
+	case errors.Is(err, api.ErrUnknown):
+		return nil, order.ErrUnknown
+	case err != nil:
+		return nil, order.ErrUnsure
+	default:
+		return order.Entered(id, r.Request, r.Stamp), nil
 	}
-	s.Look(func(*order.Machine) { _, doubtful = s.doubtful[o.ID] })
-	return doubtful
+}
+
+// Find returns what this operator has of an order, or [order.ErrUnknown] if only [Orders.Seek] can say.
+// The log outranks the store, which may be old.
+func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
+	o, err := s.Store.Order(id)
+	if err == nil && o.IsOwn() && !o.IsFinalized() && !s.Doubts(o) {
+		return o, nil
+	}
+	if entered, _ := s.logged(id); entered != nil && (o == nil || o.KeyHash != entered.KeyHash) {
+		return entered, nil
+	}
+	return o, err
+}
+
+// Doubts reports whether this front door may have forgotten that it finalized an order.
+func (s *Orders) Doubts(o *order.Order) bool {
+	_, doubtful := s.doubtful.Load(o.ID)
+	return doubtful && !o.IsFinalized() && len(o.Unsent) == 0
 }
 
 // Seek asks the other operators for a finalized order. The error may be
 // [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
 func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
-	var sought *promise
+	var sought *search
 	s.with(func(m *order.Machine) {
 		if s.seeks[id] == nil && !s.failing.Load() { // No question leaves while the disk fails.
-			s.seeks[id] = newPromise()
+			s.seeks[id] = &search{promise: newPromise()}
 			m.Seek(id)
 		}
 		sought = s.seeks[id]
@@ -36,36 +59,49 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, order.SeekWithin+time.Second) // The disk may fail, or hang, meanwhile.
 	defer cancel()
-	if err := sought.wait(ctx); errors.Is(err, context.DeadlineExceeded) {
+	err := sought.wait(ctx)
+	if ctx.Err() != nil {
 		return nil, order.ErrUnsure
-	} else if err != nil {
+	}
+	if err != nil {
+		if entered, unsure := s.logged(id); !errors.Is(unsure, order.ErrUnknown) {
+			return entered, unsure
+		}
+		err = s.weighClaims(ctx, sought)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return s.Store.Order(id)
+	return s.Find(id)
 }
 
-// weighClaims ends a search with the claim whose request is in the log, if there is one.
-func (s *Orders) weighClaims(ctx context.Context, sought order.Sought) {
-	for _, claim := range sought.Claims {
+// A search is shared by the calls for one order. Its claims are set before it is settled.
+type search struct {
+	*promise
+	claims []order.Found
+}
+
+// weighClaims adopts the claim whose request is in the log, if there is one. Formats 1 and 2 are not indexed by order.
+func (s *Orders) weighClaims(ctx context.Context, sought *search) error {
+	absence := sought.err
+	for _, claim := range sought.claims {
 		status, err := s.Logged(ctx, request.NewID(s.Policy, claim.Terms.Batch, claim.Order, claim.KeyHash))
 		if status != nil && status.State != api.Rejected {
-			sought.Err = s.Do(ctx, sought.Order, func(m *order.Machine) error { return m.Adopt(claim) })
-			break
+			return s.Do(ctx, claim.Order, func(m *order.Machine) error { return m.Adopt(claim) })
 		}
 		if errors.As(err, new(*api.RetryError)) {
-			sought.Err = order.ErrUnsure
+			absence = order.ErrUnsure
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.endSeek(sought.Order, sought.Err)
+	return absence
 }
 
-// endSeek needs mu.
-func (s *Orders) endSeek(id mtc.Hash, err error) {
-	if err == nil || errors.Is(err, order.ErrUnknown) {
-		delete(s.doubtful, id)
+// Reassure asks the other operators about an order that this front door doubts, and returns it as it then is.
+func (s *Orders) Reassure(ctx context.Context, id mtc.Hash) (*order.Order, error) {
+	o, err := s.Seek(ctx, id)
+	if errors.Is(err, order.ErrUnknown) {
+		s.doubtful.Delete(id)
+		return s.Store.Order(id)
 	}
-	s.seeks[id].settle(err)
-	delete(s.seeks, id)
+	return o, err
 }

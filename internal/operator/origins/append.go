@@ -162,6 +162,7 @@ func (c *commit) index(r apply.Record) (err error) {
 	}
 	c.found[r.ID] = f
 	c.put(&c.recent, kindRequest, kindRequest.key(r.ID[:]), f.marshal())
+	c.indexOrder(r)
 	return c.addRepeat(r)
 }
 

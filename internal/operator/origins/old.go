@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -19,7 +20,7 @@ import (
 )
 
 // A key takes memory, so only recent has one for each request. A closed batch gets a hash table
-// instead, made from its tiles, in which an entry takes one cell:
+// instead, made from its tiles, in which an entry takes one cell, and another for its ACME order:
 //
 //	hash of its request's ID (34 bits) ‖ how far it is from the batch's last entry (30 bits)
 const (
@@ -38,9 +39,9 @@ type idTable struct {
 	bucketBits int
 }
 
-func (t idTable) hash(id request.ID) uint64 {
-	var buffer [len(t.salt) + len(id)]byte
-	sum := sha256.Sum256(append(append(buffer[:0], t.salt[:]...), id[:]...))
+func (t idTable) hash(id []byte) uint64 {
+	var buffer [len(t.salt) + len(request.ID{})]byte
+	sum := sha256.Sum256(append(append(buffer[:0], t.salt[:]...), id...))
 	return binary.BigEndian.Uint64(sum[:]) >> placeBits << placeBits
 }
 
@@ -73,26 +74,35 @@ func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
 
 // appendEntries appends those that a request has in a closed batch.
 func (o *Origins) appendEntries(entries []Entry, batch uint64, id request.ID) ([]Entry, error) {
-	t, made, err := o.tableOf(batch)
-	if err != nil || t.end == 0 {
-		return entries, err
-	} else if !made {
-		return nil, fmt.Errorf("%w: batch %d has yet to be indexed", ErrGap, batch)
-	}
-	hash, first := t.hash(id), len(entries)
-	cells, err := o.requests.Read(t.key(t.bucketOf(hash)))
-	for ; len(cells) >= cellSize; cells = cells[cellSize:] {
-		back := binary.BigEndian.Uint64(cells) ^ hash
-		if back >= 1<<placeBits {
-			continue
-		}
-		if r, err := o.RequestOf(t.end - 1 - back); err != nil {
-			return nil, err
-		} else if r.ID == id {
-			entries = slices.Insert(entries, first, Entry{batch, r.Index, r.Door, r.Validators, o.Revoked().HasIndex(r.Index)})
+	records, err := o.candidates(batch, id[:])
+	for _, r := range slices.Backward(records) {
+		if r.ID == id {
+			entries = append(entries, Entry{batch, r.Index, r.Door, r.Validators, o.Revoked().HasIndex(r.Index)})
 		}
 	}
 	return entries, err
+}
+
+// candidates returns the records of a closed batch whose cells match an ID, newest first.
+func (o *Origins) candidates(batch uint64, id []byte) (records []apply.Record, _ error) {
+	t, made, err := o.tableOf(batch)
+	if err != nil || t.end == 0 {
+		return nil, err
+	} else if !made {
+		return nil, fmt.Errorf("%w: batch %d has yet to be indexed", ErrGap, batch)
+	}
+	hash := t.hash(id)
+	cells, err := o.requests.Read(t.key(t.bucketOf(hash)))
+	for ; len(cells) >= cellSize; cells = cells[cellSize:] {
+		if back := binary.BigEndian.Uint64(cells) ^ hash; back < 1<<placeBits {
+			r, err := o.RequestOf(t.end - 1 - back)
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, r)
+		}
+	}
+	return records, err
 }
 
 // tableOf returns a closed batch's table, whose end is zero if no slice gave the batch an entry.
@@ -191,7 +201,11 @@ func (o *Origins) cellsOf(ctx context.Context, t idTable) (cells []uint64, _ err
 			return nil, ErrGap
 		}
 		for _, r := range records {
-			cells = append(cells, t.hash(r.ID)|(t.end-1-r.Index))
+			cells = append(cells, t.hash(r.ID[:])|(t.end-1-r.Index))
+			if isOrder(r) {
+				order := r.Request.OrderID(o.policy)
+				cells = append(cells, t.hash(order[:])|(t.end-1-r.Index))
+			}
 		}
 		if before == (mtc.Hash{}) {
 			return cells, nil

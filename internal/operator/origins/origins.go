@@ -64,6 +64,7 @@ const (
 	kindTable                   // an idTable, or only its end while it is still to be made, by batch
 	kindBucket                  // cells, by batch and bucket
 	kindWritten                 // as in marks, at zero
+	kindOrder                   // the index of an entry, by the ID of its ACME order
 )
 
 func (k kind) key(name []byte) mtc.Hash {

@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -64,12 +65,31 @@ func (r Reading) Describe(id request.ID) (*api.Status, error) {
 // Absence says what it means that the index lacks a request.
 func (r Reading) Absence(id request.ID) error {
 	switch {
-	case r.view.Recovering, r.latest != nil && r.latest.Format == window.Format3 && r.view.Stored < r.latest.Closing.Number:
-		return ErrCatchingUp() // The log also follows the peers' public ports, so it can pass a core that is cut off.
+	case r.isBehind():
+		return ErrCatchingUp()
 	case id.Batch() < r.origins.Whole():
 		return ErrNeverEntered
 	}
 	return api.ErrUnknown
+}
+
+// isBehind allows for a log that follows the peers' public ports, and so can pass a core that is cut off.
+func (r Reading) isBehind() bool {
+	return r.view.Recovering || r.latest != nil && r.latest.Format == window.Format3 && r.view.Stored < r.latest.Closing.Number
+}
+
+// Order is [origins.Origins.FindOrder]. Its error is api.ErrUnknown only if the index has all of the log's windows.
+func (r Reading) Order(order mtc.Hash, from, to uint64) (apply.Record, error) {
+	switch record, err := r.origins.FindOrder(order, from, min(to, r.view.Batch+1)); {
+	case err == nil:
+		return record, nil
+	case !errors.Is(err, origins.ErrNotFound):
+		return record, indexError{err}
+	case r.isBehind():
+		return record, ErrCatchingUp()
+	default:
+		return record, api.ErrUnknown
+	}
 }
 
 func (r Reading) isClosed(batch uint64) bool { return r.latest != nil && batch <= r.latest.Number }

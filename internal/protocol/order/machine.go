@@ -186,7 +186,7 @@ func (m *Machine) Receive(from int, message Message) {
 		m.hearMark(from, message)
 	case Seek:
 		if m.mayAsk(from) {
-			m.answerSeek(from, message.Order)
+			m.answerSeek(from, message)
 		}
 	case Found:
 		m.hearWitness(from, message)

@@ -57,7 +57,12 @@ type Mark struct{ Number uint64 }
 type Marked Mark
 
 // A Seek asks whether an order was finalized.
-type Seek struct{ Order mtc.Hash }
+type Seek struct {
+	Order mtc.Hash
+	// The rest is never sent. Entered is the order as the receiver's log has it, and Unsure says that the log cannot tell.
+	Entered *Order
+	Unsure  bool
+}
 
 // Found answers a Seek. If the peer knows of no such thing, all but Order is zero.
 type Found struct {
@@ -168,7 +173,7 @@ func readMessage(r *wire.Reader) Message {
 	case kindMarked:
 		return Marked{r.U64()}
 	case kindSeek:
-		return Seek{r.Hash()}
+		return Seek{Order: r.Hash()}
 	case kindFound:
 		return Found{r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
 	default:

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strconv"
@@ -97,6 +98,13 @@ type Order struct {
 
 func newOrder(id mtc.Hash, t Terms) *Order {
 	return &Order{ID: id, Terms: t, Results: make([]Result, len(t.Names))}
+}
+
+// Entered returns an order as the record of its entry has it.
+func Entered(id mtc.Hash, r *request.Request, stamp uint64) *Order {
+	o := newOrder(id, TermsOf(r))
+	o.KeyHash, o.Stamp, o.Stamped = sha256.Sum256(r.Key), stamp, true
+	return o
 }
 
 // IsOwn reports whether this operator is the order's front door, and remembers that.

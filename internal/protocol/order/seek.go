@@ -10,14 +10,13 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// An operator learns of a finalized order when it is asked to endorse it.
-// One that was away then, or is back from an old or empty disk, asks its peers
-// when the owner turns up.
+// An operator learns of a finalized order when it is asked to endorse it, or from its entry.
+// One that has neither asks its peers when the owner turns up.
 //
 // A quorum has endorsed an order that is sealed, so f+1 honest operators know its key
 // and its stamp. That many peers must agree before either is believed, and 2f must
-// deny it before the order is called not finalized. Disks that are lost in turn can leave
-// fewer that know. One is then enough, if the log has an entry for what it says.
+// deny it before the order is called not finalized. An entry from before format 3 cannot be
+// found by its order, so one peer is enough if the log has an entry for what it says.
 
 const (
 	// seekSettles is how long a denial may be due to a parcel that is on its way.
@@ -70,16 +69,23 @@ func (s *seek) saying(test func(Binding) bool) (peers policy.Set) {
 
 // askPeers asks those that may have more to say.
 func (m *Machine) askPeers(s *seek) {
-	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{s.order})
+	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{Order: s.order})
 }
 
-func (m *Machine) answerSeek(from int, id mtc.Hash) {
-	switch o, err := m.order(id); {
+// answerSeek denies an order only if neither the store nor the log can have it.
+func (m *Machine) answerSeek(from int, s Seek) {
+	switch o, err := m.order(s.Order); {
+	case s.Entered != nil: // A quorum has taken the finalize.
+		m.send(from, s.Entered.found(true))
 	case err == nil && o.IsFinalized():
-		m.send(from, Found{id, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, o.witnessed() == o.KeyHash})
-	case err == nil || errors.Is(err, ErrUnknown):
-		m.send(from, Found{Order: id})
+		m.send(from, o.found(o.witnessed() == o.KeyHash))
+	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
+		m.send(from, Found{Order: s.Order})
 	}
+}
+
+func (o *Order) found(witnessed bool) Found {
+	return Found{o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
 }
 
 func (m *Machine) weigh(from int, f Found) {

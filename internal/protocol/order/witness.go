@@ -49,7 +49,7 @@ func (m *Machine) cameFirst(o *Order, c *Case) (early, known bool) {
 	if door := o.door(); h == nil && m.checker.heardFor[door] < mostHearings {
 		m.checker.hearings[c.Order] = &hearing{keyHash: c.keyHash, door: door, answered: self, began: m.now}
 		m.checker.heardFor[door]++
-		m.sendAll(m.members&^self, Seek{c.Order})
+		m.sendAll(m.members&^self, Seek{Order: c.Order})
 	}
 	if h == nil || h.keyHash != c.keyHash {
 		return false, false
@@ -80,7 +80,7 @@ func (m *Machine) reviewHearings() {
 		case m.now-h.began >= reviewEvery && m.now-h.began < SeekWithin:
 			for peer := range (m.members &^ h.answered).All() {
 				if asked[peer]++; asked[peer] <= mostQuestions {
-					m.send(peer, Seek{id})
+					m.send(peer, Seek{Order: id})
 				}
 			}
 		}

@@ -10,4 +10,15 @@
 
 **Cost.** A search that a liar answers looks up one request more.
 
-**What is left.** An order that every operator which judged it has lost. Its request's ID needs the subject key, which a poll does not have.
+## The rest of it
+
+That left an order which every operator that judged it has lost, and a search that ended on four denials before the one peer that knew had answered.
+The check of the promises met both, about 1,800 times in `bare` and `bare-hour`. The root was that a peer with a new disk *denied* an order, although its log had the entry.
+
+**Fix.** The entries' requests are indexed by order. An entry's record has the order's terms, key and stamp, which is all that a poll shows, and a rebuilt operator copies it.
+So every operator answers for an issued order from its log, ahead of its own store and of any search. A peer answers a search from its log too, and says nothing while that cannot tell.
+Three honest operators have signed any acknowledged entry, so four can never deny it.
+
+**Tests.** `TestAnIssuedOrderOutlastsEveryDisk`, `TestNobodyDeniesAnOrderWhileTheLogCannotTell`, `TestDoorOnAnOldDiskDoesNotCheckAnIssuedOrderAgain`, `TestAnEntryIsFoundByItsOrder`.
+
+**What is left.** An order that never got an entry is 404, and not `invalid`, once those that endorsed it have lost their disks.
