@@ -10,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -68,8 +67,8 @@ func TestBurstAtADoorThatReadsSlowlyLosesNoOwner(t *testing.T) {
 }
 
 // A new account needs a quorum's answer within its one call.
-func TestKnownBugBurstThatOutlastsACallLosesOwners(t *testing.T) {
-	inBurstWorld(t, func(w *world) { knownbug.Shows(t, w.burst(500, 2000)) })
+func TestBurstAtADoorThatHardlyReadsLosesNoOwner(t *testing.T) {
+	inBurstWorld(t, func(w *world) { w.ok(w.burst(500, 2000)) })
 }
 
 // burst brings new owners, who exit at their first error, to a door that reads at some rate.

@@ -41,7 +41,9 @@ func (b *budget) closeSilent() {
 		}
 	}
 	b.mu.Unlock()
-	closeAll(silent)
+	for _, c := range silent {
+		c.dismiss()
+	}
 }
 
 func closeAll(conns []*conn) {

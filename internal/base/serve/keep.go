@@ -90,7 +90,10 @@ type keeper struct {
 }
 
 func (k *keeper) settle() {
-	if !k.settled && k.Header().Get("Connection") != "close" && !k.conn.keep() {
+	if k.settled {
+		return
+	}
+	if k.conn.note(k.Header()); k.Header().Get("Connection") != "close" && !k.conn.keep() {
 		k.Header().Set("Connection", "close")
 	}
 	k.settled = true

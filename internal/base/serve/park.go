@@ -153,6 +153,7 @@ func (p *parked) watch(client net.Conn, keep bool) {
 			_ = client.Close()
 			return
 		}
+		c.note(a.header)
 		c.endCall()
 		c.serving.returned.put(client)
 	}

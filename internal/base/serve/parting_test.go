@@ -3,31 +3,47 @@ package serve
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // The client wakes from a long sleep just as the stop ends, and its poll arrives too late.
-func TestKnownBugAStopCutsACallThatIsOnItsWay(t *testing.T) {
+func TestAStopHasACallThatIsOnItsWaySentAgain(t *testing.T) {
 	t.Parallel()
-	f := start(t, Server{Linger: 5 * time.Second}, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok") })
-	c := f.send(t, post(0, 0, ""))
-	if got := answer(c); got != "ok" {
-		t.Fatal(got)
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	f := start(t, Server{Certificate: path, Key: path, Linger: time.Hour, Memory: 64 << 20}, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(headerNonce, "next"); r.Header.Get("Park") != "" {
+			parkBriefly(w, r)
+		}
+	})
+	var clients []net.Conn
+	for _, header := range []string{"", "Park: yes\r\n"} {
+		c := tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true})
+		_, _ = io.WriteString(c, post(0, 0, header))
+		if got := answer(c); got != "" {
+			t.Fatal(got)
+		}
+		clients = append(clients, c)
 	}
 	f.stop()
 	must(t, <-f.ended)
-	_, _ = io.WriteString(c, post(0, 0, "")) // The answer shows whether it arrived.
-	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-	if err == nil {
-		resp.Body.Close()
+	for _, c := range clients {
+		_, _ = io.WriteString(c, post(0, 0, "")) // The answer shows whether it arrived.
+		resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+		must(t, err)
+		var problem struct{ Type string }
+		must(t, json.NewDecoder(resp.Body).Decode(&problem))
+		must(t, resp.Body.Close())
+		if problem.Type != "urn:ietf:params:acme:error:badNonce" || resp.StatusCode != http.StatusBadRequest || resp.Header.Get(headerNonce) != "next" || !resp.Close {
+			t.Errorf("the call got %s in %+v", problem.Type, resp)
+		}
 	}
-	knownbug.Shows(t, err)
 }
 
 func TestAStopWaitsForADistantHandshake(t *testing.T) {

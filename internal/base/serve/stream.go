@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 )
 
 const (
@@ -33,6 +34,9 @@ func (s stream) Read(b []byte) (int, error) {
 	}
 	c := s.conn
 	if n == 0 {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			s.bidFarewell()
+		}
 		return 0, err
 	}
 	c.sealed.Store(0)

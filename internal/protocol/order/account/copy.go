@@ -111,6 +111,9 @@ func (m *Machine) pullIfDue() {
 const nobody = "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
 func (m *Machine) pull(s Source) {
+	if s.Feed == Keys && len(m.rounds) > maxUnanswered { // Each peer would send the burst back, ahead of its answers.
+		return
+	}
 	if after, err := m.cursor(s); !m.failed(err) {
 		m.send(s.Peer, Pull{m.Life, s.Feed, after})
 	}

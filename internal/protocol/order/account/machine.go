@@ -274,7 +274,7 @@ func (m *Machine) Receive(from int, message Message) {
 			return
 		}
 		if r, err := m.record(message.Record.ID); err == nil {
-			m.send(from, Kept{message.Ticket, r})
+			m.send(from, message.answer(r))
 		}
 	case Kept:
 		m.copier.unanswered[from] = 0

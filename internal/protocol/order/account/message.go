@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -33,7 +34,8 @@ type Offer struct {
 	Record Record
 }
 
-// Kept answers an Offer with the record as the peer now has it on disk.
+// Kept answers an Offer with the record as the peer now has it on disk. If that is just what was
+// offered, it is left out: the door that reads these is the busiest operator in a burst.
 type Kept Offer
 
 // A Claim asks a peer to keep a key for one account, before a change to that key.
@@ -69,11 +71,31 @@ const (
 	kindPage
 	kindClaim
 	kindPromise
+	kindKeptAsOffered
 )
 
 func (o Offer) Write(w *wire.Writer) { o.write(w, kindOffer) }
-func (k Kept) Write(w *wire.Writer)  { Offer(k).write(w, kindKept) }
 func (p Pull) Write(w *wire.Writer)  { p.write(w, kindPull) }
+
+func (k Kept) Write(w *wire.Writer) {
+	if k.Record.ID != "" {
+		Offer(k).write(w, kindKept)
+		return
+	}
+	w.U8(kindKeptAsOffered)
+	w.U64(uint64(k.Ticket))
+}
+
+// answer returns what a peer says that now has a record.
+func (o Offer) answer(has Record) Kept {
+	var offered, kept wire.Writer
+	o.Record.Local = has.Local // which says nothing to another operator
+	o.Record.Write(&offered)
+	if has.Write(&kept); bytes.Equal(offered, kept) {
+		has = Record{}
+	}
+	return Kept{o.Ticket, has}
+}
 
 func (c Claim) Write(w *wire.Writer) {
 	w.U8(kindClaim)
@@ -121,6 +143,8 @@ func Parse(packet []byte) ([]Message, error) {
 			messages = append(messages, Offer{Ticket(r.U64()), ReadRecord(r)})
 		case kindKept:
 			messages = append(messages, Kept{Ticket(r.U64()), ReadRecord(r)})
+		case kindKeptAsOffered:
+			messages = append(messages, Kept{Ticket: Ticket(r.U64())})
 		case kindClaim:
 			messages = append(messages, Claim{Ticket(r.U64()), r.Raw(r.Count(MaxStatementSize))})
 		case kindPromise:

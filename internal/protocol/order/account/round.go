@@ -51,6 +51,9 @@ func (m *Machine) roundOf(ticket Ticket) *round {
 
 func (m *Machine) takeKept(from int, answer Kept) {
 	r, theirs := m.roundOf(answer.Ticket), answer.Record
+	if r != nil && theirs.ID == "" {
+		theirs = r.Record
+	}
 	if r == nil || r.claim != nil || r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) {
 		return
 	}

@@ -1,0 +1,50 @@
+package serve
+
+import (
+	"net/http"
+	"time"
+)
+
+// To close an idle connection races with its client's next call, and stock ACME clients repeat a
+// POST only if it gets badNonce. So that answer goes ahead of the close. A client whose call is on its way
+// takes it for the call's, and sends that again on a new connection. Any other drops it with the old one.
+
+// headerNonce marks an answer to an ACME client.
+const headerNonce = "Replay-Nonce"
+
+// acme.sh tries again only if it finds the first words of the detail.
+const unread = `{"type":"urn:ietf:params:acme:error:badNonce","status":400,` +
+	`"detail":"JWS has an invalid anti-replay nonce: the connection was closed before the call arrived; send it again"}`
+
+// farewellTime bounds a write that the socket's buffer nearly always takes at once.
+const farewellTime = 250 * time.Millisecond
+
+// dismiss ends a connection that keeps the listener waiting. Its goroutine finds out, and ends.
+func (c *conn) dismiss() {
+	if c.nonce.Load() == nil || c.inCall.Load() {
+		_ = c.Conn.Close()
+		return
+	}
+	_ = c.SetReadDeadline(time.Unix(1, 0)) // or it is closed
+}
+
+// bidFarewell follows a read that has timed out. The call that it answers has not spent the last nonce.
+func (s stream) bidFarewell() {
+	if s.conn.inCall.Load() {
+		return
+	}
+	if nonce := s.conn.nonce.Swap(nil); nonce != nil {
+		a := &Answer{status: http.StatusBadRequest, header: http.Header{"Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}}
+		a.WriteString(unread)
+		_, _ = s.SetWriteDeadline(time.Now().Add(farewellTime)), a.send(s.Conn, false) // or the client has gone
+	}
+}
+
+// note takes the header of an answer that is about to leave.
+func (c *conn) note(h http.Header) {
+	var nonce *string
+	if values := h[headerNonce]; len(values) > 0 {
+		nonce = &values[0]
+	}
+	c.nonce.Store(nonce)
+}
