@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -153,18 +152,6 @@ func TestNoTurnComesWithoutRoom(t *testing.T) {
 	})
 }
 
-// The door takes the order because it expects a short wait. Then the operators have no room.
-func TestKnownBugAnOrderWaitsLongerThanItsClient(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := must(a.NewOrder(w.ctx, "a.test"))
-		w.desk.set(func() { w.desk.shut = true })
-		ctx, cancel := context.WithTimeout(w.ctx, longestWait+2*time.Second)
-		defer cancel()
-		knownbug.Shows(t, a.Validate(ctx, o, request.DNS01))
-	})
-}
-
 func TestClientThatHangsUpLeavesTheLineAtOnce(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
@@ -233,7 +220,7 @@ func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 				o := must(a.NewOrder(w.ctx, "a.test"))
 				w.desk.set(func() { w.desk.shut = true })
 				w.sitesShow(w.policy.Members(), request.Verdict{}, 2*siteTimeout)
-				time.AfterFunc(longestWait, func() { w.desk.call(true) })
+				time.AfterFunc(line.Patience, func() { w.desk.call(true) })
 				start, patience := time.Now(), 100*w.begin(a, o).RetryAfter()
 				var authz acmeclient.Authorization
 				for polls := 0; polls < 30 && authz.Status != statusValid; polls++ {

@@ -81,9 +81,6 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	return c.paced(out), err
 }
 
-// longestWait, in line, and a challenge's own time are as long as Caddy waits.
-const longestWait = 200 * time.Second
-
 // admit holds a new order that could not be finalized, or would wait too long for its turn.
 // It refuses it only when the client can wait no longer, or there is no room to hold it.
 func (s *Server) admit(c *call) error {
@@ -102,7 +99,7 @@ func (s *Server) admit(c *call) error {
 			reason = closed.Reason
 		default:
 			wait := s.Orders.Line.Expect(owner)
-			if wait <= min(longestWait, s.Policy.Period/3) {
+			if wait <= min(line.Patience, s.Policy.Period/3) {
 				return nil
 			}
 			// An order joins the line only some calls later, so all that are held would pass at the

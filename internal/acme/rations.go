@@ -11,8 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// usualKeySize is the subject key that an order pays for when it is made, so that only one with
-// a larger key than RSA's 4096 bits can be refused for want of disk at its end.
+// usualKeySize is the subject key that an order pays for when it is made: RSA's of 4096 bits.
 const usualKeySize = 600
 
 // payForOrder charges for all that an order will leave on the disk.
@@ -29,7 +28,7 @@ func (s *Server) payForOrder(c *call, names []string) error {
 // payForKey charges for what payForOrder did not expect.
 func (s *Server) payForKey(c *call, key []byte) (err error) {
 	if len(key) > usualKeySize {
-		_, err = s.pay(c, ration.Claim{Cost: ration.Cost{Bytes: len(key) - usualKeySize, Issues: true}})
+		_, err = s.pay(c, ration.Claim{Cost: ration.Cost{Bytes: len(key) - usualKeySize, Issues: true}, Owed: true})
 	}
 	return err
 }

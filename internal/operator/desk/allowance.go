@@ -121,6 +121,7 @@ func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64)
 	case c.Decided:
 	case a.left.Bytes <= 0 && (c.Issues || a.left.Bytes <= -ration.Reserve):
 		return "this front door has used its share of the operators' disks for this batch; try another operator", true
+	case c.Owed:
 	case count > 0 && counted+count > requests && (counted > 0 || c.Issues && a.configured == 0):
 		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests), false
 	case float64(spent+c.Bytes) > own:

@@ -106,6 +106,8 @@ type Desk struct {
 	lastTurn           time.Time
 	lagging            int         // names of ACME orders
 	admitted, finished line.Recent // native requests
+	overdue            []*place    // orders, oldest first
+	turned, rescued    line.Recent // names
 	checks             checks
 	allowance          allowance
 
@@ -131,6 +133,7 @@ func New(o Operator, with Options) *Desk {
 		operator: o, with: with, born: time.Now(), turnsDue: make(signal, 1), effectsDue: make(signal, 1),
 		complaints: rate.Sometimes{Interval: time.Minute}, meters: newMeters(),
 		record: line.NewRecord(accounts), checks: newChecks(), admitted: line.Recent{Span: line.Span}, finished: line.Recent{Span: line.Span},
+		turned: line.Recent{Span: line.Span}, rescued: line.Recent{Span: line.Span},
 		allowance: allowance{configured: with.PerSource, domain: with.Validator.RegisteredDomain, reserved: map[string]reserved{}},
 		machine:   native.New(with.Self, native.World{Policy: o.Newest(), Batch: o.Newest().OpenBatch(with.Now())}),
 		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}),

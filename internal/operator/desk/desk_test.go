@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
@@ -272,5 +273,50 @@ func TestRoomForChallengesFollowsTheirStarts(t *testing.T) {
 		}
 		time.Sleep(line.Span)
 		want("a span later", 19)
+	})
+}
+
+// The door has taken the orders because it expected a short wait. Then the operators have no room.
+func TestAnOrderHasItsTurnBeforeItsClientGivesUp(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		turns := make(chan string, 1000)
+		join := func(name string) {
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) { turns <- name })
+			time.Sleep(time.Millisecond)
+		}
+		want := func(when string, after time.Duration, want int) {
+			t.Helper()
+			time.Sleep(after)
+			if o.allow(0); len(turns) != want {
+				t.Fatalf("%s: %d have had turns, want %d", when, len(turns), want)
+			}
+		}
+		o.Note(line.Owner{Account: "junk"}, false)
+		join("junk")
+		join("first")
+		time.Sleep(time.Second)
+		for range 500 {
+			join("later")
+		}
+		crawl := line.Crawl(line.Span) / 7
+		want("while their clients have time", line.Patience-2*time.Second, 0)
+		want("when the first is overdue", time.Second, 1)
+		want("when all are", 2*time.Second, crawl)
+		if want("a span later", line.Span, 2*crawl); <-turns != "first" {
+			t.Error("the oldest good order was not the first")
+		}
+	})
+}
+
+func TestAPayerIsHeldBackOnlyBeforeItsOrderIsTaken(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		order, err := ration.Claim{Cost: ration.Cost{Bytes: 4000, Issues: true}, Payer: "provider"}, error(nil)
+		for err == nil {
+			_, err = o.Charge(order)
+		}
+		order.Owed = true
+		if _, err := o.Charge(order); err != nil {
+			t.Errorf("a large key is refused at its finalize: %v", err)
+		}
 	})
 }

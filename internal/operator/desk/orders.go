@@ -15,21 +15,54 @@ func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(grante
 	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, visited: visited, turn: turn}}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	p.Value.due = time.AfterFunc(line.Patience, func() { d.fallDue(p) })
 	d.join(p)
 	return func() bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		inTime := p.Value.turn != nil
-		p.Value.turn = nil
 		d.line.Leave(p)
-		return inTime
+		return p.Value.end() != nil
 	}
 }
 
 // grant gives an order its turn. It needs mu.
 func (d *Desk) grant(p *place) {
-	go p.Value.turn(true)
-	p.Value.turn = nil
+	go p.Value.end()(true)
+}
+
+// end returns what tells an order of its turn, unless it has left or been told.
+func (w *waiter) end() (turn func(bool)) {
+	if turn, w.turn = w.turn, nil; turn != nil {
+		w.due.Stop()
+	}
+	return turn
+}
+
+// fallDue notes an order that has waited for longer than the door expected when it took it.
+func (d *Desk) fallDue(p *place) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.overdue = append(d.overdue, p)
+	d.turnsDue.raise()
+}
+
+// rescue lets overdue orders in with no room, since their clients are about to give up. They take
+// the time of those that have had their turns, so they get only a crawl and a small part of the turns. It needs a step.
+func (d *Desk) rescue(now time.Time) {
+	const part = 8
+	for ; len(d.overdue) > 0; d.overdue[0], d.overdue = nil, d.overdue[1:] {
+		p, operators := d.overdue[0], d.machine.Policy
+		if !p.Waiting() || d.record.Standing(p.Owner) == line.Failed {
+			continue
+		}
+		if d.machine.Able.Len() < operators.Quorum || d.rescued.Sum(now) >= line.Crawl(line.Span)/len(operators.Operators)+max(d.turned.Sum(now), 0)/part {
+			return
+		}
+		d.line.Leave(p)
+		d.given += p.Names
+		d.rescued.Add(now, p.Names)
+		d.letIn(p)
+	}
 }
 
 // Expect implements line.Orders. A line stands still for many seconds when silent sites have the

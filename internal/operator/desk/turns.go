@@ -36,6 +36,7 @@ type waiter struct {
 	seats   seats
 
 	turn func(granted bool) // for an order, until it leaves or is called
+	due  *time.Timer        // likewise
 }
 
 func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
@@ -51,6 +52,7 @@ func (d *Desk) giveTurns(ctx context.Context) {
 		}
 		crowded := d.with.Validator.Crowded()
 		d.step(func() {
+			d.rescue(time.Now())
 			turns := d.nextTurns()
 			if !crowded {
 				d.letIn(turns...)
@@ -101,6 +103,7 @@ func (d *Desk) nextTurns() (turns []*place) {
 			break
 		}
 		d.countUnused(p, 1)
+		d.turned.Add(now, p.Names)
 		if d.given, d.lastTurn, turns = d.given+p.Names, now, append(turns, p); len(turns) == turnsAtOnce {
 			d.turnsDue.raise()
 			break
@@ -164,6 +167,7 @@ func (d *Desk) claim(ctx context.Context, p *place, names []string, doors int) {
 // then keeps nobody waiting. It needs mu.
 func (d *Desk) rest(p *place, rest time.Duration) {
 	d.given -= p.Names
+	d.turned.Add(time.Now(), -p.Names)
 	d.countUnused(p, -1)
 	d.turnsDue.raise()
 	if !p.Value.calling() {
@@ -198,8 +202,7 @@ func (d *Desk) join(p *place) {
 func (d *Desk) drop(p *place) {
 	d.metersOf(p).dropped.Inc()
 	d.with.Refused(1)
-	if turn := p.Value.turn; turn != nil {
-		p.Value.turn = nil
+	if turn := p.Value.end(); turn != nil {
 		go turn(false)
 	}
 	p.Value.seats.end(errFull())

@@ -58,7 +58,7 @@ type flows[T any] struct {
 	serial uint64
 }
 
-// add hangs a place from its path. New flows join the end of their round, or else its front.
+// add hangs a place from its path, whose weights then hold. New flows join the end of their round, or else its front.
 func (t *flows[T]) add(p *Place[T], path path, front bool) {
 	t.serial++
 	at := &t.root
@@ -72,6 +72,7 @@ func (t *flows[T]) add(p *Place[T], path path, front bool) {
 			t.byKey[flowKey[T]{at, s.key}] = child
 			at.adopt(child)
 		}
+		at.weights, child.weight = at.weights+(s.weight-child.weight), s.weight
 		at = child
 	}
 	p.leaf = flow[T]{step: step{weight: 1}, place: p, serial: cmp.Or(p.leaf.serial, t.serial)}

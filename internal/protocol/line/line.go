@@ -12,6 +12,7 @@
 package line
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -31,7 +32,10 @@ type Owner struct{ Source, Account string }
 
 // Weights are the turns that an owner's source and account get, where others get one.
 // Source is zero for an account that takes turns apart from its sources.
-type Weights struct{ Source, Account float64 }
+type Weights struct {
+	Source, Account float64
+	Customer        string // if the account shares those turns with others
+}
 
 // A Ticket is the hash of a request's bytes, proof and all. Whoever brings the same
 // bytes again has the same place, and a proof that is known to be good.
@@ -237,9 +241,13 @@ func (l *Line[T]) path(o Owner, s Standing) path {
 	w := l.weigh(o)
 	from := step{o.Source, w.Source}
 	if w.Source == 0 {
-		from = step{o.Account, w.Account}
+		from = step{cmp.Or(w.Customer, o.Account), w.Account}
 	}
-	return path{standings[s], from, {o.Account, w.Account}}
+	kind := standings[s]
+	if s == Unknown {
+		kind.weight = l.record.trust()
+	}
+	return path{kind, from, {o.Account, w.Account}}
 }
 
 // standings share the turns first, so that no number of new accounts and addresses

@@ -23,7 +23,7 @@ func newBench(size int) *bench {
 		if strings.HasPrefix(o.Account, "big") {
 			return Weights{Account: 4}
 		}
-		return Weights{1, 1}
+		return Weights{Source: 1, Account: 1}
 	})}
 }
 
@@ -78,6 +78,20 @@ func TestOwnersThatPassGetMostTurns(t *testing.T) {
 		b.join(name, 1, 1000)
 	}
 	wantShares(t, b.take(370), map[string]int{"good": 320, "new": 40, "bad": 10})
+}
+
+func TestNewcomersGetMoreTurnsWhileTheyPass(t *testing.T) {
+	b := newBench(1e4)
+	b.record.Note(owner("x/big"), true)
+	b.join("x/big", 1, 5000)
+	for _, c := range []struct{ passOf10, turns int }{{7, 96}, {2, 16}, {0, 4}} {
+		for i := range 10 * newcomers {
+			b.record.Note(Owner{Account: fmt.Sprint(c, i)}, i%10 < c.passOf10)
+		}
+		b.join("y/new", 1, 1000)
+		b.take(40)
+		wantShares(t, b.take(5*(32+c.turns)), map[string]int{"big": 5 * 32, "new": 5 * c.turns})
+	}
 }
 
 func TestStandingWithNoSocketsGetsOnlyItsShare(t *testing.T) {

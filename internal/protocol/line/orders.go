@@ -6,12 +6,15 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
+// Patience, in line, and a challenge's own time are as long as Caddy waits.
+const Patience = 200 * time.Second
+
 // Orders is a front door's line, as its ACME server uses it. An order stands in it once,
 // before its first challenge. It is safe for concurrent use, and no method blocks.
 type Orders interface {
 	// Join takes a place for an order with names to check, whose hosts are visited
 	// unless the challenge is by DNS. turn is called at most once: with true when a quorum
-	// has room for them, or with false if a full line drops the place. It is called on
+	// has room for them or the order is overdue, or with false if a full line drops the place. It is called on
 	// another goroutine with no lock held, and must not block. leave gives the place up,
 	// and reports whether that was in time to stop the call.
 	Join(o Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool)

@@ -2,6 +2,7 @@ package line
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 )
 
@@ -22,6 +23,8 @@ const (
 	excuses = 3
 	// A source fails once so many requests in a row have.
 	sourceFailures = 12
+	// newcomers is about how many of the last show how the next will fare.
+	newcomers = 512
 )
 
 // A Record remembers how owners fared, by this operator's own checks, which no liar
@@ -30,16 +33,23 @@ const (
 type Record struct {
 	seed                    maphash.Seed
 	passed, failed, sources table
+	// promise is the part of the last newcomers that passed.
+	promise float64
 }
 
 // NewRecord returns a record with room for about so many accounts that pass, at four bytes each.
 func NewRecord(accounts int) *Record {
-	return &Record{maphash.MakeSeed(), make(table, accounts/4), make(table, accounts/32), make(table, accounts/128)}
+	return &Record{maphash.MakeSeed(), make(table, accounts/4), make(table, accounts/32), make(table, accounts/128), 0}
 }
 
 // Note takes the result of a request or an order. Source is empty if it is not known.
 func (r *Record) Note(o Owner, passed bool) {
 	account, source := maphash.String(r.seed, o.Account), maphash.String(r.seed, o.Source)
+	if r.ofAccount(o.Account) == Unknown {
+		if r.promise -= r.promise / newcomers; passed {
+			r.promise += 1.0 / newcomers
+		}
+	}
 	if passed {
 		r.passed.set(account, excuses)
 		r.failed.set(account, 0)
@@ -51,6 +61,13 @@ func (r *Record) Note(o Owner, passed bool) {
 	if o.Source != "" {
 		r.sources.set(source, min(r.sources.get(source)+1, sourceFailures))
 	}
+}
+
+// trust returns the weight of the unknown, all together. It follows their odds of passing: a flood of junk
+// gets few turns, and a crowd of real owners is not kept behind a few providers that have passed.
+func (r *Record) trust() float64 {
+	passed := standings[Passed].weight
+	return math.Round(min(max(2*passed*r.promise/(1-r.promise), standings[Unknown].weight), 3*passed))
 }
 
 // Standing puts an account's own record first, since others may share its address.

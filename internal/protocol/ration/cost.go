@@ -82,6 +82,8 @@ type Claim struct {
 	Known bool
 	// Decided marks the first copy of a part of the operators' decision, which the door never refuses.
 	Decided bool
+	// Owed marks the rest of the cost of an order that the door has taken. Its payer's next orders wait for that.
+	Owed bool
 }
 
 // ClaimOf returns what a request claims, short of who pays.
