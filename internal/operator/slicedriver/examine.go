@@ -48,7 +48,7 @@ func (with Tools) examine(t *slicer.Examine) error {
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
 			stamp, held := with.held(it.ID, parcel.Batch)
-			if held != it.Held && !it.IsOrder() {
+			if held != it.Held && !it.IsOrder() && it.CountsIn(t.Policy, parcel.Batch) {
 				// Operators can differ on whether a request with no receipt was held. Each judges it as it knows it.
 				it.Stamp, it.Held = stamp, held
 			}

@@ -86,7 +86,10 @@ func TestARequestSentInThePauseDoesNotWaitForItsHolders(t *testing.T) {
 		}
 		// Each stops saying yes when it would call the request rejected, or expired.
 		for _, want := range [][2]bool{{true, true}, {true, true}, {false, true}, {false, false}} {
-			for _, door := range []*operator{holder, other} {
+			for _, door := range []*operator{other, holder} {
+				if door == holder {
+					want[1] = want[0] // No slice would take what it packs too late.
+				}
 				if got := [2]bool{holder.endorses(door, h), other.endorses(door, h)}; got != want {
 					t.Errorf("in batch %d, the holder and the other answer door %d with %v", w.open(), door.number, got)
 				}

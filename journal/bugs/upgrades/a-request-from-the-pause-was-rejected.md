@@ -16,3 +16,5 @@ called the request rejected or expired. A door asks the others about a held requ
 | Pack as held only after the lifetime | Holders must still take an ordinary item, so it needs this rule too |
 
 **Tests.** `TestARequestSentInThePauseDoesNotWaitForItsHolders`, `TestAHeldRequestThatIsSentAgainIsAskedAbout`.
+
+**A first try was wrong.** It also said yes to a liar's item whose own stamp no slice could take. The simulator's second reading of the rules found that within 24 seeds.
