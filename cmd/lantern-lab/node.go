@@ -26,7 +26,7 @@ func newNodeCommand() *cobra.Command {
 		Short: "Play one machine's part of a scenario that is spread over several",
 		Long: `Run this on every machine, with the same arguments but for --here. Each plays the
 parts for which the lists name it, and makes the scenario's events happen to its
-own operators. The [network] table is ignored: between machines, distance is real.
+own operators. The [network] table is ignored, unless you give --distance.
 
 If --sites is the same list as --operators, each operator finds every site on its
 own machine, as each worker does on its own, and no validation crosses the network.
@@ -51,6 +51,7 @@ The keys follow from the scenario's seed, so use a private network.`,
 	flags.IntVar(&machines.Process, processFlag, 0, "which of those this is")
 	cobra.CheckErr(flags.MarkHidden(processFlag))
 	flags.StringVar(&machines.Guests, "guests", "", "the `host`, of those of --load, on which real clients order names under guest.test")
+	flags.BoolVar(&machines.Distance, "distance", false, "add the delays and losses of the [network] table to the links between operators")
 	flags.IntVar(&machines.Port, "port", 9000, fmt.Sprintf("the first of the %d ports that are used", rig.PortsUsed))
 	flags.Int64Var(&start, "start", 0, "when the first batch opens, in Unix `seconds`; leave time for all to start")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the policy, configurations and logs")

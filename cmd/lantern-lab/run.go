@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,12 +23,14 @@ type variation struct {
 	scale   float64
 	changes []string
 	workers int
+	length  time.Duration
 }
 
 func (v *variation) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Uint64Var(&v.seed, "seed", 0, "draw other sites and keys, from seed `N` (default: the scenario's)")
 	flags.Float64Var(&v.scale, "scale", 1, "multiply the load, its bursts and floods, and the hosts' limits by this `factor`")
+	flags.DurationVar(&v.length, "length", 0, "send for only this `long` around the close, at the same rate, with shorter faults")
 	flags.IntVar(&v.workers, "workers", 0, "give each operator `N` workers (default: as the scenario says)")
 	flags.StringArrayVar(&v.changes, "set", nil, "change the scenario by a `line` of TOML, such as consortium.cores=2")
 }
@@ -43,6 +46,11 @@ func (v *variation) read(cmd *cobra.Command, path string) (*scenario.Scenario, e
 	}
 	if cmd.Flags().Changed("seed") {
 		s.Seed = v.seed
+	}
+	if cmd.Flags().Changed("length") {
+		if err := s.Shorten(v.length); err != nil {
+			return nil, err
+		}
 	}
 	return s, s.Scale(v.scale)
 }
@@ -62,6 +70,7 @@ func (f *runFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
 	flags.IntVar(&f.recordEvery, "record-every", 1, "record one site in `N`")
+	flags.StringVar(&f.Profiles, "profiles", "", "write profiles of this machine's operators, workers and lab to this `directory`, at a quarter of the load and at three")
 	flags.BoolVar(&f.allowSlow, "allow-slow", false, "report the bounds on rate and latency, and do not fail by them")
 	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
 	flags.StringVar(&f.Unbound.Config, "unbound", "", "give each operator a real unbound with this configuration `file`; needs port 53")

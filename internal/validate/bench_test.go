@@ -86,7 +86,7 @@ func cpuTime() time.Duration {
 // BenchmarkScenario offers one operator a scenario's requests at its average rate,
 // until every good one has passed. Run it with, say, -benchtime 280000x -cpu 8.
 func BenchmarkScenario(b *testing.B) {
-	for _, name := range []string{"clean-http", "mass-reissue"} {
+	for _, name := range []string{"clean-http", "hard-day-native"} {
 		b.Run(name, func(b *testing.B) {
 			pop := populate(name, time.Now().Add(-time.Hour))
 			gap := pop.Policy().Period / time.Duration(pop.Count(0))

@@ -69,6 +69,8 @@ type Manner struct {
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
+	// HeldBack, if it is set, is told of each 429 and 503.
+	HeldBack func(status int)
 }
 
 type mannerKey struct{}
@@ -126,6 +128,9 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 		return nil, err
 	}
 
+	if manner.HeldBack != nil && (resp.Status == http.StatusTooManyRequests || resp.Status == http.StatusServiceUnavailable) {
+		manner.HeldBack(resp.Status)
+	}
 	var problem *Problem
 	if resp.Status >= http.StatusBadRequest {
 		problem = &Problem{Status: resp.Status, RetryAfter: resp.RetryAfter()}

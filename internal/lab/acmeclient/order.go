@@ -3,9 +3,6 @@ package acmeclient
 import (
 	"context"
 	"crypto"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -145,12 +142,6 @@ func (a *Account) awaitAuthorization(ctx context.Context, url string) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// CSR returns the payload of a finalize request.
-func CSR(key crypto.Signer, names ...string) (map[string]string, error) {
-	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: names}, key)
-	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(der)}, err
 }
 
 // Finalize asks for the order's certificate with the given key.

@@ -3,9 +3,14 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"io/fs"
 	"net"
 	"net/http"
+	"os"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,10 +26,31 @@ type account struct {
 	Faults []Fault       `json:"faults"`
 }
 
-func (c *Cluster) account(n *Node) account {
+// account measures the disk only if it is the last that will be asked for.
+func (c *Cluster) account(n *Node, last bool) account {
 	// A fault of no operator goes into the account of each, and is merged again.
 	faults := slices.DeleteFunc(c.Faults(), func(f Fault) bool { return f.Operator != 0 && (f.Operator != n.Number || f.Worker != n.Worker) })
-	return account{Since: c.founded.UnixNano(), Usage: n.Usage(), Faults: faults}
+	a := account{Since: c.founded.UnixNano(), Usage: n.Usage(), Faults: faults}
+	if last && n.Worker == 0 {
+		a.Usage.Disk = measureStores(n.Data)
+	}
+	return a
+}
+
+// measureStores returns the bytes in each of the first two levels of a data directory's folders.
+func measureStores(data string) map[string]int64 {
+	stores := make(map[string]int64)
+	_ = fs.WalkDir(os.DirFS(data), ".", func(name string, entry fs.DirEntry, _ error) error { // Files come and go meanwhile.
+		if entry == nil || entry.IsDir() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			folders := strings.Split(path.Dir(name), "/")
+			stores[path.Join(folders[:min(len(folders), 2)]...)] += info.Size()
+		}
+		return nil
+	})
+	return stores
 }
 
 func (c *Cluster) accountable() []*Node { return slices.Concat(c.Operators, c.Workers) }
@@ -44,7 +70,9 @@ func (c *Cluster) serveAccount(n *Node) error {
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c.account(n)) })
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+		writeJSON(w, c.account(n, r.FormValue("last") == "true"))
+	})
 	c.serveCredentials(mux, n)
 	c.serve(ln, mux)
 	return nil
@@ -68,8 +96,8 @@ func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
 	var mu sync.Mutex
 	nodes := c.accountable()
 	accounts := make([][]account, len(nodes)) // the last from each of a node's supervisors
-	refresh := func(i int, n *Node) error {
-		a, err := c.fetchAccount(n)
+	refresh := func(i int, n *Node, last bool) error {
+		a, err := c.fetchAccount(n, last)
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil {
@@ -80,23 +108,23 @@ func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
 	for i, n := range nodes {
 		c.background.Go(func() {
 			for !n.local && pace.For(c.alive, time.Second) {
-				_ = refresh(i, n) // A machine may be down.
+				_ = refresh(i, n, false) // A machine may be down.
 			}
 		})
 	}
 	return func() (map[int]process.Usage, []Fault) {
-		_ = atOnce(nodes, refresh) // Likewise.
+		_ = atOnce(nodes, func(i int, n *Node) error { return refresh(i, n, true) }) // Likewise.
 		mu.Lock()
 		defer mu.Unlock()
 		return addUp(nodes, accounts)
 	}
 }
 
-func (c *Cluster) fetchAccount(n *Node) (a account, err error) {
+func (c *Cluster) fetchAccount(n *Node, last bool) (a account, err error) {
 	if n.local {
-		return c.account(n), nil
+		return c.account(n, last), nil
 	}
-	err = GetJSON(c.alive, n.at.account.url(), &a)
+	err = GetJSON(c.alive, n.at.account.url()+"/?last="+strconv.FormatBool(last), &a)
 	return a, err
 }
 

@@ -61,6 +61,9 @@ type Options struct {
 	// Without any, all clients are one source, which has no limit.
 	Proxies []netip.Prefix
 
+	// Providers are the thumbprints of the ACME accounts that have an override.
+	Providers []string
+
 	Unbound    Unbound // if it has a Config
 	Validation func(operator int) validate.Config
 	// WorkerValidation, if it is set, is Validation for a worker on the given host.

@@ -10,8 +10,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 )
+
+// providersHour is the names that a provider may order in an hour.
+const providersHour = 10_000_000
 
 // install gives each operator on this machine its key file, its configuration
 // and, unless it has one from an earlier run, its data directory.
@@ -65,10 +69,13 @@ func (c *Cluster) configure(n *Node) error {
 	if len(c.options.Proxies) > 0 {
 		cfg.Listen.TrustedProxies, cfg.Intake.PerSource = c.options.Proxies, 0
 	}
-	// A scenario's hour is over in minutes, and its providers have no overrides.
 	const unlimited = 1 << 30
-	limits := &cfg.ACME.Limits
-	limits.Account, limits.Domain, limits.Source, limits.NewAccounts = unlimited, unlimited, unlimited, unlimited
+	if limits := &cfg.ACME.Limits; !c.options.Consortium.RateLimits { // Most scenarios' hour is over in minutes.
+		limits.Account, limits.Domain, limits.Source, limits.NewAccounts = unlimited, unlimited, unlimited, unlimited
+	}
+	for _, account := range c.options.Providers {
+		cfg.ACME.Overrides = append(cfg.ACME.Overrides, acme.Override{Account: account, PerHour: providersHour})
+	}
 	if c.options.Configure != nil {
 		c.options.Configure(n.Number, cfg)
 	}

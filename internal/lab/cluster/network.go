@@ -29,7 +29,7 @@ func (w *network) relayed() bool { return w.relays != nil }
 func (c *Cluster) newNetwork() *network {
 	o := c.options
 	w := new(network)
-	if o.Placement == nil { // Between machines, distance is real.
+	if o.Placement == nil || o.Placement.Distance {
 		w.table = o.Network
 	}
 	if !o.Hooks && w.table.Perfect() && !slices.ContainsFunc(o.Events, needsRelays) {

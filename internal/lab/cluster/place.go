@@ -18,6 +18,8 @@ type Placement struct {
 	// from Port+10N, mirror N those from Port+1000+10N, and the workers
 	// theirs in order from Port+300.
 	Port int
+	// Distance applies the scenario's network, for machines that are close together.
+	Distance bool
 
 	// Here is the host that this process runs on, as the lists spell it.
 	Here string

@@ -86,6 +86,7 @@ type Load struct {
 	FalseReasons Violation `json:"false_reasons,omitzero"`
 	// Setbacks has an example of each cause of Losses.
 	Setbacks map[string]string `json:"setbacks,omitempty"`
+	Flow
 }
 
 // A Mean adds up counts.
@@ -177,6 +178,7 @@ func (l *Load) merge(other Load) {
 	for cause, count := range other.Losses {
 		l.NoteLoss(cause, count, other.Setbacks[cause])
 	}
+	l.Flow.merge(other.Flow)
 	l.OnTime += other.OnTime
 	l.Spare += other.Spare
 	l.Moved += other.Moved

@@ -95,6 +95,7 @@ type Report struct {
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Revoked                 []Revoked            `json:"revoked,omitempty"`
 	Log
+	FlowReport
 
 	failed int // good requests that were not issued
 }
@@ -106,8 +107,9 @@ type Operator struct {
 	PeakRSSMiB  float64 `json:"peak_rss_mib"`
 	ResolverCPU float64 `json:"resolver_cpu_s,omitempty"`
 	// WorkerCPU is that of all its workers, and WorkerPeakRSSMiB that of the largest.
-	WorkerCPU        float64 `json:"worker_cpu_s,omitempty"`
-	WorkerPeakRSSMiB float64 `json:"worker_peak_rss_mib,omitempty"`
+	WorkerCPU        float64          `json:"worker_cpu_s,omitempty"`
+	WorkerPeakRSSMiB float64          `json:"worker_peak_rss_mib,omitempty"`
+	Disk             map[string]int64 `json:"disk_bytes,omitempty"` // by store, at the end
 }
 
 // NewReport judges a run, given all its findings, each operator's usage, and
@@ -125,6 +127,7 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	r := &Report{Version: Version, Scenario: s.Name, Seed: s.Seed, Revoked: f.Revoked}
 	r.countRequests(s, f.Load)
 	r.countUsage(usage)
+	r.measureFlow(s, &f.Load.Flow)
 	if f.Log == nil {
 		violations.Addf(IncompleteTrial, "there are no findings from an observer")
 	} else {
@@ -181,7 +184,7 @@ func (r *Report) countUsage(usage map[int]process.Usage) {
 	busiest, resolver := 0.0, 0.0
 	for _, number := range slices.Sorted(maps.Keys(usage)) {
 		u := usage[number]
-		o := Operator{number, seconds(u.CPU), mebibytes(u.PeakRSS), seconds(u.ResolverCPU), seconds(u.WorkerCPU), mebibytes(u.WorkerPeakRSS)}
+		o := Operator{number, seconds(u.CPU), mebibytes(u.PeakRSS), seconds(u.ResolverCPU), seconds(u.WorkerCPU), mebibytes(u.WorkerPeakRSS), u.Disk}
 		r.Operators, resolver = append(r.Operators, o), max(resolver, o.ResolverCPU)
 		busiest, r.OperatorPeakRSSMiB = max(busiest, o.CPU+o.WorkerCPU), max(r.OperatorPeakRSSMiB, o.PeakRSSMiB)
 	}

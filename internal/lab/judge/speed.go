@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
@@ -26,9 +27,14 @@ func (s Speed) String() string {
 
 // checkSpeed also fails a run that stood still, which is not a matter of speed.
 func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
-	b := s.Bounds
+	b, inOutage := s.Bounds, 0.0
+	if from, to := s.Outage(); to-from >= time.Second {
+		inOutage = b.Rate
+	}
 	for _, rate := range []Speed{
 		{Key: "issued", Got: float64(r.Good - r.failed), Bound: float64(b.Issued)},
+		{Key: "rate", Got: r.Rate, Bound: b.Rate},
+		{Key: "rate in the outage", Got: r.OutageRate, Bound: inOutage},
 		{Key: "goodput", Got: r.Goodput, Bound: b.Goodput},
 		{Key: "batch_entries", Got: float64(r.fewestEntries(s.Load.Batches)), Bound: float64(b.BatchEntries)},
 	} {
@@ -41,6 +47,9 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 	for _, t := range []timing{
 		{"wait_p50", b.WaitP50, r.SoundWait.Count, r.SoundWait.P50},
 		{"wait_p99", b.WaitP99, r.SoundWait.Count, r.SoundWait.P99},
+		{"small_wait_p99", b.SmallWaitP99, r.Small.Wait.Count, r.Small.Wait.P99},
+		{"catch_up", b.CatchUp, len(r.CatchUp), r.slowestCatchUp()},
+		{"held_up", b.HeldUp, r.Offered, max(r.HeldUp.Max, r.SitesHeldUp)},
 		{"finalize_p50", b.FinalizeP50, r.Finalize.Count, r.Finalize.P50},
 		{"finalize_p99", b.FinalizeP99, r.Finalize.Count, r.Finalize.P99},
 		{"ack_p99", b.AckP99, r.Ack.Count, r.Ack.P99},
@@ -52,6 +61,9 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 		if t.measured(v) {
 			r.Speed = append(r.Speed, Speed{t.key, t.got, t.bound.Seconds(), t.got <= t.bound.Seconds()})
 		}
+	}
+	if b.OnlyProvidersWait {
+		r.Speed = append(r.Speed, Speed{"only_providers_wait", float64(r.WronglyHeldBack), 0, r.WronglyHeldBack == 0})
 	}
 	for _, speed := range r.Speed {
 		if !speed.Met {

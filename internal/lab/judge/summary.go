@@ -48,6 +48,7 @@ func (r *Report) Summary(w io.Writer) {
 	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-s; peak %.0f MiB; CPU-s of each: %v", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB, cores)
 	line(workerMiB > 0, " workers: peak %.0f MiB; CPU-s for each operator: %v", workerMiB, workers)
 	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-s", r.IssuedPerResolverSecond)
+	r.summarize(line)
 	line(r.HeldUp.Count > 0, "the load itself held owners up %d times, for up to %.1f s; %d never sent", r.HeldUp.Count, r.HeldUp.Max, r.Unsent)
 	for _, list := range r.Revoked {
 		line(true, "%v", list)

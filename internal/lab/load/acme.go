@@ -35,14 +35,17 @@ type orderer struct {
 	moved        bool   // from a door that was out
 	unanswered   error  // of its last call that had no answer
 	step         string // that it has got to
+	stepBegan    time.Time
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, &l.Scenario.Consortium), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
-	o.Calls = &e.calls
+	o.Calls, o.HeldBack = &e.calls, o.heldBack
+	defer o.enter("")
+	defer o.awaitTurn()()
 	ctx = acmeclient.With(ctx, o.Manner)
-	if l.Scenario.Consortium.TLS {
+	if l.Scenario.Consortium.TLS && !o.obedient {
 		var hangUp func()
 		ctx, hangUp = apart(ctx, e.Client != scenario.Dehydrated) // which runs curl for each call
 		defer hangUp()
@@ -124,6 +127,7 @@ func (o *orderer) unplaced(ctx context.Context, err error) {
 
 // The steps of an order.
 const (
+	stepTurn      = "own limit" // of a provider that has all its orders open
 	stepAccount   = "newAccount"
 	stepOrder     = "newOrder"
 	stepChallenge = "challenge"
@@ -170,7 +174,8 @@ func (o *orderer) place(ctx context.Context) error {
 		if err := o.validate(ctx, door); err != nil {
 			return err
 		}
-		o.finalized, o.step = time.Now(), stepFinalize
+		o.enter(stepFinalize)
+		o.finalized = time.Now()
 		if err := o.finalize(ctx); err != nil || o.placed.order.Status != "invalid" {
 			return err
 		}
@@ -216,15 +221,17 @@ func (o *orderer) race(ctx context.Context) bool {
 // validate makes an order and has its challenges tried.
 func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	key := o.Population.Account(&o.Site).Key
-	o.door, o.step = door, stepAccount
+	o.enter(stepAccount)
+	o.door = door
 	if o.account, err = o.stock.account(ctx, door, key); err != nil {
 		return err
 	}
-	o.began, o.step = time.Now(), stepOrder
+	o.enter(stepOrder)
+	o.began = time.Now()
 	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
 		o.recordOrder(&o.Site)
 		o.countGood(func() { o.counts.Orders++ })
-		o.step = stepChallenge
+		o.enter(stepChallenge)
 		err = o.solve(ctx)
 	}
 	if errors.Is(err, acmeclient.ErrInvalid) {
@@ -275,7 +282,7 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 	defer cancel()
 	o.again = nil // A client that begins again has lost this order.
 	err = o.persist(ctx, from, overdue.Add(o.policy.Period), func(door int) error {
-		o.step = stepPoll
+		o.enter(stepPoll)
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
 		}
@@ -283,7 +290,7 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 			return err
 		}
 		if o.placed.order.Status == "valid" {
-			o.step = stepDownload
+			o.enter(stepDownload)
 		}
 		chain, err := o.account.Collect(ctx, o.placed.order)
 		if err == nil {

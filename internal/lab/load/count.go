@@ -174,9 +174,9 @@ func (l *Load) waits(site *population.Site) []*judge.Waits {
 	case !good(site) || site.Names > maxTimedNames:
 		return nil
 	case l.sound(site.Door):
-		return []*judge.Waits{&l.counts.Wait, &l.counts.SoundWait}
+		return []*judge.Waits{&l.counts.Wait, &l.group(site).Wait, &l.counts.SoundWait}
 	}
-	return []*judge.Waits{&l.counts.Wait}
+	return []*judge.Waits{&l.counts.Wait, &l.group(site).Wait}
 }
 
 // sound reports whether a front door is honest, and is named by no event.
@@ -207,6 +207,7 @@ func (l *Load) issued(door int, site *population.Site, t *ticket, c certificate)
 
 func (l *Load) countIssued(c *judge.Outcomes, site *population.Site, t *ticket, batch uint64) {
 	c.Issued++
+	*l.counts.EachSecond.At(max(int(time.Since(l.Population.Start()).Seconds()), 0))++
 	l.passed[site.Owner] = true
 	for _, waits := range l.waits(site) {
 		waits.Ended.Add(time.Since(t.started))

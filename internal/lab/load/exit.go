@@ -38,8 +38,10 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 				away = make(map[int]time.Time)
 			}
 			away[failed] = back
-			door = o.stock.soonest(failed, away)
+			door = o.stock.soonest(failed, away, o.Scenario.Load.Scatter)
 			wait = max(stockBackoff, time.Until(away[door])) + rand.N(stockBackoff)
+		case o.obedient && back.After(time.Now()):
+			wait = time.Until(back) + rand.N(stockBackoff)
 		case len(o.again) > 0:
 			wait, o.again = o.again[0], o.again[1:]
 		default:
@@ -59,16 +61,20 @@ func (o *orderer) changesDoor(door int, err error) bool {
 		return true
 	}
 	o.noteFailure(err)
-	out := !o.roster.has(door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
-		since := time.Since(e.Due(o.policy, o.Scenario.Load.First))
-		return explains(e, err, o.unanswered) && (e.Leader || slices.Contains(e.Operators, door)) &&
-			since > -beforeFault && (e.ForGood() || since < e.For.Duration+callTimeout)
-	})
+	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, err, o.unanswered) })
 	if out && !o.moved {
 		o.moved = true
 		o.countGood(func() { o.counts.Moved++ })
 	}
 	return out
+}
+
+// isOut reports whether a door lies, or one of the events that count has it out just now.
+func (l *Load) isOut(door int, counts func(scenario.Event) bool) bool {
+	return !l.roster.has(door) || slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool {
+		since := time.Since(e.Due(l.policy, l.Scenario.Load.First))
+		return counts(e) && (e.Leader || slices.Contains(e.Operators, door)) && since > -beforeFault && (e.ForGood() || since < e.For.Duration+callTimeout)
+	})
 }
 
 // longestHold is how long a front door keeps a call that it cannot serve yet.

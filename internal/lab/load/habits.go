@@ -41,6 +41,8 @@ type habits struct {
 	again []time.Duration
 	// patient is the lab's own client, which goes from door to door and heeds Retry-After.
 	patient bool
+	// obedient is a provider's, which stays at its door and comes back when Retry-After says.
+	obedient bool
 }
 
 // habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/owners/acme.md says.
@@ -75,6 +77,8 @@ func defaultHabits(c scenario.Client) habits {
 			deaf: true, pollsChallenge: true,
 			Manner: acmeclient.Manner{Agent: "dehydrated/0.7.0", Timeout: certbotsRead, FreshNonces: true}, // It has no limit at all.
 		}
+	case scenario.Provider:
+		return habits{tidy: true, firstPoll: time.Second, poll: time.Second, obedient: true}
 	case scenario.Caddy:
 		return habits{
 			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute, maxProcessing: 5 * time.Minute,

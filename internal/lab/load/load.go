@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/balance"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
@@ -50,6 +51,7 @@ type Load struct {
 	flooding   *http.Client
 	stock      *stock
 	waiting    chan struct{} // a slot for each owner
+	open       sync.Map      // by ACME provider: chan struct{}, with a slot for each order
 	presenter  presenter
 	reasons    reasonCheck
 	submitting sync.Map // by request.ID: *errand
@@ -106,6 +108,8 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	for _, m := range l.roster {
 		background.Go(func() { m.watch(alive) })
 	}
+	background.Go(func() { l.timeCatchUps(alive) })
+	background.Go(func() { process.WatchLag(alive, l.heldUp) })
 	background.Go(func() { l.workers.Watch(alive) })
 	background.Go(func() { l.presenter.run(alive, l.Sites) })
 	background.Go(func() {
@@ -134,6 +138,8 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 		l.violations.Addf(judge.IncompleteTrial, "some reasons were not compared with the sites' log: %v", err)
 	}
 	l.abandon(l.queue.drain())
+	lag, _ := l.Sites.Lag(ctx) // A machine that is down has held nobody up.
+	l.counts.SitesHeldUp, l.counts.LabCPU = lag, process.Self().CPU
 	return judge.Findings{Version: judge.Version, Violations: l.violations.List(), Load: l.counts}, nil
 }
 

@@ -31,6 +31,7 @@ type member struct {
 	log    *logclient.Client
 	// published is its last count of windows, or 0 while it is down or recovering.
 	published atomic.Uint64
+	position  atomic.Uint64 // likewise, one more than its newest slice
 }
 
 func newRoster(p *policy.Policy, liars []int, hc *http.Client) (r roster, err error) {
@@ -57,8 +58,10 @@ func (m *member) watch(ctx context.Context) {
 		cancel()
 		if err != nil || health.Recovering {
 			m.published.Store(0)
+			m.position.Store(0)
 		} else {
 			m.published.Store(health.Published)
+			m.position.Store(health.Slice + 1)
 		}
 	}
 }

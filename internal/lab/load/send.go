@@ -35,7 +35,7 @@ func (l *Load) sendWave(ctx context.Context, sending *sync.WaitGroup, batch int,
 		calls := [][]population.Site{nil, nil} // the provider's are due first
 		for index := first; index < min((first/bulk+1)*bulk, end); index++ {
 			switch site := l.Population.Site(population.NewSerial(batch, index)); {
-			case !l.Shard.Has(site.Owner):
+			case !l.Shard.Has(&site):
 			case !site.Provider:
 				calls = append(calls, []population.Site{site})
 			case len(calls[0]) == 0 || calls[0][0].Owner == site.Owner:

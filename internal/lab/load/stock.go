@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"crypto"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -37,10 +38,14 @@ type stockAccount struct {
 func (s *stock) next(door int) int { return door%len(s.policy.Operators) + 1 }
 
 // soonest returns the door that may be asked first, given until when each is to be left alone.
-func (s *stock) soonest(failed int, away map[int]time.Time) int {
-	door := failed
-	for other := s.next(failed); other != failed; other = s.next(other) {
-		if away[other].Before(away[door]) {
+// Of several it takes the next after the one that failed, or else any.
+func (s *stock) soonest(failed int, away map[int]time.Time, scatter bool) int {
+	door, other := failed, failed
+	if scatter {
+		other = rand.IntN(len(s.policy.Operators))
+	}
+	for range s.policy.Operators {
+		if other = s.next(other); away[other].Before(away[door]) {
 			door = other
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
-	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
@@ -40,7 +42,7 @@ func (k *SubjectKeys) dice(s *Site) dice {
 	return k.population.dice(keyStream, uint64(s.Attempt)<<56|uint64(s.Serial))
 }
 
-// Signer returns the site's subject key, or a P-256 key in place of ML-DSA.
+// Signer returns the site's subject key.
 func (k *SubjectKeys) Signer(s *Site) crypto.Signer {
 	d := k.dice(s)
 	switch k.types[s.keyType] {
@@ -50,9 +52,22 @@ func (k *SubjectKeys) Signer(s *Site) crypto.Signer {
 		return d.ed25519Key()
 	case "rsa2048":
 		return k.rsaKey(s)
+	case "ml-dsa-44":
+		var seed [mldsa44.SeedSize]byte
+		d.fill(seed[:])
+		public, key := mldsa44.NewKeyFromSeed(&seed)
+		return keyPair{key, public}
 	}
 	return d.ecdsaKey(elliptic.P256())
 }
+
+// A keyPair keeps a public key that its signer would compute each time.
+type keyPair struct {
+	crypto.Signer
+	public crypto.PublicKey
+}
+
+func (k keyPair) Public() crypto.PublicKey { return k.public }
 
 // SPKI returns the site's subject key. That of an ACME site is its Signer's.
 func (k *SubjectKeys) SPKI(s *Site) []byte {
@@ -60,7 +75,7 @@ func (k *SubjectKeys) SPKI(s *Site) []byte {
 		d := k.dice(s)
 		return d.mldsa44SPKI()
 	}
-	return must(x509.MarshalPKIXPublicKey(k.Signer(s).Public()))
+	return must(acmeclient.SPKI(k.Signer(s)))
 }
 
 // rsaKey repeats a modulus only among sites that are a million apart.

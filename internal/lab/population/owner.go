@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net/netip"
 
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -24,6 +25,8 @@ const (
 	junkOwner               // has only failing sites
 	impostor
 	floodOwner // plus the number of the flood
+
+	providerOwner ownerKind = 1 << 20
 )
 
 type accountKey int
@@ -59,6 +62,20 @@ func (p *Population) Account(s *Site) *Account { return p.account(s.Owner) }
 
 // OtherAccount returns an account that is not the site's.
 func (p *Population) OtherAccount() *Account { return p.account(Owner{kind: impostor}) }
+
+// Provider returns which of the scenario's ACME providers the owner is, if it is one.
+func (o Owner) Provider() (number int, ok bool) { return o.number, o.kind == providerOwner }
+
+// Providers returns the thumbprints of the accounts of a scenario's ACME providers.
+func Providers(s *scenario.Scenario) (thumbprints []string) {
+	p := Population{seed: s.Seed}
+	for number := range s.Load.ACMEProviders.Count {
+		thumbprints = append(thumbprints, p.account(provider(number)).Thumbprint)
+	}
+	return thumbprints
+}
+
+func provider(number int) Owner { return Owner{kind: providerOwner, key: p256Account, number: number} }
 
 // account derives an account on first use.
 func (p *Population) account(o Owner) *Account {

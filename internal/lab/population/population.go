@@ -163,6 +163,12 @@ func (p *Population) plan(batch int, failingShare float64) []Wave {
 // Scenario returns the scenario that the population is of.
 func (p *Population) Scenario() *scenario.Scenario { return p.scenario }
 
+// Start returns when the load begins.
+func (p *Population) Start() time.Time {
+	skipped, _ := p.load.Span(0, p.policy.Period)
+	return p.policy.Opening(p.load.First).Add(skipped)
+}
+
 // Flooded reports whether a batch has a flood.
 func (p *Population) Flooded(batch int) bool {
 	return slices.ContainsFunc(p.batches[batch], Wave.Flood)
@@ -238,10 +244,13 @@ func (s *Shard) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Has reports whether the shard plays an owner. Each owner is in one process,
-// which so knows how its earlier requests ended.
-func (s Shard) Has(o Owner) bool {
-	d := dice(o.id())
+// Has reports whether the shard plays a site's owner. Each owner is in one process, which so
+// knows how its earlier requests ended. Only an ACME provider, which is too large, is in all.
+func (s Shard) Has(site *Site) bool {
+	d := dice(site.Owner.id())
+	if site.Client == scenario.Provider {
+		d = dice(site.Serial)
+	}
 	return s.Count == 0 || d.below(s.Count) == s.Index
 }
 

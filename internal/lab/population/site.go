@@ -109,6 +109,11 @@ func (p *Population) drawOwner(s *Site, d *dice, wave Wave) {
 		}
 		return
 	}
+	if large := p.load.ACMEProviders; s.ACME && large.Share > 0 && d.chance(large.Share) {
+		s.Owner, s.Client = provider(d.below(large.Count)), scenario.Provider
+		s.Door = p.members[s.Owner.number%len(p.members)]
+		return
+	}
 	junk := s.Class.Expect != scenario.Issued && d.chance(p.load.JunkAccounts)
 	if s.Provider = !s.ACME && block.chance(p.load.Providers); s.Provider {
 		d, s.Due = &block, wave.Time(first)

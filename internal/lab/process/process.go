@@ -24,12 +24,17 @@ type Usage struct {
 	// WorkerCPU is that of all its workers, and WorkerPeakRSS that of the largest.
 	WorkerCPU     time.Duration `json:"worker_cpu_ns,omitempty"`
 	WorkerPeakRSS int64         `json:"worker_peak_rss_bytes,omitempty"`
+	// Disk is the bytes in each of an operator's stores.
+	Disk map[string]int64 `json:"disk_bytes,omitempty"`
 }
 
 // Then returns the usage of two processes that ran one after the other.
 func (u Usage) Then(next Usage) Usage {
+	if next.Disk != nil {
+		u.Disk = next.Disk
+	}
 	return Usage{
-		CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS), ResolverCPU: u.ResolverCPU + next.ResolverCPU,
+		Disk: u.Disk, CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS), ResolverCPU: u.ResolverCPU + next.ResolverCPU,
 		WorkerCPU: u.WorkerCPU + next.WorkerCPU, WorkerPeakRSS: max(u.WorkerPeakRSS, next.WorkerPeakRSS),
 	}
 }

@@ -76,6 +76,7 @@ func (r *Rig) begin(ctx context.Context, o *trial.Options) (stop func()) {
 	var playing sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	playing.Go(func() { r.Play(ctx) })
+	playing.Go(func() { r.profile(ctx) })
 	return func() {
 		cancel()
 		playing.Wait()

@@ -25,6 +25,7 @@ type Options struct {
 	cluster.Options
 	Record   *record.Writer // may be nil
 	Progress io.Writer      // may be nil
+	Profiles string         // the directory for profiles, if any are wanted
 }
 
 // A Rig is a running cluster with its sites.
@@ -75,6 +76,7 @@ func (r *Rig) serveAuthority() error {
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
+	o.Providers = population.Providers(s)
 	if o.Elapsed == 0 {
 		o.Elapsed, _ = s.Load.Span(0, s.Consortium.Period.Duration)
 	}

@@ -62,6 +62,14 @@ type Bounds struct {
 	FaultAckP99  tomlfile.Duration `toml:"fault_ack_p99"` // to a receipt, around each event that disables an operator
 	OrderP99     tomlfile.Duration `toml:"order_p99"`     // from a new ACME order to its acknowledgement
 
+	// Rate is the least number of certificates a second, once the load is under way, and also during its outage.
+	Rate         float64           `toml:"rate"`
+	SmallWaitP99 tomlfile.Duration `toml:"small_wait_p99"` // wait_p99 at every door, for all but ACME providers
+	CatchUp      tomlfile.Duration `toml:"catch_up"`       // from the end of a fault until its operators have the newest slice
+	HeldUp       tomlfile.Duration `toml:"held_up"`        // the longest that the lab itself may keep an owner or a site waiting
+	// OnlyProvidersWait allows a door that is not out to answer 429 or 503 only to ACME providers, before their orders are taken.
+	OnlyProvidersWait bool `toml:"only_providers_wait"`
+
 	// These are for the owners whose front door is honest, and is struck by no event.
 	WaitP50     tomlfile.Duration `toml:"wait_p50"` // from the first byte to a certificate
 	WaitP99     tomlfile.Duration `toml:"wait_p99"`
@@ -78,9 +86,9 @@ func defaultBounds() Bounds {
 
 func (b Bounds) check(batches int) error {
 	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration,
-		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration)
+		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration, b.SmallWaitP99.Duration, b.CatchUp.Duration, b.HeldUp.Duration)
 	switch {
-	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB) < 0:
+	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	case outside(b.Overloaded, batches+1) || b.Goodput > 0 && len(b.Overloaded) == 0:
 		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches)

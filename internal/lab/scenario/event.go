@@ -117,11 +117,15 @@ func (e Event) ForGood() bool {
 // Due returns the time of e, or its earliest if it is triggered, in a run whose
 // first batch has the given number.
 func (e Event) Due(p *policy.Policy, first uint64) time.Time {
-	t := p.Close(first + e.Batch).Add(e.At.Duration)
+	return p.Opening(first).Add(e.after(p.Period))
+}
+
+// after returns how long after the run's first batch opens e is due.
+func (e Event) after(period time.Duration) time.Duration {
 	if e.When == "" {
-		return t.Add(-p.Period)
+		return time.Duration(e.Batch)*period + e.At.Duration
 	}
-	return t
+	return time.Duration(e.Batch+1)*period + e.At.Duration
 }
 
 // Check reports the first mistake in e, for a consortium of the given size.

@@ -52,6 +52,8 @@ type Consortium struct {
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
 	// TLS has operators and workers serve HTTPS, and gives each ACME order connections of its own.
 	TLS bool `toml:"tls"`
+	// RateLimits leaves ACME's hourly limits at their defaults. Without it there are none.
+	RateLimits bool `toml:"rate_limits"`
 }
 
 // IsInstant reports whether the founding policy has relying parties trust slices.

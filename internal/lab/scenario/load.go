@@ -19,6 +19,7 @@ const (
 	MaxNames     = 100
 	MaxBulk      = 1000
 	MaxHosts     = 60_000
+	maxProviders = 1000
 	maxPool      = 10_000_000
 )
 
@@ -57,6 +58,10 @@ type Load struct {
 	Bulk      int     `toml:"bulk"`
 	SignEach  bool    `toml:"sign_each"`
 
+	ACMEProviders ACMEProviders `toml:"acme_providers"`
+	// Scatter has the ACME owners of a door that is out go to any other, and not all to the next.
+	Scatter bool `toml:"scatter"`
+
 	P256Accounts float64 `toml:"p256_accounts"` // the others are Ed25519
 	RSAAccounts  float64 `toml:"rsa_accounts"`  // of ACME owners; the others are P-256
 	// JunkAccounts is the share of failing requests that come from accounts
@@ -77,6 +82,14 @@ type Load struct {
 	// StopAfter, unless it is zero, ends the run that long after its last close at
 	// the latest. Every good request must have its certificate by then.
 	StopAfter tomlfile.Duration `toml:"stop_after"`
+}
+
+// ACMEProviders are a few large accounts that send a share of the ACME orders, each at a door of its
+// own. They obey Retry-After, and every operator has an override for them.
+type ACMEProviders struct {
+	Count int     `toml:"count"`
+	Share float64 `toml:"share"`
+	Open  int     `toml:"open"` // the most orders that each has open at once
 }
 
 // Burst is one [[load.burst]] table: extra good requests in a short time.
@@ -121,6 +134,8 @@ const (
 	Lego       Client = "lego"
 	Dehydrated Client = "dehydrated"
 	Caddy      Client = "caddy"
+	// Provider is the client of ACMEProviders, and of nobody else.
+	Provider Client = "provider"
 )
 
 // Clients returns the choices of Load.Clients.
@@ -159,6 +174,11 @@ func (l *Load) Span(i int, period time.Duration) (from, length time.Duration) {
 		from = period - length
 	}
 	return from, length
+}
+
+// Length returns for how long the load is sent.
+func (l *Load) Length(period time.Duration) time.Duration {
+	return time.Duration(l.Batches) * cmp.Or(l.Around.Duration, period)
 }
 
 // EndsOpen reports whether the run ends before the load's last batch closes.
@@ -208,6 +228,8 @@ func (l *Load) check(c Consortium) error {
 		return errors.New("spread must be two ascending numbers between 0 and 1")
 	case len(l.Operators) != c.Operators || !validWeights(l.Operators):
 		return fmt.Errorf("operators needs %d weights, none negative and not all zero", c.Operators)
+	case l.ACMEProviders.Share > 0 && (l.ACMEProviders.Count < 1 || l.ACMEProviders.Open < 1), l.ACMEProviders.Count < 0, l.ACMEProviders.Count > maxProviders:
+		return fmt.Errorf("acme_providers needs a count between 1 and %d, and a positive open", maxProviders)
 	case l.Bulk < 1 || l.Bulk > MaxBulk:
 		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
 	case slices.ContainsFunc(l.HostLimits, func(h HostLimit) bool { return h.Rate < 1 || h.Host < 0 || h.Host >= l.Hosts.Count }):
@@ -230,7 +252,7 @@ func (l *Load) check(c Consortium) error {
 		l.HostLatency.check("host_latency"),
 		l.NameServerLatency.check("name_server_latency"),
 		checkShares(map[string]float64{
-			"wildcards": l.Wildcards, "acme": l.ACME, "rivals": l.Rivals, "resend": l.Resend, "providers": l.Providers,
+			"wildcards": l.Wildcards, "acme": l.ACME, "rivals": l.Rivals, "resend": l.Resend, "providers": l.Providers, "acme_providers.share": l.ACMEProviders.Share,
 			"p256_accounts": l.P256Accounts, "rsa_accounts": l.RSAAccounts, "junk_accounts": l.JunkAccounts, "shared_domains": l.SharedDomains,
 		}),
 	)

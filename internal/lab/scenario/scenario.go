@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -96,9 +98,55 @@ func (s *Scenario) Scale(factor float64) error {
 	for i := range s.Floods {
 		scale(&s.Floods[i].Size)
 	}
+	scale(&s.Load.ACMEProviders.Open)
 	scale(&s.Bounds.Issued)
+	s.Bounds.Rate *= factor
 	s.Bounds.BatchEntries = uint64(float64(s.Bounds.BatchEntries) * factor)
 	return s.Load.check(s.Consortium)
+}
+
+// shortestFault is long enough for an owner to give up on a door.
+const shortestFault = 20 * time.Second
+
+// Shorten has a run around a close send for the given time, at the same rate. Its events shrink with it.
+func (s *Scenario) Shorten(length time.Duration) error {
+	whole := s.Load.Length(s.Consortium.Period.Duration)
+	if !s.Load.EndsOpen() || length <= 0 || length > whole || slices.ContainsFunc(s.Events, func(e Event) bool { return e.When == "" && e.At.Duration != 0 }) {
+		return fmt.Errorf("a length is at most the scenario's own %v, and needs load.around, and events that are timed from the close", whole)
+	}
+	factor := float64(length) / float64(whole)
+	shrunk := func(d tomlfile.Duration) time.Duration {
+		return time.Duration(float64(d.Duration) * factor).Round(time.Millisecond)
+	}
+	s.Load.Around.Duration = length / 2
+	for i, size := range s.Load.Sizes {
+		s.Load.Sizes[i] = int(math.Round(float64(size) * factor))
+	}
+	for i := range s.Events {
+		e := &s.Events[i]
+		e.At.Duration, e.For.Duration = shrunk(e.At), max(shrunk(e.For), min(e.For.Duration, shortestFault))
+	}
+	return s.Load.check(s.Consortium)
+}
+
+// Outage returns the time, from the start of the load, in which every event that disables operators is in force. It may be empty.
+func (s *Scenario) Outage() (from, to time.Duration) {
+	if !slices.ContainsFunc(s.Events, Event.Disables) {
+		return 0, 0
+	}
+	period := s.Consortium.Period.Duration
+	skipped, _ := s.Load.Span(0, period)
+	to = s.Load.Length(period)
+	for _, e := range s.Events {
+		if !e.Disables() {
+			continue
+		}
+		begins := e.after(period) - skipped
+		if from = max(from, begins); !e.ForGood() {
+			to = min(to, begins+e.For.Duration)
+		}
+	}
+	return from, to
 }
 
 // checkShares reports a value that is not between 0 and 1, by its key.

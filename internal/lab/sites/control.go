@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	pathShown    = "/v1/shown"
 	pathPresent  = "/v1/present"
 	pathVisits   = "/v1/limited-visits"
+	pathLag      = "/v1/lag"
 	pathResolver = "/v1/resolver"
 	pathPoint    = "/v1/point"
 	pathAdd      = "/v1/add-record"
@@ -42,6 +44,7 @@ func (n *Internet) controlHandler(private bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.showing(serials) }))
 	mux.Handle("POST "+pathVisits, query(func(struct{}) (any, error) { return n.LimitedVisits(n.alive) }))
+	mux.Handle("POST "+pathLag, query(func(struct{}) (any, error) { return n.Lag(n.alive) }))
 	mux.Handle("POST "+pathPresent, command(func(list []Response) error { return n.Present(n.alive, list...) }))
 	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
 	if private {
@@ -153,6 +156,13 @@ func (r Remote) LimitedVisits(ctx context.Context) (map[int]int, error) {
 		}
 	}
 	return visits, err
+}
+
+// Lag returns the worst of the machines'.
+func (r Remote) Lag(ctx context.Context) (time.Duration, error) {
+	each := make([]time.Duration, len(r))
+	err := r.all(func(i int, url string) error { return post(ctx, url+pathLag, struct{}{}, &each[i]) })
+	return slices.Max(each), err
 }
 
 // all calls every machine at once.

@@ -17,6 +17,7 @@ import (
 
 const (
 	maxRequestSize = 64 << 10
+	acceptPause    = 10 * time.Millisecond
 	requestTimeout = time.Minute
 	// A connection is kept as Apache keeps one by default.
 	idleTimeout = 5 * time.Second
@@ -35,13 +36,15 @@ func (v *vantage) servePlain(listener net.Listener) {
 	exchanges := sync.Pool{New: func() any {
 		return &exchange{in: bufio.NewReaderSize(nil, 512), out: bufio.NewWriterSize(nil, 512), header: make(http.Header)}
 	}}
-	for {
+	for stuck := time.Duration(0); ; {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // such as running out of files
 			v.outOfFiles.Do(func() { log.Printf("the sites cannot accept a connection, so some will look slow: %v", err) })
-			pace.For(v.alive, 10*time.Millisecond)
+			pace.For(v.alive, acceptPause)
+			stuck += acceptPause
+			v.heldUp(stuck)
 			continue
 		}
 		v.serving.Go(func() {

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
@@ -56,6 +57,7 @@ type Internet struct {
 	held          atomic.Int64          // connections that are being ignored
 	idle          atomic.Int64          // connections that await a request
 	authoritative atomic.Bool           // real resolvers are asking
+	lag           atomic.Int64          // the longest that this process has kept a visitor waiting
 	outOfFiles    sync.Once
 
 	alive   context.Context
@@ -84,6 +86,7 @@ func Listen(o Options) (*Internet, error) {
 		n.Close()
 		return nil, fmt.Errorf("starting the sites: %w", err)
 	}
+	n.serving.Go(func() { process.WatchLag(n.alive, n.heldUp) })
 	return n, nil
 }
 
@@ -199,10 +202,22 @@ func (n *Internet) LimitedVisits(context.Context) (map[int]int, error) {
 	return visits, nil
 }
 
+func (n *Internet) heldUp(d time.Duration) {
+	for old := n.lag.Load(); int64(d) > old && !n.lag.CompareAndSwap(old, int64(d)); {
+		old = n.lag.Load()
+	}
+}
+
+// Lag returns the longest that the sites have been late, for want of CPU or files.
+func (n *Internet) Lag(context.Context) (time.Duration, error) {
+	return time.Duration(n.lag.Load()), nil
+}
+
 // Control is what the owners and the observers need of the sites. Both
 // [Internet] and [Remote] have it.
 type Control interface {
 	Shown(context.Context, []population.Serial) ([]Marks, error)
 	Present(context.Context, ...Response) error
 	LimitedVisits(context.Context) (map[int]int, error)
+	Lag(context.Context) (time.Duration, error)
 }

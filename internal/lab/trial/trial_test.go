@@ -354,3 +354,5 @@ func TestEachBreachIsCaught(t *testing.T) {
 		})
 	}
 }
+
+func (*fakeCA) Lag(context.Context) (time.Duration, error) { return 0, nil }

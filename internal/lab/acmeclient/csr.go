@@ -1,0 +1,107 @@
+package acmeclient
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/cloudflare/circl/pki"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"golang.org/x/crypto/cryptobyte"
+	tag "golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// An algorithm is how one type of key signs.
+type algorithm struct {
+	hash crypto.Hash // zero if it signs the message itself
+	id   pkix.AlgorithmIdentifier
+}
+
+func algorithmOf(key crypto.Signer) (algorithm, error) {
+	id := func(oid ...int) pkix.AlgorithmIdentifier { return pkix.AlgorithmIdentifier{Algorithm: oid} }
+	switch public := key.Public().(type) {
+	case *ecdsa.PublicKey:
+		if public.Curve == elliptic.P256() {
+			return algorithm{crypto.SHA256, id(1, 2, 840, 10045, 4, 3, 2)}, nil
+		}
+		return algorithm{crypto.SHA384, id(1, 2, 840, 10045, 4, 3, 3)}, nil
+	case *rsa.PublicKey:
+		a := algorithm{crypto.SHA256, id(1, 2, 840, 113549, 1, 1, 11)}
+		a.id.Parameters = asn1.NullRawValue
+		return a, nil
+	case ed25519.PublicKey:
+		return algorithm{0, id(1, 3, 101, 112)}, nil
+	case *mldsa44.PublicKey:
+		return algorithm{0, id(2, 16, 840, 1, 101, 3, 4, 3, 17)}, nil
+	default:
+		return algorithm{}, fmt.Errorf("cannot sign for a key of type %T", public)
+	}
+}
+
+func (a algorithm) sign(key crypto.Signer, message []byte) ([]byte, error) {
+	if a.hash != 0 {
+		h := a.hash.New()
+		h.Write(message)
+		message = h.Sum(nil)
+	}
+	return key.Sign(rand.Reader, message, a.hash)
+}
+
+// SPKI returns the public half of a key as a certificate has it.
+func SPKI(key crypto.Signer) ([]byte, error) {
+	if public, ok := key.Public().(*mldsa44.PublicKey); ok {
+		return pki.MarshalPKIXPublicKey(public)
+	}
+	return x509.MarshalPKIXPublicKey(key.Public())
+}
+
+// CSR returns the payload of a finalize request. Package crypto/x509 makes none for ML-DSA.
+func CSR(key crypto.Signer, names ...string) (map[string]string, error) {
+	a, err := algorithmOf(key)
+	spki, unencoded := SPKI(key)
+	if err := errors.Join(err, unencoded); err != nil {
+		return nil, err
+	}
+	info := requestInfo(spki, names)
+	signature, err := a.sign(key, info)
+	if err != nil {
+		return nil, err
+	}
+	id, err := asn1.Marshal(a.id)
+	der := element(tag.SEQUENCE, info, id, element(tag.BIT_STRING, []byte{0}, signature))
+	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(der)}, err
+}
+
+// requestInfo returns the signed part of a CSR (RFC 2986), with no subject.
+func requestInfo(spki []byte, names []string) []byte {
+	const extensionRequest, subjectAltName = "\x2a\x86\x48\x86\xf7\x0d\x01\x09\x0e", "\x55\x1d\x11"
+	var list, attribute []byte
+	for _, name := range names {
+		list = append(list, element(tag.Tag(2).ContextSpecific(), []byte(name))...)
+	}
+	if list != nil {
+		extension := element(tag.SEQUENCE, element(tag.OBJECT_IDENTIFIER, []byte(subjectAltName)), element(tag.OCTET_STRING, element(tag.SEQUENCE, list)))
+		attribute = element(tag.SEQUENCE, element(tag.OBJECT_IDENTIFIER, []byte(extensionRequest)), element(tag.SET, element(tag.SEQUENCE, extension)))
+	}
+	return element(tag.SEQUENCE, element(tag.INTEGER, []byte{0}), element(tag.SEQUENCE), spki, element(tag.Tag(0).ContextSpecific().Constructed(), attribute))
+}
+
+// element returns one DER element.
+func element(t tag.Tag, contents ...[]byte) []byte {
+	var b cryptobyte.Builder
+	b.AddASN1(t, func(b *cryptobyte.Builder) {
+		for _, part := range contents {
+			b.AddBytes(part)
+		}
+	})
+	return b.BytesOrPanic()
+}
