@@ -61,6 +61,7 @@ func TestUpgrade(t *testing.T) {
 		{"a close that is locked", fourth, builds.goBackForAClose},
 		{"a short entry", fourth, builds.mendAShortEntry},
 		{"a close that is decided", third, builds.finishADecidedClose},
+		{"a negated key", third, builds.revokeANegatedKey},
 	} {
 		slots <- struct{}{}
 		drills.Go(func() {

@@ -216,6 +216,8 @@ func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint
 	switch {
 	case r.ByKey() || r.Method.IsChallenge():
 		return nil
+	case q.isNegation(r.Key):
+		return nil // It needs no authority.
 	case r.Revocation.Warrant != (request.ID{}):
 		return q.checkControl(r, indexes[0])
 	case orderer == nil:

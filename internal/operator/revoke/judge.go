@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -50,6 +51,7 @@ type Judge struct {
 	Options
 	wake       chan struct{}
 	complaints rate.Sometimes
+	negations  atomic.Pointer[[]negation]
 
 	mu    sync.Mutex
 	queue []task

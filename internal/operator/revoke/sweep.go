@@ -2,10 +2,12 @@ package revoke
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -41,8 +43,11 @@ type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, er
 
 // Sweep revokes what decisions have left over until ctx ends, and then returns nil.
 func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {
+	var seeking sync.WaitGroup
+	seeking.Go(func() { j.seekNegations(ctx) })
+	defer seeking.Wait()
 	var last swept
-	for pace.For(ctx, min(j.Log.Policy().Period/4, sweepPause)) {
+	for pace.For(ctx, j.pause()) {
 		if now, err := j.sweep(ctx, submit, last); err == nil {
 			last = now
 		} else if ctx.Err() == nil {
@@ -52,10 +57,13 @@ func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {
 	return nil
 }
 
+func (j *Judge) pause() time.Duration { return min(j.Log.Policy().Period/4, sweepPause) }
+
 // swept is the log as a sweep found it.
 type swept struct {
-	next    uint64
-	revoked origins.Revoked
+	next      uint64
+	revoked   origins.Revoked
+	negations *[]negation
 }
 
 func (j *Judge) sweep(ctx context.Context, submit Submitter, last swept) (swept, error) {
@@ -64,16 +72,23 @@ func (j *Judge) sweep(ctx context.Context, submit Submitter, last swept) (swept,
 		return last, err
 	}
 	defer q.close()
-	if q.next == last.next && slices.Equal(q.revoked, last.revoked) {
+	now := swept{q.next, q.revoked, j.negations.Load()}
+	if now.next == last.next && slices.Equal(now.revoked, last.revoked) && now.negations == last.negations {
 		return last, nil
 	}
 	requests, err := q.leftovers()
+	if err == nil && now.negations != nil {
+		var more []*request.Request
+		more, err = q.negated(*now.negations)
+		requests = append(requests, more...)
+	}
+	err = cmp.Or(err, request.Sign(q.policy, sweepKey, requests...))
 	for some := range slices.Chunk(requests, api.MaxBulk) {
 		if err == nil {
 			_, err = submit(ctx, some)
 		}
 	}
-	return swept{q.next, q.revoked}, err
+	return now, err
 }
 
 // leftovers returns a revocation for each request of which only some live entries are revoked.
@@ -96,10 +111,11 @@ func (q *inquiry) leftovers() (requests []*request.Request, _ error) {
 			continue
 		}
 		seen[of.id] = true
-		requests = append(requests, &request.Request{
-			Batch: q.policy.OpenBatch(q.Now()), Method: request.Signature, Key: of.Key, Names: of.Names,
-			Revocation: (&api.Origin{Request: of.id, Indexes: of.indexes}).Revocation(),
-		})
+		requests = append(requests, q.sweeping(&api.Origin{Request: of.id, Indexes: of.indexes}, of.Key, of.Names))
 	}
-	return requests, request.Sign(q.policy, sweepKey, requests...)
+	return requests, nil
+}
+
+func (q *inquiry) sweeping(origin *api.Origin, key []byte, names []string) *request.Request {
+	return &request.Request{Batch: q.policy.OpenBatch(q.Now()), Method: request.Signature, Key: key, Names: names, Revocation: origin.Revocation()}
 }

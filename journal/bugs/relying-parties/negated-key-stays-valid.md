@@ -12,18 +12,17 @@
 In format 2, `lantern revoke --compromised` searches the log for the negated point while it waits, and once more for the batches since. If that has an entry, it signs with the negated private key and lists it too.
 It reads every live batch for that, once a command. An Ed25519 key's negation has no seed, so it signs with the bare scalar.
 
-**Still open** in format 2: a key that is listed through ACME or package `client`.
+**Fourth fix.** That left a key that was listed in format 2 through ACME, package `client` or an earlier command. No reader can cure it: the list has SHA-256 of the key, the entry has SHA-256 of its negation, and the log holds neither key.
+But each operator's archive has the revocation, with the whole key. So after an upgrade the sweep reads those, searches the live batches of formats 1 and 2 for their negations, and revokes what it finds by index.
+Such a revocation needs no authority, since verifiers refuse the entry already. It is in the first or second window after the upgrade. The operators' decisions have had both points in every release.
 
-**Why no reader can cure it.** The list has SHA-256 of the key, and the entry has SHA-256 of its negation. To link the two is to invert one of them, and the log holds
-neither key. Chromium has the key, but is given only indexes. So the twin's hash must come from the operators, in the signed list. That changes the tally, which
-released operators would compute differently: it needs a new `tally_version`, once all seven have upgraded. Meanwhile an owner can have the operators list the key by a decision.
-
-**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`, `TestAnOperatorsPageMarksAListedKeysNegatedPoint` and the drill `TestReadersThatHaveTheKeyMarkItsNegatedPoint`. `TestTheProfileAndAWatchMarkANegatedKey` has format 3, and the drill `TestRevokeListsAKeysTwin` the command. `TestKnownBugAListOfFormat2LacksANegatedKey` is expected to fail.
+**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`, `TestAnOperatorsPageMarksAListedKeysNegatedPoint` and `TestTheProfileAndAWatchMarkANegatedKey`.
+`TestAListOfFormat2GainsANegatedKeysEntries` and the upgrade drill's "a negated key" have the fourth fix. They replace a test that was expected to fail, which asked the cure of the reader alone.
 
 **Cost.** While any key is listed, one more parse and hash for each verification, and a read of the archive for each entry that an operator's page shows. A decision holds half as many elliptic keys.
 
 **Failed at first.** `x509` returns a typed nil for a point off its curve, which crashed the first version. `FuzzNegated` has that case.
 
 **Not taken.** Both hashes in an owner's list: released operators cannot parse it, and could not complete a lane that held one.
-Nor was having the operators' sweep revoke such entries by index, which needs no new tally. Nothing indexes entries by key, so each operator would read all 80 million
-after every batch that lists a key, and at each start. Any owner could make them do that every hour.
+A sweep by index was first turned down, since any owner could have made each operator read all 80 million entries every hour. After the upgrade no such list or entry can be added, so it is one reading at each start, for one window's length, and only if an owner had listed an elliptic key.
+Listing every such key's negation would spare that reading. It would take a new kind of request, and up to a whole window's worth of the owners' room in the lists, for keys of which hardly any has an entry.
