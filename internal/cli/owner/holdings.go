@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -26,10 +28,13 @@ func (s *site) noteRetired(k *kept, now time.Time) error {
 	return errors.Join(s.write(filepath.Join(keysDir, filepath.Base(k.file(retiredSuffix))), encodeCertificate(k.der())), s.sync(keysDir))
 }
 
-// Holdings returns what the sites in and below dirs vouch for: the keys of their unfinished requests
-// and of their certificates that are not revoked, and the key's hash of each other one, by its index. It only reads.
-func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err error) {
-	retired = make(map[uint64]mtc.Hash)
+// Holdings returns what the sites in and below dirs vouch for: the key of each unfinished request, and of each
+// certificate that is not revoked, for its names; and that of each other certificate, for its entry. It only reads.
+func Holdings(dirs []string) (keys []logsearch.Key, err error) {
+	held := func(spki []byte, names []string) {
+		keys = append(keys, logsearch.Key{Hash: sha256.Sum256(spki), Whole: spki, Names: names})
+	}
+	retired := func(c *mtc.Certificate) { keys = append(keys, logsearch.Key{Hash: c.KeyHash, Entry: new(c.Index)}) }
 	sites := findSites(dirs, func(dir string, failure error) {
 		err = errors.Join(err, &fs.PathError{Op: "reading", Path: dir, Err: failure})
 	})
@@ -37,14 +42,14 @@ func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err er
 		f := &folder{dir: dir}
 		unfinished, unread := load(f, pendingFile, parsePending) // first, since a renewal may be turning it into a certificate
 		if unread == nil && unfinished != nil {
-			keys = append(keys, unfinished.request.Key)
+			held(unfinished.request.Key, unfinished.request.Names)
 		}
 		err = errors.Join(err, unread,
-			f.eachCertificate(keptDir+"/*"+compactSuffix, func(c *mtc.Certificate) { keys = append(keys, c.PublicKey) }),
-			f.eachCertificate(keptDir+"/*"+revokedSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }),
-			f.eachCertificate(keysDir+"/*"+retiredSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }))
+			f.eachCertificate(keptDir+"/*"+compactSuffix, func(c *mtc.Certificate) { held(c.PublicKey, c.Names) }),
+			f.eachCertificate(keptDir+"/*"+revokedSuffix, retired),
+			f.eachCertificate(keysDir+"/*"+retiredSuffix, retired))
 	}
-	return keys, retired, err
+	return keys, err
 }
 
 func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) error {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 )
 
 func TestASiteVouchesForItsUnfinishedRequest(t *testing.T) {
@@ -11,8 +13,8 @@ func TestASiteVouchesForItsUnfinishedRequest(t *testing.T) {
 		w.cutShort(w.Job)
 		key := must(load(&folder{dir: w.Dir}, pendingFile, parsePending)).request.Key
 		isKnown := func() bool {
-			keys, _, err := Holdings([]string{w.Dir})
-			return slices.ContainsFunc(must(keys, err), func(k []byte) bool { return bytes.Equal(k, key) })
+			keys, err := Holdings([]string{w.Dir})
+			return slices.ContainsFunc(must(keys, err), func(k logsearch.Key) bool { return bytes.Equal(k.Whole, key) && slices.Equal(k.Names, w.Names) })
 		}
 		if !isKnown() {
 			w.Error("the key of the unfinished request is unknown")

@@ -18,7 +18,7 @@ import (
 
 const (
 	// openPause is the longest that a watch which follows leaves the open batch alone.
-	openPause = 30 * time.Second
+	openPause = 10 * time.Second
 	// openReaders share the open batch, since each of its bundles takes a call.
 	openReaders = 8
 )
@@ -36,21 +36,21 @@ func (l *Log) readsOpen(w *Watch, latest *window.Signed) bool {
 }
 
 // searchOpen reports what the open batch has gained since the last call.
-func (l *Log) searchOpen(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
+func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) error {
 	if !l.readsOpen(w, latest) {
 		return nil
 	}
-	open, found, err := scanOpen(ctx, l, latest, w.openEnd, m.find)
+	open, found, err := scanOpen(ctx, l, latest, w.OpenEnd, w.matcher.find)
 	if open == nil {
 		return err
 	}
 	if w.Follow && len(found) > 0 {
-		w.rereadHoldings()
+		w.rereadKeys()
 	}
 	if err := w.ReportOpen(open.Number, w.sift(latest, open.Number, found)); err != nil {
 		return reportError{err}
 	}
-	w.openBatch, w.openEnd = open.Number, open.Head.End
+	w.OpenBatch, w.OpenEnd = open.Number, open.Head.End
 	return nil
 }
 

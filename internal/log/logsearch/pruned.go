@@ -53,25 +53,25 @@ func (w *Watch) skip(to uint64) {
 	for n := to; n > *w.From; n-- {
 		skipped = append(skipped, n-1)
 	}
-	w.From, w.skipped = &to, append(skipped, w.skipped...)
+	w.From, w.Skipped = &to, append(skipped, w.Skipped...)
 }
 
 // retrySkipped asks for some of the skipped batches, once a period: no answer proves that one is gone
 // for good. A batch that has just closed comes first. A late one waits for a quarter of a period at most, and for the call under way.
-func (l *Log) retrySkipped(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
+func (l *Log) retrySkipped(ctx context.Context, w *Watch, latest *window.Signed) error {
 	const mostMisses = 256
-	if len(w.skipped) == 0 || time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
+	if len(w.Skipped) == 0 || time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
 		return nil
 	}
 	if late := time.Since(l.policy.Close(*w.From)); late >= 0 && late < l.policy.Period/4 {
 		return nil
 	}
 	w.triedAt = time.Now()
-	for misses := min(len(w.skipped), mostMisses); misses > 0 && len(w.skipped) > 0 && ctx.Err() == nil; {
-		n := w.skipped[0]
-		w.skipped = w.skipped[1:]
-		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, isBusy, m.find); err != nil {
-			w.skipped, misses = append(w.skipped, n), misses-1
+	for misses := min(len(w.Skipped), mostMisses); misses > 0 && len(w.Skipped) > 0 && ctx.Err() == nil; {
+		n := w.Skipped[0]
+		w.Skipped = w.Skipped[1:]
+		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, isBusy, w.matcher.find); err != nil {
+			w.Skipped, misses = append(w.Skipped, n), misses-1
 		} else if err := w.report(latest, n, found); err != nil {
 			return err
 		}

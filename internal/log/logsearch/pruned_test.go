@@ -44,7 +44,7 @@ func TestAWatchSkipsOnlyWhatNoSourceHas(t *testing.T) {
 		log := open(t, l, pruning.URL, archive.URL)
 		log.patience = 4
 		logtest.Must(t, log.Watch(ctx, Watch{
-			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true,
 			Warn: func(err error) {
 				if errors.Is(err, logclient.ErrPruned) {
 					warnings.Add(1)
@@ -84,7 +84,7 @@ func TestAWatchSearchesAllThatASourceWithHolesHas(t *testing.T) {
 		log.patience = 2
 		var searched []uint64
 		logtest.Must(t, log.Watch(ctx, Watch{
-			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true,
 			Warn: func(error) {
 				if warnings++; warnings > 20 {
 					stop()
@@ -137,7 +137,7 @@ func TestAWatchSkipsNothingForOneFailedCallAfterAHole(t *testing.T) {
 		log.patience = 4
 		var searched []uint64
 		logtest.Must(t, log.Watch(ctx, Watch{
-			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true,
 			Warn: func(err error) { // The archive is back after the first round that ends at its failure.
 				if strings.Contains(err.Error(), "502") {
 					failed.Store(true)
@@ -163,8 +163,8 @@ func TestSkippedBatchesWaitForOneThatHasJustClosed(t *testing.T) {
 	logtest.Must(t, err)
 	for late, want := range map[time.Duration]bool{-time.Minute: true, time.Minute: false, 20 * time.Minute: true} {
 		log.policy.Start = log.policy.Start.Add(time.Since(log.policy.Close(2)) - late)
-		w := Watch{From: new(uint64(2)), skipped: []uint64{0}, Report: func(uint64, uint64, []Sighting) error { return nil }}
-		logtest.Must(t, log.retrySkipped(t.Context(), &w, newMatcher(nil, nil), latest))
+		w := Watch{matcher: newMatcher(nil), Place: Place{From: new(uint64(2)), Skipped: []uint64{0}}, Report: func(uint64, uint64, []Sighting) error { return nil }}
+		logtest.Must(t, log.retrySkipped(t.Context(), &w, latest))
 		if tried := !w.triedAt.IsZero(); tried != want {
 			t.Errorf("%v after the close, it tries them: %t", late, tried)
 		}
@@ -192,7 +192,7 @@ func TestAWatchComesBackForWhatItSkipped(t *testing.T) {
 			log.patience = 2
 			var late []uint64
 			logtest.Must(t, log.Watch(ctx, Watch{
-				Domains: []string{"test"}, From: new(uint64), Follow: true, Warn: func(error) {},
+				Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true, Warn: func(error) {},
 				Report: func(batch, newest uint64, found []Sighting) error {
 					if batch == newest {
 						copied.Store(true)
@@ -222,7 +222,7 @@ func TestEmptyBatchesAmongPrunedOnesCostNoNewWait(t *testing.T) {
 	log, rounds := open(t, l, pruning.URL, down), 0
 	log.patience = 3
 	logtest.Must(t, log.Watch(ctx, Watch{
-		Domains: []string{"test"}, From: new(uint64), Follow: true,
+		Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true,
 		Warn: func(err error) {
 			if errors.Is(err, logclient.ErrPruned) {
 				rounds++

@@ -36,7 +36,7 @@ func sightings(t *testing.T, log *Log, w Watch) (all []Sighting, err error) {
 }
 
 func TestWhichNamesMatch(t *testing.T) {
-	m := newMatcher([]string{"shop.example.test", "*.other.test"}, nil)
+	m := newMatcher([]string{"shop.example.test", "*.other.test"})
 	for name, want := range map[string]bool{
 		"shop.example.test": true, "a.b.shop.example.test": true, "*.shop.example.test": true, "*.example.test": true, "other.test": true,
 		"example.test": false, "myshop.example.test": false, "www.example.test": false, "shop.example.test.evil.test": false,
@@ -72,7 +72,7 @@ func TestWatchFindsWhatAPlainSearchDoes(t *testing.T) {
 				}
 			}
 		}
-		found, err := sightings(t, open(t, l, liar, l.URL), Watch{Domains: c.domains, KnownKeys: []mtc.Hash{known}, From: c.from})
+		found, err := sightings(t, open(t, l, liar, l.URL), Watch{Domains: c.domains, Keys: func() ([]Key, error) { return []Key{{Hash: known}}, nil }, Place: Place{From: c.from}})
 		var got []string
 		for _, s := range found {
 			got = append(got, fmt.Sprint(s.Batch, s.Index, s.Names[0], s.KnownKey))
@@ -138,7 +138,7 @@ func TestAWatchThatFollowsGoesOnPastPrunedBatches(t *testing.T) {
 	var warnings []string
 	var first uint64
 	logtest.Must(t, open(t, l, pruning.URL).Watch(ctx, Watch{
-		Domains: []string{"test"}, From: new(uint64), Follow: true,
+		Domains: []string{"test"}, Place: Place{From: new(uint64)}, Follow: true,
 		Warn: func(err error) {
 			if warnings = append(warnings, err.Error()); len(warnings) > 1 {
 				stop()

@@ -39,16 +39,12 @@ type Sighting struct {
 type Watch struct {
 	// Domains are in lower-case A-labels. Each stands for itself, all names
 	// below it, and any wildcard that covers it.
-	Domains   []string
-	KnownKeys []mtc.Hash
-	// WholeKeys are those of KnownKeys of which the SubjectPublicKeyInfo is known. With
-	// that, a key and its negated point are both marked if either is listed.
-	WholeKeys [][]byte
-	// Holdings, if set, returns more whole keys, and the key of each entry, by index, that is the owner's even
-	// if its key is not known. Renewals change them, so a watch that follows asks again before it reports more.
-	Holdings func() (keys [][]byte, entries map[uint64]mtc.Hash, _ error)
-	// From is the first batch to search. By default it is the oldest live one.
-	From *uint64
+	Domains []string
+	// Keys, if set, returns the owner's. Renewals change them, so a watch that follows asks again before it reports more.
+	Keys func() ([]Key, error)
+	Place
+	// Earlier has the live entries before the place that were reported, and not as revoked.
+	Earlier []Sighting
 	// Follow keeps the watch going, through outages too.
 	Follow bool
 
@@ -60,30 +56,35 @@ type Watch struct {
 	ReportOpen func(batch uint64, found []Sighting) error
 	// Revoked, if set, is told when an entry that was reported has since been revoked.
 	Revoked func(Sighting) error
+	// Moved, if set, is told of a place once all before it has been reported. If that is
+	// level, it is the end of a log that is up to date.
+	Moved func(to Place, level bool) error
 	// Warn is told when the log cannot be read, or may be out of date.
 	Warn func(error)
 
 	whole map[mtc.Hash][]byte // each whole key that has been given, and its negated point
 
-	heldKeys    map[mtc.Hash]bool
-	heldEntries map[uint64]mtc.Hash
-	heldFor     uint64 // how many windows there were when Holdings last answered
+	matcher *matcher
+	uses    map[use]bool
+	keysFor uint64    // how many windows there were when Keys last answered
+	triedAt time.Time // when skipped batches were last tried
+}
 
-	openBatch, openEnd uint64 // how far a batch was searched while it was open
-
-	valid   []Sighting // reported, live, and not revoked
-	skipped []uint64   // expired batches that no source had, in the order in which to try them again
-	triedAt time.Time  // when that was last done
+// A Place says how far a watch has come.
+type Place struct {
+	// From is the first batch to search. By default it is the oldest live one.
+	From *uint64 `json:"from"`
+	// OpenBatch was searched up to the index OpenEnd while it was open.
+	OpenBatch uint64 `json:"open_batch"`
+	OpenEnd   uint64 `json:"open_end"`
+	// Skipped has expired batches that no source had, in the order in which to try them again.
+	Skipped []uint64 `json:"skipped"`
 }
 
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
-	m := newMatcher(w.Domains, w.KnownKeys)
-	w.whole = make(map[mtc.Hash][]byte)
-	for _, key := range w.WholeKeys {
-		w.noteWhole(key)
-	}
-	if err := w.readHoldings(); err != nil {
+	w.matcher, w.whole = newMatcher(w.Domains), make(map[mtc.Hash][]byte)
+	if err := w.readKeys(); err != nil {
 		return err
 	}
 	waited := wait{}
@@ -98,7 +99,11 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
 		if latest != nil || founded {
-			err := l.round(ctx, &w, m, latest, waited)
+			fresh := err == nil || founded
+			err := l.round(ctx, &w, latest, waited)
+			if err == nil {
+				err = w.move(fresh)
+			}
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
@@ -126,19 +131,19 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 }
 
 // round searches all that is new as of a window, which is nil before the first.
-func (l *Log) round(ctx context.Context, w *Watch, m *matcher, latest *window.Signed, waited wait) error {
+func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait) error {
 	if latest == nil {
 		w.From = new(uint64)
-		return l.searchOpen(ctx, w, m, nil)
+		return l.searchOpen(ctx, w, nil)
 	}
-	w.followHoldings(latest)
-	if err := l.catchUp(ctx, w, m, latest, waited); err != nil {
+	w.followKeys(latest)
+	if err := l.catchUp(ctx, w, latest, waited); err != nil {
 		return err
 	}
-	if err := l.retrySkipped(ctx, w, m, latest); err != nil {
+	if err := l.retrySkipped(ctx, w, latest); err != nil {
 		return err
 	}
-	return l.searchOpen(ctx, w, m, latest)
+	return l.searchOpen(ctx, w, latest)
 }
 
 // A reportError is the caller's own failure, which ends even a watch that follows.
@@ -146,7 +151,7 @@ type reportError struct{ error }
 
 // catchUp searches from w.From to latest, and moves w.From on as it goes. Each batch ends the
 // wait, except an expired one that is empty: that is no sign that the pruned ones are over.
-func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.Signed, waited wait) error {
+func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, waited wait) error {
 	if w.From == nil {
 		w.From = new(latest.First())
 	}
@@ -163,7 +168,7 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 	var hasEntries sync.Map // by batch
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) ([]Sighting, error) {
 		hasEntries.Store(b.Number, true)
-		return m.find(b, i, c)
+		return w.matcher.find(b, i, c)
 	}
 	// One more than the cores, since each also waits for its source.
 	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, find, func(n uint64, found []Sighting) error {
@@ -174,8 +179,20 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 			clear(waited)
 		}
 		w.From = new(n + 1)
-		return nil
+		return w.move(false)
 	})
+}
+
+func (w *Watch) move(level bool) error {
+	if w.Moved == nil {
+		return nil
+	}
+	to := w.Place
+	to.Skipped = slices.Clone(to.Skipped)
+	if err := w.Moved(to, level); err != nil {
+		return reportError{err}
+	}
+	return nil
 }
 
 func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
@@ -187,11 +204,11 @@ func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error 
 
 // sift returns those of batch n's sightings that are new, with what is known of each. latest may be nil.
 func (w *Watch) sift(latest *window.Signed, n uint64, found []Sighting) []Sighting {
-	found = slices.DeleteFunc(found, func(s Sighting) bool { return n == w.openBatch && s.Index < w.openEnd })
+	found = slices.DeleteFunc(found, func(s Sighting) bool { return n == w.OpenBatch && s.Index < w.OpenEnd })
 	for i := range found {
-		found[i].KnownKey = found[i].KnownKey || w.holds(&found[i])
-		if (latest == nil || !w.mark(&found[i], latest)) && w.Follow && w.Revoked != nil {
-			w.valid = append(w.valid, found[i])
+		found[i].KnownKey = w.knows(&found[i])
+		if (latest == nil || !w.mark(&found[i], latest)) && w.Revoked != nil {
+			w.Earlier = append(w.Earlier, found[i])
 		}
 	}
 	return found
@@ -208,7 +225,7 @@ func (w *Watch) mark(s *Sighting, latest *window.Signed) bool {
 
 // review tells of the entries reported earlier that a new window revokes.
 func (w *Watch) review(latest *window.Signed) (err error) {
-	w.valid = slices.DeleteFunc(w.valid, func(s Sighting) bool {
+	w.Earlier = slices.DeleteFunc(w.Earlier, func(s Sighting) bool {
 		if w.mark(&s, latest) {
 			err = cmp.Or(err, w.Revoked(s))
 		}
@@ -221,15 +238,14 @@ func (w *Watch) review(latest *window.Signed) (err error) {
 type matcher struct {
 	domains   map[string]bool
 	wildcards map[string]bool // those that cover a domain
-	keys      map[mtc.Hash]bool
 	// needles holds text of which every match has some. Looking for a few is
 	// far quicker than parsing; with many, there are none.
 	needles [][]byte
 }
 
-func newMatcher(domains []string, keys []mtc.Hash) *matcher {
+func newMatcher(domains []string) *matcher {
 	const mostNeedles = 16
-	m := &matcher{domains: map[string]bool{}, wildcards: map[string]bool{}, keys: map[mtc.Hash]bool{}}
+	m := &matcher{domains: map[string]bool{}, wildcards: map[string]bool{}}
 	for _, domain := range domains {
 		domain = strings.TrimPrefix(domain, "*.")
 		_, parent, _ := strings.Cut(domain, ".")
@@ -238,9 +254,6 @@ func newMatcher(domains []string, keys []mtc.Hash) *matcher {
 	}
 	if len(m.needles) > mostNeedles {
 		m.needles = nil
-	}
-	for _, key := range keys {
-		m.keys[key] = true
 	}
 	return m
 }
@@ -276,7 +289,7 @@ func (m *matcher) find(b *logclient.Batch, i int, c *bundle.Contents) (found []S
 		}
 		if slices.ContainsFunc(e.Names, m.matches) {
 			found = append(found, Sighting{
-				Batch: b.Number, Index: index, Names: e.Names, KeyHash: e.KeyHash, KnownKey: m.keys[e.KeyHash],
+				Batch: b.Number, Index: index, Names: e.Names, KeyHash: e.KeyHash,
 				NotBefore: e.NotBefore, NotAfter: e.NotAfter, Validators: policy.Set(e.Validators),
 			})
 		}

@@ -1,0 +1,286 @@
+package watch
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// The files of a state directory. placeFile is replaced whole, and is the only commit: whatever a crash
+// loses is searched again, so a surprise is either before the place and told or untold, or after it.
+const (
+	placeFile   = "place.json"
+	domainsFile = "domains" // those that have been searched for up to the place
+	seenDir     = "seen"    // for each live batch, the entries that were listed, as JSON lines
+)
+
+// savePause is the least time between two commits while a search catches up.
+const savePause = 5 * time.Second
+
+// saved is the contents of placeFile.
+type saved struct {
+	Log string `json:"log"`
+	logsearch.Place
+	Seen   map[uint64]int64     `json:"seen"`   // how many bytes of each file in seenDir count
+	Untold []logsearch.Sighting `json:"untold"` // the state's lock guards it
+}
+
+// A state is what a watch remembers. With no directory, that is only what the hook has yet to be told.
+// Any goroutine may call the methods for that, and only the search's the others.
+type state struct {
+	dir  string
+	live uint64 // the window's length
+	lock io.Closer
+
+	mu       sync.Mutex
+	enqueued chan struct{}
+	saved
+	savedAt time.Time
+	onDisk  []byte                          // placeFile
+	seen    map[uint64]map[uint64]bool      // by batch and index: whether it was listed as revoked
+	unsaved map[uint64][]logsearch.Sighting // by batch
+}
+
+func openState(dir string, p *policy.Policy) (_ *state, err error) {
+	log := fmt.Sprintf("%s, founded at %s", p.CAID, p.Start.UTC().Format(time.RFC3339))
+	s := &state{
+		dir: dir, live: uint64(p.WindowLength), enqueued: make(chan struct{}, 1), saved: saved{Log: log},
+		seen: map[uint64]map[uint64]bool{}, unsaved: map[uint64][]logsearch.Sighting{},
+	}
+	if dir == "" {
+		return s, nil
+	}
+	if err := os.MkdirAll(filepath.Join(dir, seenDir), 0o700); err != nil {
+		return nil, fmt.Errorf("--state takes a directory: %w", err)
+	}
+	if s.lock, err = datadir.Lock(dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	if s.onDisk, err = os.ReadFile(s.path(placeFile)); errors.Is(err, os.ErrNotExist) {
+		err = nil
+	} else if err == nil {
+		err = s.damage(placeFile, json.Unmarshal(s.onDisk, &s.saved))
+	}
+	if err == nil && s.Log != log {
+		err = fmt.Errorf("%s has a place in the log of %s, and the policy is for %s", dir, s.Log, log)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	if s.Seen == nil {
+		s.Seen = map[uint64]int64{}
+	}
+	return s, nil
+}
+
+func (s *state) path(name string) string { return filepath.Join(s.dir, name) }
+
+func seenFile(batch uint64) string { return filepath.Join(seenDir, strconv.FormatUint(batch, 10)) }
+
+func (s *state) damage(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s is damaged: %w; with an empty directory, the live batches are searched again", s.path(name), err)
+}
+
+// resume returns where to search from, and the entries before there that were listed and not revoked.
+func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logsearch.Place, valid []logsearch.Sighting, _ error) {
+	if s.dir == "" {
+		return logsearch.Place{From: from}, nil, nil
+	}
+	for _, batch := range slices.Sorted(maps.Keys(s.Seen)) {
+		listed, err := s.readSeen(batch)
+		if err != nil {
+			return s.Place, nil, s.damage(seenFile(batch), err)
+		}
+		valid = append(valid, slices.DeleteFunc(listed, func(e logsearch.Sighting) bool { return s.seen[batch][e.Index] })...)
+	}
+	text, _ := os.ReadFile(s.path(domainsFile)) // Without it, all are new.
+	searched := strings.Fields(string(text))
+	isNew := func(domain string) bool { _, found := slices.BinarySearch(searched, domain); return !found }
+	if i := slices.IndexFunc(domains, isNew); i >= 0 && s.From != nil {
+		_, _ = fmt.Fprintf(notes, "The last search was not for %s, so this one starts again. It lists only what is new.\n", domains[i])
+		s.From = nil
+	}
+	if s.From == nil {
+		s.Place = logsearch.Place{From: from}
+	}
+	if err := s.save(); err != nil { // first, or a crash would pass the new domains off as searched
+		return s.Place, nil, err
+	}
+	return s.Place, valid, maybe.WriteFile(s.path(domainsFile), []byte(strings.Join(domains, "\n")+"\n"), 0o600)
+}
+
+func (s *state) readSeen(batch uint64) (listed []logsearch.Sighting, _ error) {
+	data, err := os.ReadFile(s.path(seenFile(batch)))
+	if err != nil {
+		return nil, err
+	} else if s.Seen[batch] < 0 || int64(len(data)) < s.Seen[batch] {
+		return nil, io.ErrUnexpectedEOF
+	}
+	for line := range bytes.Lines(data[:s.Seen[batch]]) {
+		var e logsearch.Sighting
+		if err := json.Unmarshal(line, &e); err != nil {
+			return nil, err
+		}
+		s.mark(e)
+		listed = append(listed, e)
+	}
+	return listed, nil
+}
+
+func (s *state) mark(e logsearch.Sighting) {
+	if s.seen[e.Batch] == nil {
+		s.seen[e.Batch] = map[uint64]bool{}
+	}
+	s.seen[e.Batch][e.Index] = e.Revoked != nil
+}
+
+// hasSeen reports whether an entry has been listed, and whether as revoked.
+func (s *state) hasSeen(e logsearch.Sighting) (seen, revoked bool) {
+	revoked, seen = s.seen[e.Batch][e.Index]
+	return seen, revoked
+}
+
+func (s *state) see(e logsearch.Sighting) {
+	if s.dir != "" {
+		s.mark(e)
+		s.unsaved[e.Batch] = append(s.unsaved[e.Batch], e)
+	}
+}
+
+// move notes that all before a place has been listed, and its surprises enqueued.
+func (s *state) move(to logsearch.Place, level bool) error {
+	if s.Place = to; level || time.Since(s.savedAt) > savePause {
+		return s.save()
+	}
+	return nil
+}
+
+func (s *state) save() error {
+	if s.savedAt = time.Now(); s.dir == "" {
+		return nil
+	}
+	for batch := range s.unsaved {
+		if err := s.appendSeen(batch); err != nil {
+			return err
+		}
+	}
+	var expired []uint64
+	for batch := range s.Seen {
+		if s.From != nil && batch+s.live < *s.From {
+			expired = append(expired, batch)
+			delete(s.Seen, batch)
+			delete(s.seen, batch)
+		}
+	}
+	if err := s.commit(); err != nil {
+		return err
+	}
+	for _, batch := range expired {
+		_ = os.Remove(s.path(seenFile(batch))) // Failing only wastes space.
+	}
+	return nil
+}
+
+func (s *state) commit() error {
+	s.mu.Lock()
+	data, err := json.Marshal(s.saved)
+	s.mu.Unlock()
+	if err != nil || bytes.Equal(data, s.onDisk) {
+		return err
+	}
+	if err := errors.Join(syncDir(s.path(seenDir)), maybe.WriteFile(s.path(placeFile), data, 0o600), syncDir(s.dir)); err != nil {
+		return err
+	}
+	s.onDisk = data
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (s *state) appendSeen(batch uint64) error {
+	var lines bytes.Buffer
+	for _, e := range s.unsaved[batch] {
+		if err := json.NewEncoder(&lines).Encode(e); err != nil {
+			return err
+		}
+	}
+	f, err := os.OpenFile(s.path(seenFile(batch)), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(lines.Bytes(), s.Seen[batch])
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	s.Seen[batch] += int64(lines.Len())
+	delete(s.unsaved, batch)
+	return nil
+}
+
+// close saves the state, and lets another watch have it.
+func (s *state) close() error {
+	if s.dir == "" {
+		return nil
+	}
+	return errors.Join(s.save(), s.lock.Close())
+}
+
+func (s *state) enqueue(e logsearch.Sighting) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Untold = append(s.Untold, e)
+	select {
+	case s.enqueued <- struct{}{}:
+	default:
+	}
+}
+
+func (s *state) oldestUntold() (e logsearch.Sighting, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.Untold) == 0 {
+		return e, false
+	}
+	return s.Untold[0], true
+}
+
+// tried drops the oldest surprise if the hook took it, and otherwise puts it last.
+func (s *state) tried(told bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !told {
+		s.Untold = append(s.Untold, s.Untold[0])
+	}
+	s.Untold = s.Untold[1:]
+}
+
+func (s *state) countUntold() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.Untold)
+}
