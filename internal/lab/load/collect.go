@@ -44,7 +44,9 @@ func (l *Load) collect(ctx context.Context, sent <-chan struct{}) {
 		workers.Go(func() {
 			for ctx.Err() == nil && (!closed(sent) || !l.queue.empty()) {
 				if g := l.queue.take(l.roster.published(), time.Now()); g != nil {
+					next := time.Now().Add(l.collectingTime(g))
 					l.queue.finish(l.settle(ctx, g))
+					pace.Until(ctx, next)
 				} else {
 					pace.For(ctx, pollInterval/2)
 				}
@@ -52,6 +54,12 @@ func (l *Load) collect(ctx context.Context, sent <-chan struct{}) {
 		})
 	}
 	workers.Wait()
+}
+
+// collectingTime returns a group's share of the time that each collector has for a batch.
+func (l *Load) collectingTime(g *group) time.Duration {
+	share := float64(len(g.tickets)*collectors*max(l.Shard.Count, 1)) / float64(l.Population.Count(g.tickets[0].serial.Batch()))
+	return time.Duration(min(share, 1) * float64(l.Scenario.Load.CollectOver.Duration))
 }
 
 func closed(c <-chan struct{}) bool {

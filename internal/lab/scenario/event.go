@@ -18,6 +18,8 @@ type Event struct {
 
 	// Workers, if there are any, are struck in place of the cores. They count from 1 for each operator.
 	Workers []int `toml:"workers"`
+	// WithWorkers kills all of the operators' workers too, for as long as the event lasts.
+	WithWorkers bool `toml:"with_workers"`
 
 	// The event happens At after Batch opens, or after it closes if When is
 	// AtClose. With any other When, it happens as its operators take that step
@@ -126,6 +128,20 @@ func (e Event) after(period time.Duration) time.Duration {
 		return time.Duration(e.Batch)*period + e.At.Duration
 	}
 	return time.Duration(e.Batch+1)*period + e.At.Duration
+}
+
+// workersEvents returns an event for the workers of each that has WithWorkers.
+func (c *Cluster) workersEvents() (events []Event) {
+	var all []int
+	for i := range min(c.Consortium.Workers, maxWorkers) {
+		all = append(all, i+1)
+	}
+	for _, e := range c.Events {
+		if e.WithWorkers && all != nil {
+			events = append(events, Event{Action: Kill, Operators: e.Operators, Workers: all, Batch: e.Batch, When: e.When, At: e.At, For: e.For})
+		}
+	}
+	return events
 }
 
 // Check reports the first mistake in e, for a consortium of the given size.

@@ -79,6 +79,8 @@ type Load struct {
 
 	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
 	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
+	// CollectOver, unless it is zero, spreads the owners' calls for their compact forms over so long after a close.
+	CollectOver tomlfile.Duration `toml:"collect_over"`
 	// StopAfter, unless it is zero, ends the run that long after its last close at
 	// the latest. Every good request must have its certificate by then.
 	StopAfter tomlfile.Duration `toml:"stop_after"`
@@ -234,8 +236,8 @@ func (l *Load) check(c Consortium) error {
 		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
 	case slices.ContainsFunc(l.HostLimits, func(h HostLimit) bool { return h.Rate < 1 || h.Host < 0 || h.Host >= l.Hosts.Count }):
 		return fmt.Errorf("each of host_limits needs a positive rate, and a host between 0 and %d", l.Hosts.Count-1)
-	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0 || l.StopAfter.Duration < 0:
-		return errors.New("retry_for and drain must be positive, and stop_after cannot be negative")
+	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0 || l.StopAfter.Duration < 0 || l.CollectOver.Duration < 0:
+		return errors.New("retry_for and drain must be positive, and stop_after and collect_over cannot be negative")
 	case l.Around.Duration < 0 || l.Around.Duration > c.Period.Duration || l.EndsOpen() && (l.Batches != 2 || l.StopAfter.Duration > 0 || !c.IsInstant()):
 		return errors.New("around is at most a period, and needs two batches, an instant consortium and no stop_after")
 	}

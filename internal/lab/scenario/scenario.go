@@ -52,6 +52,7 @@ func Parse(data []byte, changes ...string) (*Scenario, error) {
 			return nil, fmt.Errorf("the change %q: %w", change, err)
 		}
 	}
+	s.Events = append(s.Events, s.workersEvents()...)
 	if err := s.Check(); err != nil {
 		return nil, err
 	}
@@ -118,7 +119,7 @@ func (s *Scenario) Shorten(length time.Duration) error {
 	shrunk := func(d tomlfile.Duration) time.Duration {
 		return time.Duration(float64(d.Duration) * factor).Round(time.Millisecond)
 	}
-	s.Load.Around.Duration = length / 2
+	s.Load.Around.Duration, s.Load.CollectOver.Duration = length/2, shrunk(s.Load.CollectOver)
 	for i, size := range s.Load.Sizes {
 		s.Load.Sizes[i] = int(math.Round(float64(size) * factor))
 	}

@@ -125,11 +125,16 @@ func mapFile(path string, size int) ([]byte, error) {
 	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
+// place numbers the sites of all batches from 0.
+func (l *siteLog) place(serial population.Serial) int {
+	return l.starts[serial.Batch()] + serial.Index()
+}
+
 // lock returns a site's marks, and its shard, which the caller must unlock.
 func (l *siteLog) lock(serial population.Serial) (Marks, *logShard) {
 	shard := &l.shards[serial.Index()%len(l.shards)]
 	shard.mu.Lock()
-	return l.marks[(l.starts[serial.Batch()]+serial.Index())*l.operators:][:l.operators], shard
+	return l.marks[l.place(serial)*l.operators:][:l.operators], shard
 }
 
 // pass logs that an operator was shown the right answer for one name.

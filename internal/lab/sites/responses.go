@@ -21,31 +21,42 @@ type Response struct {
 	Tokens []string `json:"tokens,omitempty"`
 }
 
-// responses holds the newest Response of each site. The zero value is empty.
-type responses [64]struct {
-	mu    sync.RWMutex
-	sites map[population.Serial]Response
+// responses holds the newest Response of each site. One that has nothing up takes four bytes.
+type responses struct {
+	log *siteLog
+	// stamps has, for each site, zero or else twice one more than its Version, plus one if it Replaces.
+	stamps []uint32
+	shards [64]struct {
+		mu     sync.RWMutex
+		tokens map[population.Serial][]string
+	}
 }
 
 func (all *responses) put(r Response) {
-	shard := &all[r.Site.Index()%len(all)]
+	shard, stamp := &all.shards[r.Site.Index()%len(all.shards)], &all.stamps[all.log.place(r.Site)]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	if shard.sites == nil {
-		shard.sites = make(map[population.Serial]Response)
+	if int(*stamp/2) > r.Version+1 {
+		return
 	}
-	if shard.sites[r.Site].Version <= r.Version {
-		shard.sites[r.Site] = r
+	if *stamp = uint32(r.Version+1) * 2; r.Replaces {
+		*stamp++
+	}
+	if shard.tokens == nil {
+		shard.tokens = make(map[population.Serial][]string)
+	}
+	if shard.tokens[r.Site] = r.Tokens; r.Tokens == nil {
+		delete(shard.tokens, r.Site)
 	}
 }
 
 // get returns a site's Response, if its owner has given one.
 func (all *responses) get(serial population.Serial) (Response, bool) {
-	shard := &all[serial.Index()%len(all)]
+	shard := &all.shards[serial.Index()%len(all.shards)]
 	shard.mu.RLock()
 	defer shard.mu.RUnlock()
-	r, ok := shard.sites[serial]
-	return r, ok
+	stamp := all.stamps[all.log.place(serial)]
+	return Response{Site: serial, Version: int(stamp/2) - 1, Replaces: stamp%2 == 1, Tokens: shard.tokens[serial]}, stamp != 0
 }
 
 // Present changes what owners have up.

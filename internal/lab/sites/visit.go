@@ -40,6 +40,7 @@ func newWorld(p *population.Population, marks []Mark) *world {
 	// The operator's clock starts a little before the site's.
 	timeout := p.Scenario().Consortium.SiteTimeout() * 9 / 10
 	w := &world{Population: p, log: newSiteLog(p, marks), limits: make(map[hostVisitor]*limit), timeout: timeout}
+	w.responses.log, w.responses.stamps = w.log, make([]uint32, p.Total())
 	for _, h := range p.Scenario().Load.HostLimits {
 		for operator := range p.Policy().Members().All() {
 			w.limits[hostVisitor{h.Host, operator}] = &limit{Limiter: rate.NewLimiter(rate.Limit(h.Rate), h.Rate)}
