@@ -155,11 +155,11 @@ func (l *Liar) timeoutFor(m *message.Message) time.Duration {
 	switch b := m.Body.(type) {
 	case *agree.Proposal:
 		if b.Operator == l.self {
-			return agree.TimeoutsOf(l.world.Policy(), b.Round).Proposal
+			return agree.TimeoutsOf(l.world.Policy(), b.Round, 0).Proposal
 		}
 	case agree.Votes:
 		if l.isOwn(b) {
-			return agree.TimeoutsOf(l.world.Policy(), b[0].Round).Votes
+			return agree.TimeoutsOf(l.world.Policy(), b[0].Round, 0).Votes
 		}
 	case *window.SignedSlice:
 		if b.Signers().Has(l.self) {

@@ -153,7 +153,7 @@ func TestEachLieShowsInWhatPeersGet(t *testing.T) {
 		},
 		scenario.Withhold: func(b *bench) bool { return got[*seal.Parcel](b, 1) == nil && got[*seal.Parcel](b, 3) != nil },
 		scenario.Replay:   func(b *bench) bool { return len(got[*agree.Proposal](b, 1)) == 2 },
-		scenario.Stall:    func(b *bench) bool { return b.longest == agree.TimeoutsOf(b.Policy(), 0).Proposal*9/10 },
+		scenario.Stall:    func(b *bench) bool { return b.longest == agree.TimeoutsOf(b.Policy(), 0, 0).Proposal*9/10 },
 		scenario.Flood: func(b *bench) bool {
 			return len(got[agree.Votes](b, 1)) > floodVotes && got[*seal.Parcel](b, 1)[0].Count == seal.MaxItems
 		},

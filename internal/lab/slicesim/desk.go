@@ -78,7 +78,7 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 }
 
 // Grant need not compare the order: a simulated task runs alone.
-func (d desk) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if s := d.run.byID[it.ID]; s != nil && d.alive() {
 		if s.placed != nil {
 			if _, err := d.orderer.Grant(order.NewCase(d.run.policy, it.Request), it.Stamp); err != nil {
@@ -86,7 +86,7 @@ func (d desk) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict
 			}
 		}
 		f := d.fileOf(s)
-		if f.evidence = true; s.isOrder() {
+		if f.evidence = true; s.isOrder() && parcel.Door == s.door {
 			f.order = was.Bind(it)
 		}
 		if f != d.fileOf(s) {

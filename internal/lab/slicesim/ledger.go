@@ -267,12 +267,12 @@ func (s *site) entriesFrom(door int) (n int) {
 	return n
 }
 
-// auditOrder checks that an order has one door, one key and one stamp. Only an operator's
+// auditOrder checks that an order has one first door, one key and one stamp. Only an operator's
 // disk has the last two, and so each lost disk leaves fewer that hold to them.
 func (r *run) auditOrder(s *site, e *entry) {
 	switch first := s.order.sealed; {
-	case e.door != s.door:
-		r.violate("order", "%v was made at door %d, and has an entry from %d", s, s.door, e.door)
+	case e.door != s.door && len(s.entries) == 0:
+		r.violate("order", "%v was made at door %d, and has its first entry from %d", s, s.door, e.door)
 	case e.batch > e.stamp+1:
 		r.violate("order", "%v is stamped %d, and has an entry in batch %d", s, e.stamp, e.batch)
 	case (first.site != s || first.stamp != e.stamp) && !r.hasForgotten(first.at):

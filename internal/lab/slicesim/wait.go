@@ -1,6 +1,7 @@
 package slicesim
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -10,8 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A Setting is seven operators with a period of an hour and no storm. Work takes no time, but for syncs.
+// A Setting is seven operators with no storm. Work takes no time, but for syncs.
 type Setting struct {
+	Period     time.Duration // an hour, if zero
 	RoundTrips [7][7]time.Duration
 	// Doors has each operator's share of the owners.
 	Doors [7]int
@@ -31,7 +33,7 @@ func (s Setting) Waits(seed uint64) ([]time.Duration, error) {
 	r := newRun(seed, s.Trace)
 	result := r.play(func() {
 		r.storm, r.syncTime, r.steadyDisks, r.calm, r.liarsStay = warmUp+s.Span, s.Sync, true, true, true
-		r.found(policy.Policy{Instant: true, Period: time.Hour}, len(s.Doors), 0)
+		r.found(policy.Policy{Instant: true, Period: cmp.Or(s.Period, time.Hour)}, len(s.Doors), 0)
 		r.liars, r.stopped, r.healed = s.Liars, s.Dead, r.everyone&^s.Dead&^s.Liars
 		var doors []int
 		for i, row := range s.RoundTrips {

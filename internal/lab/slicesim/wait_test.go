@@ -71,3 +71,12 @@ func TestLiarsDoNotLeaveEveryFirstEntryShort(t *testing.T) {
 		t.Errorf("the median wait is %v of simulated time, which is that of a second entry", median)
 	}
 }
+
+// With two operators out, one honest vote that a timeout spoils costs the round.
+func TestShortBatchesLoseNoOrderToSlowSyncs(t *testing.T) {
+	s := realJob(t)
+	s.Period, s.Sync, s.Dead, s.Orders, s.Span = 6*time.Second, 200*time.Millisecond, only(6).With(7), 200, time.Minute
+	if waits, err := s.Waits(1); err != nil || len(waits) != s.Orders {
+		t.Fatalf("%d of %d orders got a certificate: %v", len(waits), s.Orders, err)
+	}
+}

@@ -18,7 +18,7 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		if stamp, held := with.held(it.ID, t.Batch); held {
 			it.Stamp, it.Held = stamp, true
 		} else if it.Request.Method == request.ACME && it.Request.Revocation == nil {
-			it.Stamp, orders = with.Desk.Stamp(it.Request, t.Batch), true
+			it.Stamp, orders = with.Desk.Stamp(it.Request, it.Stamp), true
 		}
 		// A door that cannot tell packs a revocation as if nothing were repeated. The endorsers know if that is so.
 		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil && !errors.Is(err, ErrNotIndexed) {

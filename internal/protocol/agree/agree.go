@@ -173,7 +173,7 @@ func (in *Instance) AddVotes(votes Votes) (news bool, conflicts [][2]*Vote) {
 // the next timeout, or the zero time.
 func (in *Instance) Advance(now time.Time, host Host) time.Time {
 	for in.decision == nil {
-		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: TimeoutsOf(in.policy, in.round)}
+		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: TimeoutsOf(in.policy, in.round, in.rhythm.Step())}
 		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() && !t.abstain() {
 			return t.wake
 		}

@@ -152,7 +152,7 @@ func TestMakesUpForALostPrevote(t *testing.T) {
 func TestTimeouts(t *testing.T) {
 	b := newBench(t)
 	b.round = 1 // the first that is not hasty
-	wait := TimeoutsOf(b.policy, 1)
+	wait := TimeoutsOf(b.policy, 1, 0)
 	b.propose(1, 'A', -1)
 	b.progress = Missing
 	b.expect(0)
@@ -182,7 +182,7 @@ func TestHastyRoundIsLeftAtTheFirstSignOfFailure(t *testing.T) {
 	b.AddVotes(votes(Prevote, 0, 'A', 1))
 	b.AddVotes(votes(Prevote, 0, '-', 2))
 	b.expect(0, "prevote 0 A")
-	b.expect(TimeoutsOf(b.policy, 0).Prevotes - 1) // A quick liar must not outrun a far operator.
+	b.expect(TimeoutsOf(b.policy, 0, 0).Prevotes - 1) // A quick liar must not outrun a far operator.
 	b.expect(1, "precommit 0 -")
 }
 
@@ -209,7 +209,7 @@ func TestNoPrecommitForAnotherWindow(t *testing.T) {
 	b.propose(0, 'A', -1)
 	b.AddVotes(others)
 	b.expect(0, "prevote 0 A")
-	b.expect(TimeoutsOf(b.policy, 0).Prevotes, "precommit 0 -")
+	b.expect(TimeoutsOf(b.policy, 0, 0).Prevotes, "precommit 0 -")
 }
 
 func TestLiars(t *testing.T) {

@@ -1,12 +1,18 @@
 package agree
 
-import "github.com/lantern-trust/lantern/mtc"
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
 
 // A Rhythm says when a slice is expected, and whether a proposal fits the moment.
 // Safety rests on none of its answers.
 type Rhythm interface {
 	// Due reports whether the leader of round 0 should have proposed. Timers start then.
 	Due() bool
+	// Step returns how long a quorum has lately taken to sync a statement and bring it here.
+	Step() time.Duration
 	// Timing judges a fresh proposal. A value that a quorum has prevoted for is never judged again.
 	Timing(*Proposal) Timing
 }

@@ -9,9 +9,11 @@ import (
 type rhythm struct {
 	due    bool
 	timing Timing
+	step   time.Duration
 }
 
 func (r *rhythm) Due() bool               { return r.due }
+func (r *rhythm) Step() time.Duration     { return r.step }
 func (r *rhythm) Timing(*Proposal) Timing { return r.timing }
 
 // newSliceBench is at slice 4, so operator r+1 leads round r here too.
@@ -35,7 +37,7 @@ func TestNoTimerRunsUntilASliceIsDue(t *testing.T) {
 	b.expect(time.Hour)
 	r.due = true
 	b.expect(0)
-	b.expect(TimeoutsOf(b.policy, 0).Proposal, "prevote 0 -")
+	b.expect(TimeoutsOf(b.policy, 0, 0).Proposal, "prevote 0 -")
 }
 
 func TestAnEarlyProposalWaitsUntilTheTimeout(t *testing.T) {
@@ -45,7 +47,7 @@ func TestAnEarlyProposalWaitsUntilTheTimeout(t *testing.T) {
 		b.propose(0, 'A', -1)
 		b.expect(0)
 		r.timing = timing
-		b.expect(TimeoutsOf(b.policy, 0).Data, want)
+		b.expect(TimeoutsOf(b.policy, 0, 0).Data, want)
 	}
 }
 
@@ -113,4 +115,11 @@ func TestPrevotesForAnotherHeadOpenNoLock(t *testing.T) {
 	b.AddVotes(votes(Prevote, 2, 'B', 1, 2))
 	b.propose(2, 'B', 1)
 	b.expect(0)
+}
+
+func TestTimeoutsAllowForSlowSteps(t *testing.T) {
+	b := newSliceBench(t, &rhythm{due: true, step: time.Second / 2})
+	b.expect(0)
+	b.expect(time.Second)
+	b.expect(time.Second/2, "prevote 0 -")
 }

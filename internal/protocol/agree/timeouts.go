@@ -16,9 +16,10 @@ type Timeouts struct {
 }
 
 // TimeoutsOf returns the timeouts of a round. A round has syncs in it, so even a hasty one allows for
-// slow disks. If the round after those fails too, the network must be slow, and they grow without bound.
-func TimeoutsOf(p *policy.Policy, round int) Timeouts {
-	unit := max(p.Tick(), 500*time.Millisecond) * time.Duration(1+max(0, round-p.Faults()))
+// slow disks, and for four steps as they have lately been. If the round after those fails too,
+// the network must be slow, and they grow without bound.
+func TimeoutsOf(p *policy.Policy, round int, step time.Duration) Timeouts {
+	unit := max(p.Tick(), 500*time.Millisecond, 4*step) * time.Duration(1+max(0, round-p.Faults()))
 	return Timeouts{Proposal: unit * 3 / 4, Data: unit, Prevotes: unit, Votes: unit / 4}
 }
 

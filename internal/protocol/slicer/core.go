@@ -23,6 +23,7 @@
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
+//	heir.go     other doors' orders, until their entries are complete
 //
 // The caller loops: [Core.Tick], any events, [Core.Advance], and then the Ready.
 package slicer
@@ -78,6 +79,7 @@ type Core struct {
 	gossip   *gossip
 	door     *door
 	sealer   *sealer
+	heir     *heir
 
 	snapshot uint64 // the slice of the last one written
 }
@@ -99,6 +101,8 @@ func newCore(config Config, clock time.Time) *Core {
 	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
 	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
+	c.heir = &heir{env: e, peers: c.peers, notary: c.notary, door: c.door}
+	c.voter.concluded = c.heir.inherit
 	c.endorser.own = func(r *message.Reply) { c.sealer.receiveReply(e.Self, r) }
 	return c
 }
@@ -126,6 +130,7 @@ func (c *Core) Advance() Ready {
 		c.notary.publish(c.amender.chain)
 		c.saveIfDue()
 	}
+	c.heir.review()
 	c.door.answer()
 	c.door.prepare(c.sealer.room())
 	c.endorser.examine()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
@@ -25,6 +26,7 @@ type door struct {
 	notary *notary
 
 	tickets map[request.ID]*ticket
+	adopted int // the bytes of those that are
 	idle    []*ticket
 	fresh   int // how many have become idle since the last look at them
 	lookAt  time.Time
@@ -43,6 +45,7 @@ func (d *door) submit(r *request.Request, passers policy.Set) {
 		d.tickets[id] = &ticket{Item: seal.Item{Request: r, ID: id}, epoch: -1}
 		d.release(d.tickets[id])
 	}
+	d.disown(d.tickets[id])
 	d.passed(id, passers)
 }
 
@@ -55,6 +58,7 @@ func (d *door) passed(id request.ID, passers policy.Set) {
 func (d *door) withdraw(id request.ID) {
 	if t := d.tickets[id]; t != nil {
 		t.ended = true
+		d.disown(t)
 		delete(d.tickets, id)
 	}
 }
@@ -95,6 +99,12 @@ func (d *door) isOverdue() bool {
 	return d.clock.Sub(d.newest.Close(d.state.Batch())) > min(time.Minute, d.newest.Period/2)
 }
 
+// isClosing reports whether the open batch's time is up, by this clock and an honest peer's.
+func (d *door) isClosing() bool {
+	closes := d.newest.Close(d.state.Batch())
+	return !d.clock.Before(closes) && d.peers.where(func(s *message.Pulse) bool { return !s.Clock.Before(closes) }).Len() > d.newest.Faults()
+}
+
 // prepare looks up the idle requests that are to be packed, as many bytes of them as there is room
 // for, and those that have not been looked up in this batch. Revocations have a reserve.
 func (d *door) prepare(room int) {
@@ -104,9 +114,17 @@ func (d *door) prepare(room int) {
 	d.fresh, d.lookAt = 0, d.now.Add(packEvery)
 	d.due(d.lookAt)
 	task, reachable := &Prepare{Batch: d.state.Batch(), epoch: d.epoch}, d.peers.reachable()
+	closing := d.isClosing()
 	d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool {
+		if t.adopted && (t.spent || t.packs >= heirTries) {
+			d.withdraw(t.ID)
+		}
 		if t.asleep = t.parked; t.ended || t.asleep {
 			return true
+		}
+		// No slice would list its parcel, and a stamp would cost an order one of its two batches. Its last stamp cannot wait.
+		if closing && (!t.isOrder() || !t.Request.Expired(d.newest, task.Batch+1)) {
+			return false
 		}
 		packs := t.epoch != d.epoch || !t.spent && (!d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t))
 		// One that came after its lifetime was looked up before its entries were judged.
@@ -114,8 +132,14 @@ func (d *door) prepare(room int) {
 		if !packs || t.Request.Batch > task.Batch || room <= 0 && (!t.revokes() || room <= -Budget/4) {
 			return false
 		}
+		stamp := task.Batch
+		if t.adopted { // Liars can leave any number of orphans, so those get only half of the room.
+			if stamp = t.Stamp; room <= Budget/4 {
+				return false
+			}
+		}
 		room -= t.Request.Size()
-		task.tickets, task.Items = append(task.tickets, t), append(task.Items, Preparing{Request: t.Request, ID: t.ID, Stamp: task.Batch})
+		task.tickets, task.Items = append(task.tickets, t), append(task.Items, Preparing{Request: t.Request, ID: t.ID, Stamp: stamp})
 		return true
 	})
 	if d.busy = len(task.Items) > 0; d.busy {
@@ -199,7 +223,9 @@ func (d *door) tell(t *ticket, a Answer) {
 		return
 	}
 	a.ID, a.Stamp, t.told = t.ID, t.Stamp, a.Stage
-	d.ready.Answers = append(d.ready.Answers, a)
+	if !t.adopted {
+		d.ready.Answers = append(d.ready.Answers, a)
+	}
 	if a.Stage.Final() {
 		d.withdraw(t.ID)
 	}

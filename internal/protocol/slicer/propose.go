@@ -13,6 +13,9 @@ import (
 // staleAfter is how old a fresh proposal may be when it arrives.
 const staleAfter = 5 * time.Minute
 
+// maxStep bounds what an outage or a liar can add to the timeouts of later slices.
+const maxStep = 500 * time.Millisecond
+
 // Cut makes this operator's proposal, if it is time for one.
 func (v *voter) Cut() (mtc.Hash, bool) {
 	body := v.compose()
@@ -67,6 +70,17 @@ func (v *voter) Due() bool {
 	}
 	seals, oldest := v.pool.listable()
 	return len(seals) > 0 && v.due(oldest.Add(v.tick/2)) || v.isAwaited()
+}
+
+// Step is a running mean of the time from a decision to a quorum's signatures on it. No leader has a part in that.
+func (v *voter) Step() time.Duration { return v.step }
+
+// join is called once the last slice has those signatures.
+func (v *voter) join() {
+	if !v.joined && v.last != nil {
+		v.step = (v.step + min(v.now.Sub(v.enteredAt), maxStep)) / 2
+	}
+	v.joined = true
 }
 
 // Timing keeps a leader from dating a slice ahead, from closing early, from leaving out an

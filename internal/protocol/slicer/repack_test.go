@@ -75,3 +75,31 @@ func TestARepackWaitsForASlowSixthPasser(t *testing.T) {
 		t.Errorf("it has the entries %v", entries)
 	}
 }
+
+func TestAnEntryIsShortAtOnceIfItsValidatorIsDown(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.request())
+	c.expect(id, time.Second/2, Included)
+	c.op(5).crash()
+	c.op(6).refuses = request.Verdict{}
+	c.expect(id, c.op(1).core.shortWait()/2, Complete)
+}
+
+func TestASecondEntryDoesNotWaitForOneThatNeverAnswers(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls, c.op(6).refuses, c.op(7).stalls = is[*Sign], notYet("not yet"), is[*Examine]
+	id := c.op(1).submit(c.request())
+	c.expect(id, time.Second, Included)
+	c.op(6).refuses = request.Verdict{}
+	c.expect(id, c.op(1).core.shortWait()+time.Second, Complete)
+}
+
+func TestANotYetCostsLittleBesideTwoThatNeverAnswer(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).refuses, c.op(6).stalls, c.op(7).stalls = notYet("not yet"), is[*Examine], is[*Examine]
+	id := c.op(1).submit(c.request())
+	c.wait(firstWait / 2)
+	c.op(5).refuses = request.Verdict{}
+	c.expect(id, 2*firstWait, Complete)
+}

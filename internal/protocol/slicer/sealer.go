@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -48,7 +49,8 @@ type class int
 const (
 	revocations class = iota
 	repeats           // they have an entry, which is short
-	retries           // a parcel of theirs has fallen short, perhaps by a liar's yes that did not count
+	misled            // a slice did not count a yes that their seal had, perhaps a liar's
+	retries           // a parcel of theirs has fallen short
 	firsts
 )
 
@@ -58,6 +60,8 @@ func (t *ticket) class() class {
 		return revocations
 	case len(t.entries) > 0:
 		return repeats
+	case t.seals > 0:
+		return misled
 	case t.packs > 0:
 		return retries
 	}
@@ -112,11 +116,14 @@ func (s *sealer) pack(tickets []*ticket) {
 
 func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	tries, wait, class := tickets[0].packs, firstWait, tickets[0].class()
-	needless, passers := tickets[0].missing, policy.Set(0)
+	needless, passers, early := tickets[0].missing, policy.Set(0), class != misled
 	for _, t := range tickets {
 		needless &= t.missing
-		tries = min(tries, t.packs) // One that can never pass must not hold up the rest.
-		t.packs, passers = t.packs+1, passers|t.passers
+		early = early && (class != repeats || t.seals < verdict.MaxEntries-1) // The last entry must have all that it can get.
+		tries = min(tries, t.packs)                                           // One that can never pass must not hold up the rest.
+		if t.packs++; !t.adopted {
+			passers |= t.passers
+		}
 		for operator := range t.missing.All() {
 			s.doubted[operator] = s.now.Add(doubtFor)
 		}
@@ -124,11 +131,11 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	for operator := range (passers & s.peers.reachable()).All() {
 		s.owed[operator] = cmp.Or(s.owed[operator], s.now)
 	}
-	patient := class == repeats || class != revocations && !s.inForce().Instant
-	if patient {
+	patient := class != revocations && !s.inForce().Instant
+	if patient || class == repeats {
 		wait, tries = patientWait, max(tries-1, 0)
 	}
-	return &pack{Ref: ref, tickets: tickets, early: tries == 0 && !patient, needless: needless, sentAt: s.now, wait: s.doubled(wait, tries)}
+	return &pack{Ref: ref, tickets: tickets, early: early && !patient && (class != revocations || tries == 0), needless: needless, sentAt: s.now, wait: s.doubled(wait, tries)}
 }
 
 // doubled returns a wait after some tries. Whatever is sealed must leave time for its slice, in this batch.
@@ -181,6 +188,7 @@ func (s *sealer) review() {
 	s.packs = slices.DeleteFunc(s.packs, func(k *pack) bool {
 		if h := s.pool.byName[k.Name]; !k.over && (h == nil || k.sealed && h.seal == nil) {
 			k.over, k.overAt = true, s.state.Number()
+			s.excuse(k)
 		}
 		// What its slice made of the requests is known only once that is stored.
 		ended := k.over && s.storer.stored.Number() >= k.overAt || !k.over && !k.sealed && s.attend(k)
@@ -190,6 +198,17 @@ func (s *sealer) review() {
 		return ended
 	})
 	s.resend()
+}
+
+// excuse takes back the try of a parcel that a close has ended. Its requests may have only one batch left.
+func (s *sealer) excuse(k *pack) {
+	for _, t := range k.tickets {
+		if t != nil && k.Batch < s.state.Batch() {
+			if t.packs--; k.sealed {
+				t.seals--
+			}
+		}
+	}
 }
 
 // resend sends the oldest first, and little at a time: a peer that is only slow must not be made slower.
@@ -224,7 +243,7 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 			gained++
 		}
 	}
-	if gained == 0 && awaited != 0 && !s.due(k.sentAt.Add(4*k.wait)) {
+	if gained == 0 && awaited != 0 && !s.mayChangeTheirMinds(k) && !s.due(k.sentAt.Add(4*k.wait)) {
 		return false // Those who are slow would be as slow with the next parcel.
 	}
 	s.noteReneging(k)
@@ -239,10 +258,17 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	s.release(k, func(item int) bool { return seal.Yeses(k.endorsements, item).Len() < s.newest.Quorum })
 	for _, t := range k.tickets {
 		if t != nil {
+			t.seals++
 			s.door.tell(t, Answer{Stage: Sealed})
 		}
 	}
 	return false
+}
+
+// mayChangeTheirMinds reports whether those that have answered could get a request its entry in another parcel.
+func (s *sealer) mayChangeTheirMinds(k *pack) bool {
+	return k.wait < s.doubled(k.wait, 1) && // Liars could otherwise keep a slow operator out for good.
+		slices.ContainsFunc(k.tickets, func(t *ticket) bool { return t.gains(s.newest, k.answered&t.passers&^t.objectors()) })
 }
 
 // isEarlyEnough reports whether every request has had a quorum's yeses for a moment, and distant operators have had
@@ -254,7 +280,7 @@ func (s *sealer) isEarlyEnough(k *pack) bool {
 	if k.enoughAt.IsZero() {
 		trusted := slices.DeleteFunc(slices.Clone(k.endorsements), func(e *seal.Endorsement) bool { return s.doubts(e.Operator) })
 		for item := range k.Count {
-			if seal.Yeses(trusted, item).Len() < s.newest.Quorum {
+			if !k.tickets[item].gains(s.newest, seal.Yeses(trusted, item)) {
 				return false
 			}
 		}

@@ -56,8 +56,8 @@ type Preparing struct {
 	Request *request.Request
 	ID      request.ID
 
-	// Stamp comes as the task's Batch. For an ACME order the host syncs that, unless the
-	// order has a stamp already, which it then puts here.
+	// Stamp comes as the task's Batch, or as the log has it for another door's order. For an ACME
+	// order the host syncs that, unless the order has a stamp already, which it then puts here.
 	Stamp uint64
 	// Held is a result, as in [seal.Item].
 	Held bool

@@ -17,10 +17,12 @@ type ticket struct {
 	reasons   []Reason // each operator's last answer, if that was a no
 	told      Stage
 	ended     bool
+	adopted   bool // it is another door's: see [heir]
 
 	epoch     int  // in which it was last looked up
 	spent     bool // it cannot be packed in this batch
 	packs     int
+	seals     int // how many of those had a quorum's yeses for it
 	notBefore time.Time
 
 	// What the log has of it.
@@ -85,7 +87,15 @@ func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
 			own++
 		}
 	}
-	return len(t.entries) == 0 || own < verdict.MaxEntries && !t.shortAt.IsZero() && d.due(t.shortAt.Add(d.shortWait()))
+	return len(t.entries) == 0 || own < verdict.MaxEntries && !t.shortAt.IsZero() && d.due(t.shortAt.Add(d.signingTime(t, reachable)))
+}
+
+// signingTime is how long a short entry's validators have. If they are down, it is for signatures that are on their way.
+func (d *door) signingTime(t *ticket, reachable policy.Set) time.Duration {
+	if len(t.entries) == 1 && (t.entries[0].Validators&reachable).Len() < d.newest.Quorum {
+		return d.tick / 2
+	}
+	return d.shortWait()
 }
 
 // shortWait is how long a validator has to sign before an entry is packed again.

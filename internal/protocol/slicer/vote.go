@@ -20,8 +20,11 @@ type voter struct {
 	notary  *notary
 	pool    *pool
 	amender *amender
+	// concluded hears of each slice that is decided by votes, with its parcels.
+	concluded func([]*seal.Parcel, *apply.Result)
 
-	last agree.Votes // the precommits that decided the last slice, if they did
+	last agree.Votes   // the precommits that decided the last slice, if they did
+	step time.Duration // see Step
 	ballot
 }
 
@@ -31,6 +34,7 @@ type ballot struct {
 	candidates map[mtc.Hash]*candidate
 	arrived    map[int]time.Time // by round: the clock when its proposal came
 	active     bool              // a proposal or a vote has been seen
+	joined     bool              // this operator has begun to take part
 	began      uint64            // the round of pulses in which that was
 }
 
@@ -38,6 +42,7 @@ type ballot struct {
 type candidate struct {
 	body    *apply.Proposal // nil while it is being fetched
 	parcels []*held
+	opened  []*seal.Parcel // the same, unfolded, once all are here
 	result  *apply.Result
 	head    mtc.Hash
 	err     error
@@ -108,6 +113,7 @@ func (v *voter) receiveVotes(votes agree.Votes, raw []byte) {
 // has decided a slice knows that all before it are published.
 func (v *voter) vote() {
 	if v.peers.acts() && v.notary.published == v.state.Number() {
+		v.join()
 		if wake := v.agreement.Advance(v.now, v); !wake.IsZero() {
 			v.due(wake)
 		}
@@ -137,6 +143,7 @@ func (v *voter) conclusion() (*apply.State, *message.Outcome) {
 	}
 	// A liar may have shown its precommit to only some, and the others would wait for a pulse.
 	v.relay(v.others(), frame(message.SliceVotes, proof))
+	v.concluded(c.opened, c.result)
 	return c.result.State, outcome
 }
 
@@ -176,7 +183,7 @@ func (v *voter) evaluate(c *candidate) bool {
 		parcels[i] = parcel.Unfolded(v.newest)
 	}
 	if c.result, c.err = apply.Slice(v.state, c.body, parcels, v.Keys); c.err == nil {
-		c.head = c.result.State.Head().Hash()
+		c.head, c.opened = c.result.State.Head().Hash(), parcels
 	}
 	return true
 }

@@ -30,7 +30,7 @@ func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Ve
 		f.Rules.or("the names and the key have yet to be checked"),
 		f.Account.or("the account has yet to be confirmed"),
 		pass(it, f),
-		order(parcel, it, f.Order),
+		order(parcel, it, f.Order, len(f.Entries) > 0),
 		logged(parcel, it, f),
 	}
 	if i := slices.IndexFunc(verdicts, func(v request.Verdict) bool { return !v.Yes() && v.Final }); i >= 0 {
@@ -70,11 +70,11 @@ func pass(it seal.Item, f Facts) request.Verdict {
 
 // order gives an ACME order one door, one key and one stamp. Any two quorums share an honest
 // operator, so no order gets entries for two keys, or one after it was called invalid. Any door
-// packs a held order, and all give it the same stamp.
-func order(parcel seal.Ref, it seal.Item, o Order) request.Verdict {
+// packs a held order, and all give it the same stamp. Any may also mend one that has an entry.
+func order(parcel seal.Ref, it seal.Item, o Order, entered bool) request.Verdict {
 	switch {
 	case !it.IsOrder():
-	case o.Door != 0 && o.Door != parcel.Door && !it.Held:
+	case o.Door != 0 && o.Door != parcel.Door && !it.Held && !entered:
 		return request.Refusal(request.Unauthorized, 0, "the order was made at another operator")
 	case o.Bound && o.Key != sha256.Sum256(it.Request.Key):
 		return request.Refusal(request.Unauthorized, 0, "the order was finalized with another key")
