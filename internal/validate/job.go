@@ -121,6 +121,9 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 		timeout: v.config.Timeout.Duration, need: job.Need, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)
+	if !o.revokes { // The account's URL outlasts its key.
+		verdict = cmp.Or(verdict, v.Refusal(nil, job.Account))
+	}
 	if !verdict.Yes() {
 		return o, verdict
 	}
@@ -142,7 +145,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}
-	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
+	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method), v.Refusal(o.names, c.Thumbprint, c.Account)); !verdict.Yes() {
 		go func() {
 			o.start()
 			o.refuse(verdict)

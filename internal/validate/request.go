@@ -60,7 +60,7 @@ func (r *Rules) Screen(req *request.Request) request.Verdict {
 	if rules.SameKey(req.Key, req.Account) && req.Revocation == nil {
 		return request.Refusal(request.BadPublicKey, 0, "the certificate's key is the account key; make a separate one")
 	}
-	return request.Verdict{}
+	return r.refusalOf(req)
 }
 
 func (r *Rules) checkNameAndMethod(name string, index int, method request.Method) request.Verdict {

@@ -25,16 +25,19 @@ const (
 // Rules are an operator's checks of names and keys that need no network, with the
 // lists that they rest on. They are safe for concurrent use.
 type Rules struct {
-	policy *policy.Policy
-	config Config
-	lists  atomic.Pointer[lists]
-	keys   *rules.KeyTest
-	primes *rules.PrimeTest
-	fewest int // blocked keys
+	policy   *policy.Policy
+	config   Config
+	lists    atomic.Pointer[lists]
+	refusals atomic.Pointer[Refusals]
+	keys     *rules.KeyTest
+	primes   *rules.PrimeTest
+	fewest   int // blocked keys
 }
 
 func newRules(p *policy.Policy, cfg Config, fewestBlocked int) *Rules {
-	return &Rules{policy: p, config: cfg, keys: rules.NewKeyTest(), primes: rules.NewPrimeTest(), fewest: fewestBlocked}
+	r := &Rules{policy: p, config: cfg, keys: rules.NewKeyTest(), primes: rules.NewPrimeTest(), fewest: fewestBlocked}
+	r.Refuse(new(Refusals))
+	return r
 }
 
 // lists are replaced whole.
