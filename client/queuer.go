@@ -37,10 +37,11 @@ type queuer struct {
 	joinAt   time.Time           // when to add a door
 	checking bool                // by the last door's answer, every request has had its turn
 	got      int                 // requests that doors have finished with
+	outage   outage
 }
 
 func (c *Client) newQueuer(first int) *queuer {
-	return &queuer{rota: c.newRota(first), began: time.Now(), most: c.policy.Faults() + 1, due: map[*door]time.Time{}}
+	return &queuer{rota: c.newRota(first), began: time.Now(), most: c.policy.Faults() + 1, due: map[*door]time.Time{}, outage: outage{period: c.policy.Period}}
 }
 
 // next returns the operator to call next, and when. It is nil if a call must end first.
@@ -63,6 +64,9 @@ func (q *queuer) next() (next *door, when time.Time) {
 		if next == nil || t.notBefore.Before(when) {
 			next, when = t.door, t.notBefore
 		}
+	}
+	if when.Before(q.outage.callAt) {
+		when = q.outage.callAt
 	}
 	return next, when
 }
@@ -116,8 +120,9 @@ func (q *queuer) note(r reply) (stays bool) {
 		q.at = slices.DeleteFunc(q.at, func(d *door) bool { return d == r.door && !stays || !slices.Contains(q.known, d) })
 	}()
 	now, s := time.Now(), r.standing()
+	rest := &api.RetryError{After: q.outage.note(r, len(q.known))}
 	if q.got += s.finished; s.inLine+s.checking == 0 {
-		if q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...); awaited {
+		if q.giveBack(r.door, append([]error{r.Err, rest}, r.Errs...)...); awaited {
 			q.joinAt = now
 		}
 		return false

@@ -211,3 +211,27 @@ func TestADoorThatSaysCheckingHoldsNoLongerThanALine(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageCostsFewCallsAndAShortWaitAfterIt(t *testing.T) {
+	for lasts, most := range map[time.Duration]struct {
+		calls int
+		wait  time.Duration
+	}{10 * time.Second: {35, 4 * time.Second}, 3 * time.Minute: {65, 20 * time.Second}, 50 * time.Minute: {200, 80 * time.Second}} {
+		instantly(t, lasts.String(), func(t *testing.T, w *world) {
+			honest, end := w.net.Handlers[1], time.Now().Add(lasts)
+			w.set(nil, 5, 6, 7)
+			w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				if time.Now().Before(end) {
+					answering(503, `{"type":"tryLater","retry_after":1}`)(rw, r)
+				} else {
+					honest.ServeHTTP(rw, r)
+				}
+			}), 1, 2, 3, 4)
+			reqs := w.Requests("a.test")
+			w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 0, reqs...))
+			if t.Log(len(w.exchanges), time.Since(end)); len(w.exchanges) > most.calls || time.Since(end) > most.wait {
+				t.Errorf("it made %d calls, and waited %v more", len(w.exchanges), time.Since(end))
+			}
+		})
+	}
+}
