@@ -25,6 +25,7 @@ type check struct {
 	dnssec    bool
 	records   []string
 	addresses []netip.Addr
+	route     []netip.Addr // those of them that the visit is to try
 
 	leads *convoy
 	turn  *schedule.Turn // while a checker has its step
@@ -34,10 +35,7 @@ func (c *check) name() string { return c.order.names[c.index] }
 
 // Priority lets a name that has been silent once go before those that stay so.
 func (c *check) Priority() schedule.Priority {
-	if c.order.over.Load() {
-		return schedule.Unwanted
-	}
-	priority := schedule.Priority(c.order.need())
+	priority := c.order.priority()
 	if c.silences > 1 {
 		return max(priority, schedule.Spare)
 	}
@@ -54,7 +52,10 @@ func (c *check) Drop() {
 func (c *check) enqueue() {
 	v := c.order.v
 	if c.addresses != nil {
-		if host := v.hostKey(c.addresses); !c.follows(host) {
+		if c.route = c.addresses; c.throttles%wholeEvery < wholeEvery-1 {
+			c.route = v.route(c.addresses)
+		}
+		if host := v.hostKey(c.route); len(c.route) < len(c.addresses) || !c.follows(host) {
 			c.enqueueVisit(host)
 		}
 		return
@@ -65,7 +66,12 @@ func (c *check) enqueue() {
 }
 
 func (c *check) enqueueVisit(host uint64) {
-	c.tier(c.unheard).visits.Add(c, c.ticket(host))
+	v, pool, ticket := c.order.v, c.tier(c.unheard).visits, c.ticket(host)
+	if sockets := pool.State(); !c.unheard && sockets.Running+sockets.Waiting >= sockets.Slots && !pool.Paces(host) {
+		pool.Add(v.glanceAt(c, host), ticket)
+	} else {
+		pool.Add(c, ticket)
+	}
 }
 
 func (c *check) tier(patient bool) tier {
@@ -95,18 +101,22 @@ func (c *check) ticket(target uint64) schedule.Ticket {
 
 // Start hands the next step to a checker.
 func (c *check) Start(turn *schedule.Turn) {
+	c.turn = turn
+	c.order.v.crew.take(c.step(), c)
+}
+
+func (c *check) step() *Step {
 	o, several := c.order, len(c.order.names) > 1
 	step := &Step{
 		Timeout: o.timeout, Name: c.name(), Method: o.method, Order: o.hash, Thumbprint: o.thumbprint, Attempt: int(c.failures),
 	}
 	if c.addresses != nil {
-		step.Kind, step.Addresses = Visit, c.addresses
+		step.Kind, step.Addresses = Visit, c.route
 	} else {
 		step.Account, step.NoCAA = o.account, o.revokes
 		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.freshCAA
 	}
-	c.turn = turn
-	o.v.crew.take(step, c)
+	return step
 }
 
 // Begun implements Caller.
@@ -136,6 +146,13 @@ func (c *check) Done(r *Result) {
 func (c *check) proceed(r *Result) schedule.Signal {
 	if r.Lost {
 		c.enqueue()
+		return schedule.NoSignal
+	}
+	if r.Failure != nil && r.Failure.Cause == challenge.Throttled {
+		c.order.v.noteRefusal(r.Hops)
+	} else if r.Failure != nil && len(c.route) < len(c.addresses) { // Another of its addresses may be right.
+		c.route = c.addresses
+		c.enqueueVisit(c.order.v.hostKey(c.route))
 		return schedule.NoSignal
 	}
 	if c.addresses == nil {

@@ -16,6 +16,8 @@ const (
 	claimLookup = time.Second
 	// maxClaimed is how many of a request's domains are looked up.
 	maxClaimed = 4
+	// wholeEvery is how often a name that is refused at a paced host tries all its addresses, since another may serve it.
+	wholeEvery = 4
 )
 
 // Crowded reports whether some host or domain has more names than it takes, or
@@ -53,7 +55,7 @@ func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doo
 		select {
 		case r := <-found:
 			if len(r.Addresses) > 0 { // A name that cannot be found will cost no host anything.
-				wait = max(wait, v.prompt.visits.Claim(v.hostKey(r.Addresses), len(names)*doors/len(firsts), within))
+				wait = max(wait, v.prompt.visits.Claim(v.hostKey(v.route(r.Addresses)), len(names)*doors/len(firsts), within))
 			}
 		case <-ctx.Done():
 		}
@@ -76,4 +78,22 @@ func (v *Validator) hostKey(addresses []netip.Addr) (key uint64) {
 		}
 	}
 	return key
+}
+
+// route returns the addresses that a visit is to try: all of a name's, unless one is a host that is paced.
+// The name then takes that host's turn and goes only there, so it can neither escape the pace nor set it for others.
+func (v *Validator) route(addresses []netip.Addr) []netip.Addr {
+	for i := 0; i < len(addresses) && len(addresses) > 1; i++ {
+		if one := addresses[i : i+1]; v.prompt.visits.Paces(v.hostKey(one)) {
+			return one
+		}
+	}
+	return addresses
+}
+
+// noteRefusal has the first host that answered a visit paced, whatever other addresses its names have.
+func (v *Validator) noteRefusal(hops []challenge.Hop) {
+	if i := slices.IndexFunc(hops, func(h challenge.Hop) bool { return h.Status != 0 }); i >= 0 {
+		v.prompt.visits.Mark(v.hostKey([]netip.Addr{hops[i].Address.Addr()}))
+	}
 }

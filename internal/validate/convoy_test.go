@@ -136,7 +136,8 @@ func TestFollowerIsOnItsOwnUnlessItsPortIsSilent(t *testing.T) {
 			v: v, names: []string{"a.test"}, method: method, deadline: time.Now().Add(time.Hour), timeout: time.Minute,
 			need: func() Need { return Urgent }, done: func(request.Verdict) {},
 		}
-		return &check{order: o, addresses: []netip.Addr{netip.MustParseAddr("192.0.2.10")}}
+		addresses := []netip.Addr{netip.MustParseAddr("192.0.2.10")}
+		return &check{order: o, addresses: addresses, route: addresses}
 	}
 	leader, follower := name(request.HTTP01), name(request.HTTP01)
 	leader.follows(1)

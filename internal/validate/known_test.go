@@ -1,22 +1,6 @@
 package validate
 
-import (
-	"errors"
-	"hash/maphash"
-	"net/netip"
-	"testing"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
-)
-
-func TestKnownBugAnExtraAddressEscapesAHostsPace(t *testing.T) {
-	v, shared := &Validator{seed: maphash.MakeSeed()}, netip.MustParseAddr("192.0.2.1")
-	var failure error
-	if v.hostKey([]netip.Addr{shared, netip.MustParseAddr("192.0.2.2")}) != v.hostKey([]netip.Addr{shared, netip.MustParseAddr("192.0.2.3")}) {
-		failure = errors.New("two names at one host are paced apart")
-	}
-	knownbug.Shows(t, failure)
-}
+import "testing"
 
 func TestOddSitesAreRefused(t *testing.T) {
 	t.Parallel()

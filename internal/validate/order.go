@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -58,6 +59,13 @@ type order struct {
 }
 
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
+
+func (o *order) priority() schedule.Priority {
+	if o.over.Load() {
+		return schedule.Unwanted
+	}
+	return schedule.Priority(o.need())
+}
 
 // start says that one of its names has begun.
 func (o *order) start() {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,12 +42,16 @@ func (p proxy) Take(s *Step, caller Caller) {
 }
 
 func behindProxy(t *testing.T, limit *rate.Limiter, test func(*world, *Validator)) {
+	withChecker(t, proxy{limit: limit}, test)
+}
+
+func withChecker(t *testing.T, c Checker, test func(*world, *Validator)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
 		w := &world{TB: t, policy: p}
 		v, err := New(p, Config{}, nil, t.TempDir(), slog.New(slog.DiscardHandler))
 		w.must(err)
-		v.Hire(proxy{limit: limit})
+		v.Hire(c)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { _ = v.Run(ctx) })
@@ -98,6 +103,51 @@ func TestASiteThatSays503HasAsLongAsAnother(t *testing.T) {
 		began, c := time.Now(), w.submit(v, w.request(request.HTTP01, "a.down.test"), urgent)
 		if passing, last := <-c, <-c; passing.Final || !last.Final || time.Since(began) < others {
 			t.Errorf("got %+v after %v", last, time.Since(began))
+		}
+	})
+}
+
+// extraAddresses is a host with a limit. Each of its names also lists an address of its own, which is dead.
+// But those under moved.test are served there, and not at the host.
+type extraAddresses struct {
+	ownHosts
+	limit  *rate.Limiter
+	visits *atomic.Int64
+}
+
+func (h extraAddresses) Take(s *Step, caller Caller) {
+	r, moved := new(Result), strings.HasSuffix(s.Name, ".moved.test")
+	switch {
+	case s.Kind == LookUp:
+		r.Addresses = []netip.Addr{ownAddress(s.Name), netip.MustParseAddr(siteAddress)}
+	case moved && len(s.Addresses) > 1:
+	case moved:
+		r.Failure = &challenge.Failure{Problem: request.Unauthorized}
+	case h.visits.Add(1) > 0 && !h.limit.Allow():
+		r.Failure = &challenge.Failure{Problem: request.Unauthorized, Cause: challenge.Throttled}
+		r.Hops = []challenge.Hop{{Address: netip.MustParseAddrPort(siteAddress + ":80"), Status: http.StatusTooManyRequests}}
+	}
+	answer(caller, r)
+}
+
+func TestAnExtraAddressDoesNotEscapeAHostsPace(t *testing.T) {
+	host := extraAddresses{limit: rate.NewLimiter(20, 20), visits: new(atomic.Int64)}
+	withChecker(t, host, func(w *world, v *Validator) {
+		var jobs []verdicts
+		for i := range 1000 {
+			jobs = append(jobs, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.test", i)), urgent))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if verdict := <-w.submit(v, w.request(request.HTTP01, "a.moved.test"), urgent); !verdict.Yes() {
+			t.Errorf("a name that is served at its first address gets %+v", verdict)
+		}
+		for _, job := range jobs {
+			if verdict := <-job; verdict.Final || !verdict.Yes() && !(<-job).Yes() {
+				t.Fatal("a tenant is rejected")
+			}
+		}
+		if t.Log(host.visits.Load()); host.visits.Load() > 1400 {
+			t.Errorf("1,000 names took %d visits", host.visits.Load())
 		}
 	})
 }

@@ -1,41 +1,64 @@
 package validate
 
 import (
-	"errors"
 	"fmt"
+	"hash/crc32"
+	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
 )
 
-func TestKnownBugAPromptSiteWaitsForSilentOnes(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.config.Timeout.Duration, w.config.MaxConnections = 5*time.Minute, 32
-	v, _ := w.start()
-	var silent []verdicts
-	for i := range 200 {
-		name, address := fmt.Sprintf("silent%d.test", i), fmt.Sprint("192.0.2.", 10+i)
-		w.zone(name + ". A " + address)
-		w.route(address, dropPackets)
-		silent = append(silent, w.submit(v, w.request(request.HTTP01, name), urgent))
+// ownHosts is oneHost, but each name has an address of its own.
+type ownHosts struct{ oneHost }
+
+func (ownHosts) Room() Room { return Room{Sockets: 400, Ahead: 64} }
+
+func ownAddress(name string) netip.Addr {
+	n := crc32.ChecksumIEEE([]byte(name))
+	return netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)})
+}
+
+// answer ends a step after a round trip.
+func answer(caller Caller, r *Result) {
+	go func() {
+		caller.Begun()
+		time.AfterFunc(100*time.Millisecond, func() { caller.Done(r) })
+	}()
+}
+
+func (h ownHosts) Take(s *Step, caller Caller) {
+	if s.Kind == LookUp {
+		answer(caller, &Result{Addresses: []netip.Addr{ownAddress(s.Name)}})
+	} else {
+		h.oneHost.Take(s, caller)
 	}
-	w.await("the connections are taken", func() bool { return v.Stats().Scarce == "sockets" })
-	var failure error
-	select {
-	case verdict := <-w.submit(v, w.honestSites("good.test"), urgent):
-		if !verdict.Yes() {
-			t.Errorf("the good site is blamed: %+v", verdict)
+}
+
+func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
+	withChecker(t, ownHosts{}, func(w *world, v *Validator) {
+		var silent []verdicts
+		for i := range 2000 {
+			silent = append(silent, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.silent.test", i)), urgent))
 		}
-	case <-time.After(2 * time.Second):
-		failure = errors.New("it has no verdict while the silent sites have their time")
-	}
-	for _, job := range silent {
-		if len(job) > 0 {
-			t.Fatal("a site was blamed before it had had its time")
+		time.Sleep(5 * time.Second)
+		if s := v.Stats(); s.Scarce != "sockets" || s.Connections > 400 {
+			w.Fatalf("the silent sites leave %+v", s)
 		}
-	}
-	knownbug.Shows(t, failure)
+		began, slow := time.Now(), w.submit(v, w.request(request.HTTP01, "a.slow.test"), urgent)
+		prompt := append(w.challenges(v, 20, "a.test"), w.submit(v, w.request(request.HTTP01, "b.test", "c.test"), urgent))
+		if noes := countNoes(prompt); noes > 0 || time.Since(began) > 2*time.Second {
+			w.Errorf("prompt sites took %v, and %d failed", time.Since(began), noes)
+		}
+		for _, job := range silent {
+			if len(job) > 0 {
+				w.Fatal("a site was blamed before it had had its time")
+			}
+		}
+		// It has six waves of silent sites before it, and then takes most of a time-out.
+		if verdict := <-slow; !verdict.Yes() || time.Since(began) > 6*v.Timeout() {
+			w.Errorf("after %v the slow site gets %+v", time.Since(began), verdict)
+		}
+	})
 }

@@ -55,6 +55,7 @@ type Validator struct {
 	seed         maphash.Seed
 	counters     counters
 	convoys      convoys
+	glances      glances
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.
@@ -74,6 +75,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	cfg = cfg.withDefaults(p)
 	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
 	v.counters.lately.Span, v.convoys.byKey = line.SocketSpan, map[convoyKey]*convoy{}
+	v.glances.atHost = map[uint64]int{}
 	var err error
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
@@ -106,10 +108,15 @@ func (v *Validator) newTier(lookups, visits int) tier {
 }
 
 func (v *Validator) resize(total Room, checkers int) {
-	for t, eighths := range map[tier]int{v.prompt: 7, v.patient: 1} {
-		t.lookups.Resize(schedule.Size{Slots: checkers * maxLookups * eighths / 8, Ahead: total.Ahead})
-		t.visits.Resize(schedule.Size{Slots: total.Sockets * eighths / 8, Ahead: total.Ahead})
-	}
+	eighth, forGlances := total.Sockets/8, total.Sockets/glanceShare
+	v.prompt.resize(checkers*maxLookups*7/8, total.Sockets*7/8, total.Ahead)
+	v.patient.resize(checkers*maxLookups/8, eighth-forGlances, total.Ahead)
+	v.glances.resize(forGlances)
+}
+
+func (t tier) resize(lookups, visits, ahead int) {
+	t.lookups.Resize(schedule.Size{Slots: lookups, Ahead: ahead})
+	t.visits.Resize(schedule.Size{Slots: visits, Ahead: ahead})
 }
 
 // linger is longer than nearly every answer takes.

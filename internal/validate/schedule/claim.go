@@ -23,3 +23,20 @@ func (p *Pool) Claim(target uint64, weight int, within time.Duration) (wait time
 	g.claimed += float64(weight)
 	return 0
 }
+
+// Mark says that a target has refused a task, which may have been another target's.
+func (p *Pool) Mark(target uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.gate(target)
+	g.markedUntil = time.Now().Add(recoveryLingers * p.limits.Linger)
+	p.watch(g)
+}
+
+// Paces reports whether a target is throttled, or was lately marked.
+func (p *Pool) Paces(target uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.gates[target]
+	return g != nil && (g.throttle.rate > 0 || time.Now().Before(g.markedUntil))
+}

@@ -20,8 +20,9 @@ type gate struct {
 	taken, refused int // tasks in this round
 	throttle       throttle
 	limitedUntil   time.Time // Unavailable counts as Throttled
-	limit          float64   // tasks a second that the target is good for; zero if it keeps up
-	claimed        float64   // the weight of the claims that it would not have got through yet
+	markedUntil    time.Time
+	limit          float64 // tasks a second that the target is good for; zero if it keeps up
+	claimed        float64 // the weight of the claims that it would not have got through yet
 }
 
 func (p *Pool) gate(target uint64) *gate {
@@ -125,7 +126,7 @@ func (p *Pool) reviewGates(now time.Time) {
 		g.throttle.refill(elapsed)
 		p.enlist(g)
 		crowded = crowded || g.limit > 0
-		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed || now.Before(g.limitedUntil) {
+		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed || now.Before(g.limitedUntil) || now.Before(g.markedUntil) {
 			return false
 		}
 		if g.watched = false; g.running == 0 {

@@ -1,0 +1,118 @@
+package validate
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
+)
+
+// Silent sites can take every socket for a whole time-out. A name that finds them taken keeps its place in the
+// pool, and meanwhile gets a glance: a short visit on one of a few sockets that nobody can keep.
+// Only a pass counts, so a slow site loses nothing by it.
+
+const (
+	// glanceShare of the sockets are for glances. They come out of the patient tier's.
+	glanceShare = 32
+	// glancesPerHost is within any host's first window.
+	glancesPerHost = 4
+	// glanceQueue, for each socket, is as many as it can take in a time-out.
+	glanceQueue = 30
+)
+
+// A glance is a visit that is waiting both in its pool and among the glances. The first to take it has its check.
+type glance struct {
+	check *check
+	host  uint64
+	step  *Step
+	taken atomic.Bool
+}
+
+func (g *glance) Priority() schedule.Priority {
+	if g.taken.Load() {
+		return schedule.Unwanted
+	}
+	return g.check.order.priority()
+}
+
+func (g *glance) Drop() {
+	if !g.taken.Swap(true) {
+		g.check.Drop()
+	}
+}
+
+func (g *glance) Start(turn *schedule.Turn) {
+	if !g.taken.Swap(true) {
+		g.check.Start(turn)
+		return
+	}
+	turn.Begin()
+	turn.End(schedule.NoSignal)
+}
+
+// glances take the newest first, so that nobody who comes after a wave of silent sites waits for it.
+type glances struct {
+	mu               sync.Mutex
+	sockets, running int
+	atHost           map[uint64]int
+	waiting          []*glance
+}
+
+func (all *glances) resize(sockets int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.sockets = sockets
+}
+
+// glanceAt returns what stands for a check in its pool.
+func (v *Validator) glanceAt(c *check, host uint64) *glance {
+	g, all := &glance{check: c, host: host, step: c.step()}, &v.glances
+	g.step.Timeout = v.linger() / 2
+	all.mu.Lock()
+	all.waiting = append(all.waiting, g)
+	all.waiting = all.waiting[max(len(all.waiting)-glanceQueue*all.sockets, 0):]
+	all.mu.Unlock()
+	v.takeGlance()
+	return g
+}
+
+// takeGlance starts the next, if there is a socket for it.
+func (v *Validator) takeGlance() {
+	g := v.glances.next()
+	if g == nil {
+		return
+	}
+	v.crew.take(g.step, whenDone(func(r *Result) {
+		if c := g.check; !r.Lost && r.Failure == nil && !g.taken.Swap(true) {
+			c.start()
+			c.disband(r)
+			c.finish(r)
+		}
+		v.glances.end(g)
+		v.takeGlance()
+	}))
+}
+
+func (all *glances) next() *glance {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for all.running < all.sockets && len(all.waiting) > 0 {
+		last := len(all.waiting) - 1
+		g := all.waiting[last]
+		if all.waiting[last], all.waiting = nil, all.waiting[:last]; g.Priority() != schedule.Unwanted && all.atHost[g.host] < glancesPerHost {
+			all.running++
+			all.atHost[g.host]++
+			return g
+		}
+	}
+	return nil
+}
+
+func (all *glances) end(g *glance) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.running--
+	if all.atHost[g.host]--; all.atHost[g.host] == 0 {
+		delete(all.atHost, g.host)
+	}
+}
