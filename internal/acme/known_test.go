@@ -6,24 +6,9 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/request"
 )
-
-// Those that were down cannot make up a pass, since the client has taken its response down.
-func TestKnownBugOrderWithFivePassersHasNoSpare(t *testing.T) {
-	inInstantWorld(t, func(w *world) {
-		a := w.owner()
-		w.stop(6)
-		w.stop(7)
-		o := w.ready(a, "a.test")
-		w.start(6)
-		w.start(7)
-		w.stop(5)
-		knownbug.Shows(w.t, a.Finalize(w.ctx, o, newKey()))
-	})
-}
 
 func TestAnOperatorThatMissedARequestShowsWhatItReplaces(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {

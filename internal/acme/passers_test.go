@@ -7,6 +7,8 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -186,5 +188,46 @@ func TestNoPromiseBeforeFiveYeses(t *testing.T) {
 		w.withholding = operators(5)
 		w.mu.Unlock()
 		w.unsealed(a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+func TestOperatorsThatMissedTheChallengesTakeThePlaceOfAPasser(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.stop(7)
+		o := w.ready(a, "a.test", "b.test")
+		time.Sleep(time.Minute)
+		w.sitesShow(operators(7), timedOut, 0)
+		w.start(6)
+		w.start(7)
+		w.stop(5)
+		if w.ok(a.Finalize(w.ctx, o, newKey())); w.validators(o.Request) != operators(1, 2, 3, 4, 6) {
+			t.Errorf("validated by %v", w.validators(o.Request))
+		}
+	})
+}
+
+func TestADoubtedFifthIsTakenSoonAfterTwoHaveDied(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, began := w.owner(), time.Now()
+		w.ready(a, "a.test")
+		w.doubted.Store(uint64(operators(5)))
+		w.stop(6)
+		w.stop(7)
+		if w.ready(a, "b.test"); time.Since(began) > 10*time.Second {
+			t.Errorf("the order was ready after %v", time.Since(began))
+		}
+	})
+}
+
+func TestAnotherDoorGivesAnOrderNoStamp(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		_, r := w.finalizedWithout(w.owner(), 5)
+		time.Sleep(time.Second)
+		desk, it := w.operator(5).Desk, seal.Item{Request: r, ID: r.ID(w.policy), Stamp: r.Batch + 1}
+		if v := desk.Grant(seal.Ref{Door: 2, Batch: it.Stamp}, it, verdict.Order{}); !v.Yes() || !w.verdictOf(5, r).Yes() {
+			t.Errorf("it says %+v to the other door, and then %+v to the order's own", v, w.verdictOf(5, r))
+		}
 	})
 }

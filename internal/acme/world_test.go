@@ -401,7 +401,8 @@ func (w *world) readyWithFourPassersUp(a *acmeclient.Account) *acmeclient.Order 
 	w.stop(5)
 	o := w.ready(a, "a.test")
 	w.start(5)
-	w.ready(a, "b.test") // The door has just heard from all.
+	w.ready(a, "b.test")                   // The door has just heard from all.
+	w.sitesShow(operators(5), timedOut, 0) // The response has been taken down.
 	w.stop(6)
 	w.stop(7)
 	return o

@@ -83,7 +83,7 @@ func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Ver
 		grounds order.Grounds
 		err     error
 	)
-	d.change(c, func(m *order.Machine) { grounds, err = m.Grant(c, it.Stamp) })
+	d.change(c, func(m *order.Machine) { grounds, err = m.Grant(c, parcel.Door, it) })
 	if err != nil {
 		return notYet(err) // Facts will say why, if it is for good.
 	}
@@ -122,7 +122,7 @@ func (d *Desk) Sync() error {
 	for _, write := range owed {
 		select {
 		case <-write.done:
-		case <-d.orders.stopped:
+		case <-d.orders.stopped.done:
 			return errStopped
 		}
 	}

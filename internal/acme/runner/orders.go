@@ -33,7 +33,7 @@ type Orders struct {
 	Passed    func(request.ID, policy.Set)
 
 	accounts   *Accounts
-	stopped    chan struct{}
+	stopped    *promise
 	posted     queue
 	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
@@ -70,7 +70,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
 			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
 		}),
-		durable: newPromise(), stopped: make(chan struct{}), Passed: func(request.ID, policy.Set) {},
+		durable: newPromise(), stopped: newPromise(), Passed: func(request.ID, policy.Set) {},
 		seeks: map[mtc.Hash]*search{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash][]watch{},
 	}
@@ -202,6 +202,12 @@ func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
 }
 
+// Recruit is [order.Machine.Recruit], and reports whether the runner still runs. It never blocks.
+func (s *Orders) Recruit(id mtc.Hash) bool {
+	s.post(id, func(m *order.Machine) { m.Recruit(id) })
+	return !s.stopped.isSettled()
+}
+
 // Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.
 func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 	_, err := s.change(o.ID, func(m *order.Machine) error {
@@ -319,7 +325,7 @@ func (s *Orders) run(ctx context.Context) {
 		s.prune()
 		return len(ready.Orders), ready.Wait
 	})
-	close(s.stopped)
+	s.stopped.settle(nil)
 	s.Store.Close()
 }
 

@@ -156,10 +156,13 @@ func (r *run) endOf(u *pursuit) uint64 {
 	return last
 }
 
+// challengeBound is the longest that a front door leaves between two questions, and the grace for a sixth pass.
+const challengeBound = 10 * time.Second
+
 func (r *run) owedSince(u *pursuit) time.Duration {
 	since := max(r.settled, u.came, r.handedOver)
-	if u.site.placed != nil && u.came < r.settled { // Its challenge was in the storm, and is owed nothing.
-		since = max(since, u.began)
+	if u.site.placed != nil && u.came < r.settled { // Its challenge was in the storm.
+		since = max(since, min(u.began, r.settled+challengeBound))
 	}
 	if u.site.slow|u.site.aged != 0 {
 		since = max(since, u.site.slowUntil)

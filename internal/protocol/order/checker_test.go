@@ -285,3 +285,14 @@ func TestOnlyOperatorsInForceAreHeard(t *testing.T) {
 		t.Error("one that has left helped to give an order its key")
 	}
 }
+
+func TestASeekIsAnsweredFromTheLog(t *testing.T) {
+	c := newCast()
+	m, terms := c.operators[2].machine, c.draft(c.key, 0)
+	entered := order.Entered(terms.Hash(c.policy), terms.Request([]byte("key"), nil), 3)
+	m.Receive(1, order.Seek{Order: entered.ID, Unsure: true})
+	m.Receive(3, order.Seek{Order: entered.ID, Entered: entered})
+	if sent := m.Ready().Send; len(sent) != 1 || sent[0].Message.(order.Found).Binding != (order.Binding{KeyHash: entered.KeyHash, Stamp: 3, Stamped: true}) {
+		t.Errorf("it answers %+v", sent)
+	}
+}

@@ -130,6 +130,7 @@ func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
 			o.Refusals = refusals
 		}
 		o.Unsent = nil
+		m.door.dismissRecruits(o)
 	}
 }
 

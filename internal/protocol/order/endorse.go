@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -111,7 +112,8 @@ type Grounds struct {
 
 // Grant gives an order its one key and its one stamp, before a yes. Two quorums share an honest
 // operator, so at most one key gets a certificate, and none does after the order has ended.
-func (m *Machine) Grant(c *Case, stamp uint64) (Grounds, error) {
+// Another front door may pack an order that has an entry, but its word gives no stamp.
+func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 	o, err := m.orderOrNew(c.Order, c.terms)
 	if err != nil {
 		return Grounds{}, err
@@ -120,7 +122,11 @@ func (m *Machine) Grant(c *Case, stamp uint64) (Grounds, error) {
 	if err != nil {
 		return Grounds{}, err
 	}
-	return Grounds{owner.ID, m.passFact(o, c.passes).Verdict.Checked}, m.bind(o, c.keyHash, stamp)
+	grounds := Grounds{owner.ID, m.passFact(o, c.passes).Verdict.Checked}
+	if !o.MayPack(door) && !it.Held {
+		return grounds, m.finalize(o, c.keyHash)
+	}
+	return grounds, m.bind(o, c.keyHash, it.Stamp)
 }
 
 // finalize gives an order its key, unless it has one.

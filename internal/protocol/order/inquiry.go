@@ -44,6 +44,7 @@ type door struct {
 	open      int // those that are not concluded
 	byOrder   map[mtc.Hash]*siblings
 	outboxes  [policy.MaxOperator + 1]outbox
+	recruits  map[recruit]int // the name that each has been asked for
 
 	placed budget
 	lag    int // the sum of every [Ready.Lag]
@@ -204,6 +205,7 @@ func (m *Machine) hear(from int, a Answer) {
 		m.pace.operators[from].answeredAt = m.now
 		m.pace.mute &^= policy.Set(0).With(from)
 	}
+	m.hearRecruit(from, a)
 	in := m.door.find(a.Authz)
 	if in == nil || !m.unanswered(in).Has(from) {
 		return
@@ -257,10 +259,8 @@ func (m *Machine) addPasser(in *inquiry, operator int, pass Pass) {
 	if in.missedBefore.Has(operator) || slices.ContainsFunc(in.byName, func(in *inquiry) bool { return in != nil && in.missed.Has(operator) }) {
 		return
 	}
-	o.Missed &^= one
-	if in.lost = m.lostTo(o); len(o.Unsent) > 0 {
-		m.out.Passed = append(m.out.Passed, Passing{o.RequestID(m.Policy), m.countedOn(o)})
-	}
+	m.madeUp(o, operator)
+	in.lost = m.lostTo(o)
 }
 
 // patience is how long the answers to a challenge may take.

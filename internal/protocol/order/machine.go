@@ -128,7 +128,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
-		door:    door{byOrder: map[mtc.Hash]*siblings{}},
+		door:    door{byOrder: map[mtc.Hash]*siblings{}, recruits: map[recruit]int{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
 	m.followPolicy()

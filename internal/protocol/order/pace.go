@@ -19,6 +19,7 @@ type pace struct {
 	// These are worked out at each review. None of them is a scout, and the silent are not waited for.
 	late, silent, doubted policy.Set
 	// gone have been silent for a site's time-out. Until then they may only be restarting, and are awaited in place of the doubted.
+	// If f are silent they are gone at once, since the rest must then be sound.
 	gone policy.Set
 	// mute are up, but have given no result for as long as a challenge may take. They are not waited for either.
 	mute policy.Set
@@ -98,7 +99,7 @@ func (m *Machine) reviewPace() {
 		}
 		if !p.silent.Has(operator) {
 			c.upAt = m.now
-		} else if m.now-c.upAt >= m.Timeout {
+		} else if m.now-c.upAt >= m.Timeout || p.silent.Len() >= m.Policy.Faults() {
 			p.gone = p.gone.With(operator)
 		}
 		if p.silent.Has(operator) {

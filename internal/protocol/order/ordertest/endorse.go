@@ -17,7 +17,7 @@ func Endorse(m *order.Machine, now time.Time, parcel seal.Ref, it seal.Item) req
 	if v := verdict.Decide(m.Policy, parcel, it, f); !v.Yes() {
 		return v
 	}
-	if _, err := m.Grant(c, it.Stamp); err != nil {
+	if _, err := m.Grant(c, parcel.Door, it); err != nil {
 		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 	}
 	return request.Verdict{}
