@@ -47,6 +47,9 @@ func (o *Operator) openACME() (err error) {
 	return err
 }
 
+// Closed is as at the native door, so that no order is begun which could not be sealed.
+func (c clerk) Closed() error { return nativeDoor(c).Closed() }
+
 // screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }
 

@@ -2,7 +2,11 @@ package operator
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -63,6 +67,18 @@ func TestAnOrderIsNotRuledOutWhileItsSliceIsSigned(t *testing.T) {
 		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Recovering: recovering}})
 		if _, err := o.entered(mtc.Hash{}, 0, 0); errors.Is(err, api.ErrUnknown) == recovering {
 			t.Errorf("recovering: %v, but of another order it says %v", recovering, err)
+		}
+	}
+}
+
+func TestADoorWithAWrongClockTakesNoOrder(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	o := open(t, configure(t, p))
+	for _, offset := range []time.Duration{0, time.Hour} {
+		peers := slices.Repeat([]slicer.Peer{{Up: true, ClockOffset: offset}}, 6)
+		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Serves: true, Up: p.Members(), Peers: peers}})
+		if err := (clerk{o}).Closed(); strings.Contains(fmt.Sprint(err), "clock") != (offset != 0) {
+			t.Errorf("%v from the others it says %v", offset, err)
 		}
 	}
 }
