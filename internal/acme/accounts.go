@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
-	"math"
 	"net/http"
 	"net/mail"
 	"strconv"
@@ -18,9 +18,6 @@ import (
 
 const (
 	ordersPerPage = 100
-	// bytesPerAccount is how much a source may have stored for each new account that it is
-	// allowed, with all its changes. One with a 4096-bit key and a contact takes 750.
-	bytesPerAccount = 1024
 	// priceWhenShort keeps the second half of a front door's budget for sources that ask little.
 	priceWhenShort = 25
 	// contactWrites is how many revisions a change of contacts takes. Each is made only once a quorum has the one
@@ -29,14 +26,15 @@ const (
 )
 
 type accountObject struct {
-	Status  string   `json:"status"`
-	Contact []string `json:"contact,omitempty"`
-	Orders  string   `json:"orders"`
+	Status  string          `json:"status"`
+	Contact []string        `json:"contact,omitempty"`
+	Orders  string          `json:"orders"`
+	Binding json.RawMessage `json:"externalAccountBinding,omitempty"`
 }
 
 func (c *call) showAccount(status int, a *account.Account) response {
 	url := c.base + pathAccount + a.ID
-	object := accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
+	object := &accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
 	if a.Closed {
 		object.Status = statusDeactivated
 	}
@@ -72,12 +70,12 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 	if err != nil {
 		return err
 	}
-	extra := len(r.Marshal()) - bytesPerAccount
+	extra := len(r.Marshal()) - accountBytes.unit
 	if (!r.Local || extra > 0) && s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Recall(thumbprint) }) == nil {
 		return nil
 	}
 	if !r.Local {
-		extra += bytesPerAccount // Nobody has paid here, and a liar can give this operator alone any number.
+		extra += accountBytes.unit // Nobody has paid here, and a liar can give this operator alone any number.
 	}
 	if extra > 0 {
 		if err := s.charge(c, extra); err != nil {
@@ -87,14 +85,20 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Confirm(thumbprint) })
 }
 
-// charge counts bytes that every operator will keep for ever against the call's source.
+// charge counts bytes that every operator will keep for ever.
 func (s *Server) charge(c *call, size int) error {
 	if s.Accounts.IsShort() {
 		size *= priceWhenShort
 	}
-	charge := s.limits.bySource(c.Request, "bytes of accounts and their changes from ", size, s.limits.NewAccounts)
-	charge.PerHour = min(charge.PerHour, math.MaxInt32) * bytesPerAccount
-	return s.limits.take(charge)
+	return s.count(c, accountBytes, size)
+}
+
+// count charges the call's source, or the customer whose binding it has.
+func (s *Server) count(c *call, r *row, cost int) error {
+	if c.customer != nil {
+		return s.limits.take(s.limits.charge(r, c.customer.holder(), c.customer.PerHour, cost))
+	}
+	return s.limits.take(s.limits.bySource(r, c.Request, cost))
 }
 
 // sizeOf returns about how much a record takes on the disk, beyond its statements.
@@ -125,6 +129,9 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	}
 	var in registration
 	decodeErr, status := c.decode(&in), http.StatusOK
+	if decodeErr == nil {
+		c.customer, decodeErr = s.customerIn(c, in.ExternalAccountBinding)
+	}
 	switch {
 	case a.Exists():
 		err = s.confirmAccount(c, &a)
@@ -150,6 +157,10 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 		return response{}, err
 	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
+	case c.customer != nil && a.Allows(thumbprint) == nil:
+		out := c.showAccount(status, &a)
+		out.body.(*accountObject).Binding = in.ExternalAccountBinding
+		return c.paced(out), s.limits.bindings.bind(a.ID, c.customer.Customer)
 	}
 	return c.paced(c.showAccount(status, &a)), a.Allows(thumbprint)
 }
@@ -157,7 +168,7 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 type registration struct {
 	Contact                                  []string
 	TermsOfServiceAgreed, OnlyReturnExisting bool
-	ExternalAccountBinding                   any
+	ExternalAccountBinding                   json.RawMessage
 }
 
 // register returns the status of the answer.
@@ -184,13 +195,10 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	if s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed {
 		return malformed("you must agree to the terms of service at %s", s.Config.TermsOfService)
 	}
-	if in.ExternalAccountBinding != nil {
-		return malformed("this CA has no external accounts: leave out the external account binding (EAB)")
-	}
 	if err := checkContacts(in.Contact); err != nil {
 		return err
 	}
-	if err := s.limits.newAccount(c.Request); err != nil {
+	if err := s.count(c, newAccounts, 1); err != nil {
 		return err
 	}
 	if err := s.checkKey(c.message.Key); err != nil {
@@ -255,7 +263,7 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := checkContacts(contacts); err != nil {
 		return err
 	}
-	if err := s.limits.change(c.Request); err != nil {
+	if err := s.count(c, accountChanges, 1); err != nil {
 		return err
 	}
 	if err := s.charge(c, contactWrites*sizeOf(nil, contacts)); err != nil {
@@ -322,7 +330,7 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	case len(c.account.Former) == account.MaxKeys-1:
 		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", account.MaxKeys)
 	}
-	if err := s.limits.change(r); err != nil {
+	if err := s.count(c, accountChanges, 1); err != nil {
 		return response{}, err
 	}
 	// Operators say no to what a former key has signed, so the orders that are being finalized here go first.

@@ -33,6 +33,8 @@ type call struct {
 	deadline time.Time
 	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
 	outOfTurn bool
+	// customer is the one whose external account binding it has, if any.
+	customer *Override
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET

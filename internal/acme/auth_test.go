@@ -114,7 +114,7 @@ func TestSourceIsChargedForTheBytesOfItsAccounts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{Limits: Limits{NewAccounts: allowed}}, func(w *world) {
-				for stored := 0; stored <= allowed*bytesPerAccount; {
+				for stored := 0; stored <= allowed*accountBytes.unit; {
 					a, err := w.client(1).Register(w.ctx, newKey())
 					if err == nil {
 						_, err = a.Post(w.ctx, a.URL, pad, nil)
@@ -141,7 +141,7 @@ func TestSourcePaysForAccountsThatItsDoorMustPassOn(t *testing.T) {
 		w.stop(6)
 		w.stop(7)
 		var err error
-		for range bytesPerAccount/100 + 1 {
+		for range accountBytes.unit/100 + 1 {
 			_, err = w.client(1).Register(w.ctx, key)
 		}
 		w.refused(err, http.StatusTooManyRequests, typeRateLimited, "bytes")
@@ -167,7 +167,7 @@ func TestFindingAnAccountThatAllHaveCostsNothing(t *testing.T) {
 		a, next := w.owner(), newKey()
 		w.ok(w.changeKey(a, next))
 		time.Sleep(time.Second)
-		for range seeksPerHour + 1 {
+		for range seeks.usual + 1 {
 			must(w.client(2).Register(w.ctx, next))
 		}
 	})

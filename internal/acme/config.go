@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -27,35 +29,46 @@ type Config struct {
 	Overrides []Override `toml:"overrides,omitempty"`
 }
 
-// Limits are rates an hour at this front door. A whole hour's allowance may be
-// spent at once.
+// Limits are the settings of [rows].
 type Limits struct {
-	// Account is names ordered by one account. The default is 1,000.
-	Account int `toml:"account,omitempty"`
-	// Domain is certificates finalized under one registered domain. The
-	// default is 500.
-	Domain int `toml:"domain,omitempty"`
-	// Source is names ordered from one IPv4 address or IPv6 /48. The default
-	// is 5,000.
-	Source int `toml:"source,omitempty"`
-	// NewAccounts is accounts created from one source. The default is 100.
+	Account     int `toml:"account,omitempty"`
+	Domain      int `toml:"domain,omitempty"`
+	Source      int `toml:"source,omitempty"`
 	NewAccounts int `toml:"new_accounts,omitempty"`
-	// Failures is failed challenges by one account for one name. The default
-	// is 5.
-	Failures int `toml:"failures,omitempty"`
+	Failures    int `toml:"failures,omitempty"`
 }
 
-// An Override gives one account, registered domain or range of sources a limit
-// of its own. Exactly one of the three is set.
+// An Override gives one account, customer, registered domain or range of sources a limit
+// of its own. Exactly one of the four is set.
 type Override struct {
 	// Account is the thumbprint that ends the account's URL. Such an account
 	// is not counted against its sources or domains.
 	Account string `toml:"account,omitempty"`
-	Domain  string `toml:"domain,omitempty"`
-	// Source replaces both the Source and NewAccounts limits of each source
-	// in the range.
+	// Customer is like Account, for all the accounts together that have shown an external
+	// account binding with it as the key identifier. Key is the binding's MAC key, in base64.
+	Customer string `toml:"customer,omitempty"`
+	Key      string `toml:"key,omitempty"`
+	Domain   string `toml:"domain,omitempty"`
+	// Source replaces every limit of each source in the range.
 	Source  netip.Prefix `toml:"source,omitempty"`
 	PerHour int          `toml:"per_hour"`
+}
+
+// holder names the account or the customer.
+func (o Override) holder() string {
+	if o.Customer != "" {
+		return "customer " + o.Customer
+	}
+	return "account " + o.Account
+}
+
+// macKey takes either alphabet, with or without padding. It returns nil for anything else.
+func (o Override) macKey() []byte {
+	key, err := base64.RawURLEncoding.DecodeString(strings.NewReplacer("+", "-", "/", "_", "=", "").Replace(o.Key))
+	if err != nil {
+		return nil
+	}
+	return key
 }
 
 // Check reports the first setting that is wrong.
@@ -79,20 +92,26 @@ func (c Config) Check() error {
 	return nil
 }
 
+var customerName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,63}$`)
+
 func (o Override) check(suffixes *rules.Suffixes) error {
+	thumbprint, err := base64.RawURLEncoding.DecodeString(o.Account)
+	subjects := slices.DeleteFunc([]bool{o.Account != "", o.Customer != "", o.Domain != "", o.Source.IsValid()}, func(set bool) bool { return !set })
 	switch {
 	case o.PerHour <= 0:
 		return errors.New("per_hour must be positive")
-	case o.Account != "" && o.Domain == "" && !o.Source.IsValid():
-		if b, err := base64.RawURLEncoding.DecodeString(o.Account); err != nil || len(b) != 32 {
-			return fmt.Errorf("account %q is not the 43-character thumbprint that ends an account's URL", o.Account)
-		}
-	case o.Account == "" && o.Domain != "" && !o.Source.IsValid():
-		if d := suffixes.Domain(strings.ToLower(o.Domain)); d != o.Domain {
-			return fmt.Errorf("limits are kept by registered domain: write %q for %q", d, o.Domain)
-		}
-	case o.Account != "" || o.Domain != "" || !o.Source.IsValid():
-		return errors.New("set exactly one of account, domain and source")
+	case len(subjects) != 1:
+		return errors.New("set exactly one of account, customer, domain and source")
+	case o.Account != "" && (err != nil || len(thumbprint) != 32):
+		return fmt.Errorf("account %q is not the 43-character thumbprint that ends an account's URL", o.Account)
+	case o.Customer != "" && !customerName.MatchString(o.Customer):
+		return fmt.Errorf("customer %q must be a letter and up to 63 letters, digits, dots, hyphens or underscores", o.Customer)
+	case o.Customer != "" && len(o.macKey()) < 32:
+		return errors.New("a customer needs a key of at least 32 bytes in base64, as from: head -c 32 /dev/urandom | basenc --base64url | tr -d =")
+	case o.Customer == "" && o.Key != "":
+		return errors.New("only a customer has a key")
+	case o.Domain != "" && suffixes.Domain(strings.ToLower(o.Domain)) != o.Domain:
+		return fmt.Errorf("limits are kept by registered domain: write %q for %q", suffixes.Domain(strings.ToLower(o.Domain)), o.Domain)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package acme
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/policy"
@@ -51,6 +53,15 @@ func (s *Server) baseUnder(p *policy.Policy) string {
 	return strings.TrimRight(url, "/")
 }
 
+// anotherBase returns the URL of any other front door, and of one that is up if this one knows any.
+func (s *Server) anotherBase() string {
+	p := s.newest()
+	others := p.Members() &^ policy.Set(0).With(s.Self)
+	numbers := slices.Collect(cmp.Or(others&s.Orders.Line.Up(), others, p.Members()).All())
+	other := p.Operator(numbers[rand.N(len(numbers))])
+	return strings.TrimRight(cmp.Or(other.ACMEURL, other.URL), "/")
+}
+
 // isOwnURL reports whether a URL is that of a path at this front door. When the door
 // moves, its new URL counts at once, and the old one while its orders are kept.
 func (s *Server) isOwnURL(url, path string) bool {
@@ -75,6 +86,9 @@ func (s *Server) directory(r *http.Request) (response, error) {
 		identities = s.CAAIdentities
 	}
 	base := s.base()
+	if r.Pattern == PathConsortium && s.Issuer.Closed() != nil {
+		base = s.anotherBase()
+	}
 	return response{body: directory{
 		NewNonce:    base + pathNewNonce,
 		NewAccount:  base + pathNewAccount,

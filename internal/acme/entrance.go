@@ -155,7 +155,7 @@ func (s *Server) enterBy(e *entrance, c *call) error {
 		standing = s.Orders.Line.Standing(line.Owner{Source: source, Account: c.claimedKey()})
 	}
 	// The signature is not checked yet, so an account's overrides are not the caller's.
-	weight := s.limits.weigh(line.Owner{Source: source}).Source
+	weight := s.Weigh(line.Owner{Source: source}).Source
 	// A client can end the call's context, and must not get ahead by that.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()

@@ -56,6 +56,7 @@ func (s *Server) routes() *http.ServeMux {
 	}
 	const get, head, post = http.MethodGet, http.MethodHead, http.MethodPost
 	route(PathDirectory, s.directory, get, head, post)
+	route(PathConsortium, s.directory, get, head)
 	route(pathNewNonce, s.newNonce, get, head, post)
 	route(pathRenewalInfo+"/{certificate}", s.renewalInfo, get, head)
 

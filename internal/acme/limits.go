@@ -3,45 +3,39 @@ package acme
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/limit"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
-// seeksPerHour is how often one source may make this operator ask its peers
-// for an order or an account.
-const seeksPerHour = 1000
-
-const defaultPerSource = 5000
-
-// rates are the configured ones, with their defaults and overrides.
+// rates are those of one configuration.
 type rates struct {
-	Limits
-	accounts, domains map[string]int
-	sources           []Override // narrowest first
+	usual                        map[*row]int
+	accounts, customers, domains map[string]Override
+	sources                      []Override // narrowest first
 }
 
 func (c Config) rates() *rates {
-	l := &rates{
-		Limits: Limits{
-			Account:     cmp.Or(c.Limits.Account, 1000),
-			Domain:      cmp.Or(c.Limits.Domain, 500),
-			Source:      cmp.Or(c.Limits.Source, defaultPerSource),
-			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
-			Failures:    cmp.Or(c.Limits.Failures, 5),
-		},
-		accounts: make(map[string]int), domains: make(map[string]int),
+	l := &rates{usual: map[*row]int{}, accounts: map[string]Override{}, customers: map[string]Override{}, domains: map[string]Override{}}
+	for _, r := range rows {
+		l.usual[r] = c.Limits.of(r)
 	}
 	for _, o := range c.Overrides {
 		switch {
 		case o.Account != "":
-			l.accounts[o.Account] = o.PerHour
+			l.accounts[o.Account] = o
+		case o.Customer != "":
+			l.customers[o.Customer] = o
 		case o.Domain != "":
-			l.domains[o.Domain] = o.PerHour
+			l.domains[o.Domain] = o
 		default:
 			l.sources = append(l.sources, o)
 		}
@@ -50,46 +44,65 @@ func (c Config) rates() *rates {
 	return l
 }
 
-// ofSource returns the rate of an address, which is the usual one unless it has an override.
-func (l *rates) ofSource(address netip.Addr, usual int) int {
+// ofSource returns the override of an address, or zero.
+func (l *rates) ofSource(address netip.Addr) int {
 	if i := slices.IndexFunc(l.sources, func(o Override) bool { return o.Source.Contains(address) }); i >= 0 {
 		return l.sources[i].PerHour
 	}
-	return usual
+	return 0
 }
 
-// limits applies the rates. It is safe for concurrent use.
-//
-// A charge's key is also how an error names it.
+// limits applies the rows. It is safe for concurrent use.
 type limits struct {
-	*rates
-	domain func(name string) string
-	table  *limit.Table
+	rates    atomic.Pointer[rates]
+	bindings *bindings
+	domain   func(name string) string
+	table    *limit.Table
 }
 
-func newLimits(c Config, domain func(name string) string) *limits {
-	return &limits{c.rates(), domain, limit.NewTable()}
+// SetLimits takes the Limits and Overrides of a configuration that has passed its Check.
+func (s *Server) SetLimits(c Config) { s.limits.rates.Store(c.rates()) }
+
+// Weigh returns the turns that the overrides give an owner in the line, at either door: its limit over the usual one.
+func (s *Server) Weigh(o line.Owner) line.Weights {
+	l := s.limits.rates.Load()
+	if own, special := s.limits.overrideOf(o.Account); special {
+		return line.Weights{Account: float64(own.PerHour) / float64(l.usual[namesByAccount]), Customer: own.Customer}
+	}
+	weight := 1.0
+	if len(l.sources) > 0 {
+		text, _, _ := strings.Cut(o.Source, "/")
+		address, _ := netip.ParseAddr(text) // without one, it is in no range
+		weight = cmp.Or(float64(l.ofSource(address))/float64(l.usual[namesBySource]), 1)
+	}
+	return line.Weights{Source: weight, Account: 1}
 }
 
-// newAccount charges for an account.
-func (l *limits) newAccount(r *http.Request) error {
-	return l.take(l.bySource(r, "new accounts from ", 1, l.NewAccounts))
+// overrideOf returns an account's own, or else its customer's.
+func (l *limits) overrideOf(account string) (_ Override, found bool) {
+	rates := l.rates.Load()
+	o, found := rates.accounts[account]
+	if !found && len(rates.customers) > 0 {
+		o, found = rates.customers[l.bindings.customerOf(account)]
+	}
+	return o, found
 }
 
-// change charges for new contacts or a new key, which every operator must store.
-func (l *limits) change(r *http.Request) error {
-	return l.take(l.bySource(r, "changes to accounts from ", 1, l.NewAccounts))
+// charge returns a cost to somebody, whose own rate may be zero. Its key is also how a refusal names it.
+func (l *limits) charge(r *row, whose string, own, cost int) limit.Charge {
+	rate := min(cmp.Or(own, l.rates.Load().usual[r]), math.MaxInt32)
+	return limit.Charge{Key: r.counts + " " + string(r.of) + " " + whose, Cost: cost, PerHour: rate * r.unit}
+}
+
+func (l *limits) bySource(r *row, from *http.Request, cost int) limit.Charge {
+	return l.charge(r, sourceOf(from), l.rates.Load().ofSource(source.Address(from.RemoteAddr)), cost)
 }
 
 // seek charges for asking the other operators about an order or an account.
-func (l *limits) seek(r *http.Request) error { return l.take(l.bySeek(r)) }
+func (l *limits) seek(r *http.Request) error { return l.take(l.bySource(seeks, r, 1)) }
 
 // found undoes a seek. What was found is stored, and is not sought again.
-func (l *limits) found(r *http.Request) { l.table.Refund(l.bySeek(r)) }
-
-func (l *limits) bySeek(r *http.Request) limit.Charge {
-	return l.bySource(r, "requests for unknown orders or accounts from ", 1, seeksPerHour)
-}
+func (l *limits) found(r *http.Request) { l.table.Refund(l.bySource(seeks, r, 1)) }
 
 // newOrder charges for an order. It also refuses one that has failed too often,
 // or that could not be finalized. Each name counts scarcity times against its source.
@@ -98,10 +111,11 @@ func (l *limits) newOrder(r *http.Request, account string, names []string, scarc
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
 	}
-	own, special := l.accounts[account]
-	charges := []limit.Charge{{Key: "names ordered by account " + account, Cost: len(names), PerHour: cmp.Or(own, l.Account)}}
-	if !special {
-		charges = append(charges, l.bySource(r, "names ordered from ", scarcity*len(names), l.Source))
+	var charges []limit.Charge
+	if own, special := l.overrideOf(account); special {
+		charges = append(charges, l.charge(namesByAccount, own.holder(), own.PerHour, len(names)))
+	} else {
+		charges = append(charges, l.charge(namesByAccount, "account "+account, 0, len(names)), l.bySource(namesBySource, r, scarcity*len(names)))
 	}
 	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
 	if i, wait := l.table.Check(all...); wait > 0 {
@@ -141,25 +155,18 @@ func overLimit(c limit.Charge, wait time.Duration) *problem {
 }
 
 func (l *limits) byFailure(account, name string) limit.Charge {
-	return limit.Charge{Key: "failed challenges for " + name + " by account " + account, Cost: 1, PerHour: l.Failures}
+	return l.charge(failures, name+" by account "+account, 0, 1)
 }
 
-func (l *limits) byDomain(account string, names []string) []limit.Charge {
-	if _, special := l.accounts[account]; special {
+func (l *limits) byDomain(account string, names []string) (charges []limit.Charge) {
+	if _, special := l.overrideOf(account); special {
 		return nil
 	}
-	var charges []limit.Charge
 	for _, name := range names {
 		domain := l.domain(name)
-		c := limit.Charge{Key: "certificates under " + domain, Cost: 1, PerHour: cmp.Or(l.domains[domain], l.Domain)}
-		if !slices.Contains(charges, c) {
+		if c := l.charge(certificates, domain, l.rates.Load().domains[domain].PerHour, 1); !slices.Contains(charges, c) {
 			charges = append(charges, c)
 		}
 	}
 	return charges
-}
-
-func (l *limits) bySource(r *http.Request, what string, cost, perHour int) limit.Charge {
-	perHour = l.ofSource(source.Address(r.RemoteAddr), perHour)
-	return limit.Charge{Key: what + source.Of(r.RemoteAddr).String(), Cost: cost, PerHour: perHour}
 }

@@ -119,7 +119,7 @@ func TestOrdersThatAreFoundUseUpNoSearches(t *testing.T) {
 		orders := []*acmeclient.Order{w.finalized(a, "a.test"), w.finalized(a, "b.test")}
 		w.nextBatch()
 		w.restartFrom(1, t.TempDir())
-		for range seeksPerHour - 1 {
+		for range seeks.usual - 1 {
 			w.ok(w.operator(1).server.limits.seek(&http.Request{RemoteAddr: "192.0.2.1:4000"}))
 		}
 		for _, o := range orders {

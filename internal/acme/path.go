@@ -10,6 +10,8 @@ const (
 	Prefix = "/acme/"
 	// PathDirectory is the path that a client is configured with.
 	PathDirectory = Prefix + "directory"
+	// PathConsortium is the one for a client that any operator may serve.
+	PathConsortium = Prefix + "consortium"
 )
 
 const (

@@ -23,8 +23,6 @@ const (
 
 	// warrantSearch is how many of an account's orders for a certificate's names may show its control of them.
 	warrantSearch = 200
-	// keysPerHour is how many keys one source may list. All owners share a batch's room for them.
-	keysPerHour = 250
 )
 
 // A Revoker knows what can be revoked, and by whom. Its methods are those of revoke.Judge.
@@ -56,7 +54,7 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	var keys []mtc.Hash
 	if reason == order.KeyCompromise && bytes.Equal(signer, cert.PublicKey) {
 		keys = append(keys, cert.KeyHash)
-		if err := s.limits.take(s.limits.bySource(r, "keys revoked from ", 1, keysPerHour)); err != nil {
+		if err := s.limits.take(s.limits.bySource(keysRevoked, r, 1)); err != nil {
 			return response{}, err
 		}
 	}

@@ -176,7 +176,7 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0]), "reason": order.KeyCompromise}
 		holder := &acmeclient.Account{Client: a.Client, Key: key}
-		for range keysPerHour {
+		for range keysRevoked.usual {
 			must(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil))
 		}
 		w.refused(errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)), 429, typeRateLimited, "keys revoked")

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/limit"
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -114,11 +115,16 @@ func NewServer(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	bound, err := openBindings(o.Disk, o.Dir)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
-		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
+		Options: o, nonces: nonces, limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
 		issuers: issuerCertificates(o.Policy),
 		held:    semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}
+	s.SetLimits(o.Config)
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
 	s.porch = entrance{round: porchRound, trip: s.awaitAccounts, free: 1}

@@ -217,6 +217,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
 	g.Go(func() error { return o.followPolicy(ctx) })
+	g.Go(func() error { return o.followConfig(ctx) })
 	g.Go(func() error { return o.recallAmendments(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })

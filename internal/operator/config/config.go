@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -52,7 +53,13 @@ type Config struct {
 	ACME       acme.Config      `toml:"acme,omitempty"`
 	Log        logstore.Config  `toml:"log,omitempty"`
 	Reads      logserver.Limits `toml:"reads,omitempty"`
+
+	path string
+	text []byte
 }
+
+// File returns where Load read c, and what was there. The path is empty if c has no file.
+func (c *Config) File() (path string, text []byte) { return c.path, c.text }
 
 // Listen holds the host:port of each listener.
 type Listen struct {
@@ -104,7 +111,13 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return userfile.Load(path, func(data []byte) (*Config, error) { return parse(data, dir) })
+	return userfile.Load(path, func(data []byte) (*Config, error) {
+		c, err := parse(data, dir)
+		if info, _ := os.Stat(path); err == nil && info != nil && info.Mode().IsRegular() { // A pipe cannot be read again.
+			c.path, c.text = path, data
+		}
+		return c, err
+	})
 }
 
 func parse(data []byte, dir string) (*Config, error) {

@@ -1,0 +1,104 @@
+package acme
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+func TestTheManualHasEveryLimit(t *testing.T) {
+	each := map[scope]string{perAccount: "account", perSource: "address", perDomain: "registered domain", perName: "name and account"}
+	var table strings.Builder
+	for _, r := range rows {
+		fmt.Fprintf(&table, "| %s | %s | %d | %s |\n", r.counts, each[r.of], r.usual*r.unit, strings.Replace("`"+r.setting+"`", "``", "none", 1))
+	}
+	if !strings.Contains(string(must(os.ReadFile("../../docs/owners/providers.md"))), "---|\n"+table.String()+"\n") {
+		t.Errorf("the table in docs/owners/providers.md must be:\n%s", &table)
+	}
+}
+
+var bighost = Override{Customer: "bighost", Key: strings.Repeat("k", 44), PerHour: 3}
+
+// bind registers a's key with a binding that is for another, or for that one.
+func (w *world) bind(a, payload *acmeclient.Account, customer Override, url string) error {
+	options := new(jose.SignerOptions).WithHeader("kid", customer.Customer).WithHeader("url", cmp.Or(url, a.Directory.NewAccount))
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: customer.macKey()}, options))
+	binding := must(signer.Sign(must(json.Marshal(jose.JSONWebKey{Key: payload.Key.Public()})))).FullSerialize()
+	byKey := &acmeclient.Account{Client: a.Client, Key: a.Key}
+	resp, err := byKey.Post(w.ctx, a.Directory.NewAccount, map[string]any{"externalAccountBinding": json.RawMessage(binding)}, nil)
+	if err == nil {
+		if a.URL = resp.Header.Get("Location"); !strings.Contains(string(resp.Body), binding) {
+			w.t.Errorf("the account lacks its binding: %s", resp.Body)
+		}
+	}
+	return err
+}
+
+func TestACustomersAccountsShareItsLimit(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Account: 1, Source: 1, NewAccounts: 1}, Overrides: []Override{bighost}}, func(w *world) {
+		old, fresh := w.owner(), &acmeclient.Account{Client: w.client(1), Key: newKey()}
+		w.refused(w.bind(fresh, fresh, Override{Customer: "bighost", Key: strings.Repeat("x", 44)}, ""), 403, typeUnauthorized, "with that key")
+		w.refused(w.bind(fresh, fresh, Override{Customer: "nobody", Key: bighost.Key}, ""), 403, typeUnauthorized, `"nobody"`)
+		w.refused(w.bind(fresh, old, bighost, ""), 400, typeMalformed, "the account's key")
+		w.refused(w.bind(fresh, fresh, bighost, doorURL(2)+pathNewAccount), 400, typeMalformed, "url")
+		w.ok(w.bind(old, old, bighost, ""))
+
+		w.stop(1)
+		path := filepath.Join(w.dirs[1], "customers")
+		w.ok(os.WriteFile(path, append(must(os.ReadFile(path)), strings.Repeat("torn", 20)...), 0o600))
+		w.start(1)
+		w.owner() // The address has had its one account.
+		w.ok(w.bind(fresh, fresh, bighost, ""))
+		w.stop(1)
+		w.start(1)
+
+		must(old.NewOrder(w.ctx, "a.test", "b.test"))
+		must(fresh.NewOrder(w.ctx, "c.test"))
+		w.refused(errorOf(old.NewOrder(w.ctx, "d.test")), 429, typeRateLimited, "by customer bighost", "3 an hour")
+		w.operator(1).server.SetLimits(Config{})
+		must(old.NewOrder(w.ctx, "d.test"))
+	})
+}
+
+func TestAnOverrideSaysWhatIsWrongWithIt(t *testing.T) {
+	for want, o := range map[string]Override{
+		"needs a key":      {Customer: "a", Key: "c2hvcnQ"},
+		"must be a letter": {Customer: "a\nb", Key: bighost.Key},
+		"only a customer":  {Domain: "example.com", Key: bighost.Key},
+		"exactly one":      {Customer: "a", Domain: "example.com"},
+	} {
+		o.PerHour = 1
+		if err := (Config{Overrides: []Override{o}}).Check(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v", o, err)
+		}
+	}
+}
+
+func TestAClosedDoorSendsTheConsortiumsClientsToAnother(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		want := func(door int) {
+			t.Helper()
+			if got := must(acmeclient.Dial(w.ctx, &http.Client{Transport: w}, doorURL(1)+PathConsortium)).Directory.NewOrder; got != doorURL(door)+pathNewOrder {
+				t.Errorf("orders go to %s", got)
+			}
+		}
+		want(1)
+		for n := 3; n <= 7; n++ {
+			w.stop(n)
+		}
+		time.Sleep(3 * time.Second)
+		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "catching up"} })
+		want(2)
+	})
+}
