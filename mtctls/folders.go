@@ -1,30 +1,23 @@
 package mtctls
 
 import (
-	"bytes"
 	"context"
-	"crypto"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/mtc"
 )
 
-const (
-	// asideSuffix ends the name of a revoked certificate's file.
-	asideSuffix = ".pem.aside"
-	// leavingSuffix ends that of an empty file beside a certificate that is about to be revoked.
-	leavingSuffix = ".leaving"
-)
+// maxLoaded is how many folders have their certificates in memory. One with both forms of two takes 45 kB.
+const maxLoaded = 1000
 
 // lookPause returns the time between two looks at the folders. It is bounded, since one look may have been stalled.
 func lookPause(took time.Duration) time.Duration {
@@ -33,14 +26,18 @@ func lookPause(took time.Duration) time.Duration {
 
 // Watch serves the certificates in the given directories, and in the folders
 // directly within them, and follows their changes until ctx ends. It returns
-// after the first reading, and fails only if it cannot list a directory.
+// once it has every site's names, and fails only if it cannot list a directory.
 //
-// It reads every file that ends in .pem, as lantern request and install write
-// them, and pairs each Lantern certificate with whichever key in its folder fits.
-// While a folder has a fault, which is passed to report once, its earlier
-// certificates stay in use too. One that lantern has set aside as revoked is served only
-// if there is no other, so that a challenge that is redirected to HTTPS can still pass. One that
-// it has marked as about to be revoked comes before those and expired ones, and after the rest.
+// It reads every file that ends in .pem, as lantern request and install write them, and those
+// that the key "ordinary" of a renewal.toml lists. It pairs each certificate with whichever
+// of a folder's keys fits. One from another CA is the site's ordinary certificate.
+// One that lantern has set aside as revoked is served only if there is no other, so that
+// a challenge that is redirected to HTTPS can still pass. One that it has marked as about to
+// be revoked comes before those and expired ones, and after the rest.
+//
+// The 1,000 folders that were used last stay in memory, and any other is read when a client wants it.
+// A folder's fault is passed to report once, by one call at a time. Its certificates that
+// are in memory stay in use while the fault lasts.
 func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string) error {
 	for _, dir := range dirs {
 		if _, err := os.ReadDir(dir); err != nil {
@@ -48,6 +45,7 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 		}
 	}
 	w := &watcher{selector: s, dirs: slices.Clone(dirs), report: report, folders: make(map[string]*folder)}
+	w.loaded, _ = lru.New[*folder, []*choice](maxLoaded) // The size is positive.
 	took := w.look()
 	go func() {
 		for pace.For(ctx, lookPause(took)) {
@@ -57,182 +55,157 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 	return nil
 }
 
-// A watcher belongs to one goroutine at a time.
+// A watcher follows the folders of one call of Watch.
 type watcher struct {
 	selector *Selector
 	dirs     []string
-	report   func(error)
-	folders  map[string]*folder // by path
+	folders  map[string]*folder // by path; only look uses it
+	loaded   *lru.Cache[*folder, []*choice]
+
+	reporting sync.Mutex
+	report    func(error)
 }
 
-// A folder is what was last read of one.
-type folder struct {
-	files   []file
-	choices []*choice
-	fault   string
+// A visit is what one look found of a folder.
+type visit struct {
+	*folder
+	below []string
+	err   error
 }
 
-// look reads the folders that have changed, and returns how long it took to find them.
-func (w *watcher) look() (took time.Duration) {
-	seen, faulty := make(map[string]bool), make(map[string]bool)
-	visit := func(path string) []string {
-		start := time.Now()
-		files, below, err := listSite(path)
-		took += time.Since(start)
-		if !errors.Is(err, fs.ErrNotExist) {
-			seen[path] = true
-			w.update(path, files, err)
-			faulty[filepath.Clean(path)] = err != nil
-		}
-		return below
-	}
-	for _, dir := range w.dirs {
-		for _, path := range visit(dir) {
-			visit(path)
+// look takes in the folders that have changed, and returns how long that took.
+func (w *watcher) look() time.Duration {
+	start := time.Now()
+	seen, faulty := make(map[string]bool, len(w.folders)), make(map[string]bool)
+	for _, top := range w.visit(w.dirs) {
+		faulty[filepath.Clean(top.path)] = top.err != nil && !errors.Is(top.err, fs.ErrNotExist)
+		for _, v := range append(w.visit(top.below), top) {
+			seen[v.path] = !errors.Is(v.err, fs.ErrNotExist)
 		}
 	}
 	for path, f := range w.folders {
 		if !seen[path] && !faulty[filepath.Dir(path)] { // what cannot be listed may still be there
-			w.selector.replace(f.choices, nil)
+			f.remove()
 			delete(w.folders, path)
 		}
 	}
-	return took
+	w.selector.chooseFirst()
+	return time.Since(start)
 }
 
-// A file is a PEM file as it was listed.
-type file struct {
-	path string
-	fs.FileInfo
-}
-
-func (f file) unchanged(now file) bool {
-	return f.path == now.path && os.SameFile(f.FileInfo, now.FileInfo) && f.Size() == now.Size() && f.ModTime().Equal(now.ModTime())
-}
-
-// listSite is list, except in a folder where lantern request keeps every live
-// certificate in certs. The files beside that are copies, and perhaps the key.
-func listSite(path string) (files []file, folders []string, err error) {
-	certs := filepath.Join(path, "certs")
-	if files, _, err = list(certs); len(files) == 0 && !hasRevoked(certs) {
-		return list(path)
-	}
-	key := filepath.Join(path, "key.pem")
-	if info, err := os.Stat(key); err == nil {
-		files = append(files, file{key, info})
-	}
-	return files, nil, err
-}
-
-func hasRevoked(certs string) bool {
-	marks, _ := fs.Glob(os.DirFS(certs), "*.revoked") // The pattern is sound.
-	return len(marks) > 0
-}
-
-// list returns a folder's PEM files and their marks, and its folders. It follows symbolic links.
-func list(dir string) (files []file, folders []string, err error) {
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		path, isPEM := filepath.Join(dir, e.Name()), strings.HasSuffix(e.Name(), ".pem") || strings.HasSuffix(e.Name(), asideSuffix)
-		wanted := isPEM || strings.HasSuffix(e.Name(), leavingSuffix)
-		if strings.HasPrefix(e.Name(), ".") || e.Type().IsRegular() && !wanted {
-			continue
+// visit updates some folders, on all cores.
+func (w *watcher) visit(paths []string) []visit {
+	visits := make([]visit, len(paths))
+	for i, path := range paths {
+		if w.folders[path] == nil {
+			w.folders[path] = &folder{watcher: w, path: path}
 		}
-		info, unreadable := os.Stat(path)
-		switch {
-		case errors.Is(unreadable, fs.ErrNotExist): // it has just gone, or is a link to nothing
-		case unreadable != nil:
-			err = errors.Join(err, unreadable)
-		case info.IsDir():
-			folders = append(folders, path)
-		case wanted && info.Mode().IsRegular():
-			files = append(files, file{path, info})
-		}
+		visits[i].folder = w.folders[path]
 	}
-	return files, folders, err
+	var all sync.WaitGroup
+	for share := range slices.Chunk(visits, 1+len(visits)/runtime.GOMAXPROCS(0)) {
+		all.Go(func() {
+			for i, v := range share {
+				share[i].below, share[i].err = v.update()
+			}
+		})
+	}
+	all.Wait()
+	return visits
 }
 
-func (w *watcher) update(path string, files []file, listing error) {
-	f := w.folders[path]
-	if f == nil {
-		f = new(folder)
-		w.folders[path] = f
+// A folder is the little that is always kept of one.
+type folder struct {
+	watcher *watcher
+	path    string
+
+	mu    sync.Mutex // held while it is read
+	stamp uint64     // of the listing that gave names
+	names []claim // by which the selector finds it
+	fault string
+}
+
+// update takes in any change. It returns the folders within, and why it could not list this one.
+func (f *folder) update() (below []string, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := listSite(f.path)
+	if errors.Is(l.err, fs.ErrNotExist) || l.err == nil && f.fault == "" && l.stamp == f.stamp {
+		return l.below, l.err
 	}
-	if listing == nil && f.fault == "" && slices.EqualFunc(f.files, files, file.unchanged) {
+	loaded := f.watcher.loaded
+	earlier, keep := loaded.Peek(f)
+	keep = keep || loaded.Len() < maxLoaded
+	var names []claim
+	if !keep && f.fault == "" {
+		names = l.claims()
+	}
+	if names == nil {
+		choices := f.read(l, earlier)
+		if names = claimsOf(choices); keep {
+			loaded.Add(f, choices)
+		}
+	}
+	f.watcher.selector.index(f, f.names, names)
+	f.stamp, f.names = l.stamp, names
+	return l.below, l.err
+}
+
+// choices returns its certificates, from memory if they are there.
+func (f *folder) choices() []*choice {
+	loaded := f.watcher.loaded
+	if choices, ok := loaded.Get(f); ok {
+		return choices
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	choices, ok := loaded.Get(f)
+	if !ok && f.names != nil {
+		if choices = f.read(listSite(f.path), nil); len(choices) > 0 { // A lack of open files is soon over.
+			loaded.Add(f, choices)
+		}
+	}
+	return choices
+}
+
+// read returns the certificates of a listing. With a fault, it adds the earlier ones.
+func (f *folder) read(l *listing, earlier []*choice) []*choice {
+	choices, err := l.read()
+	if f.setFault(err); err == nil {
+		return choices
+	}
+	for _, old := range earlier {
+		if !slices.ContainsFunc(choices, func(c *choice) bool { return c.Leaf.Equal(old.Leaf) }) {
+			kept := *old
+			// Only lantern takes a file away because its certificate must not be served.
+			kept.lastResort = old.lastResort || !old.ordinary && l.err == nil && !slices.Contains(l.files, old.file)
+			choices = append(choices, &kept)
+		}
+	}
+	return choices
+}
+
+func (f *folder) setFault(err error) {
+	w, before := f.watcher, f.fault
+	if f.fault = ""; before != "" {
+		w.selector.faulty.Add(-1)
+	}
+	if err == nil {
 		return
 	}
-	choices, err := readFolder(path, files)
-	fault := ""
-	if err := errors.Join(listing, err); err != nil {
-		if fault = err.Error(); fault != f.fault {
-			w.report(err)
-		}
-		for _, old := range f.choices {
-			if !slices.ContainsFunc(choices, func(c *choice) bool { return c.Leaf.Equal(old.Leaf) }) {
-				kept := *old
-				kept.lastResort = old.lastResort || listing == nil && !slices.ContainsFunc(files, func(f file) bool { return f.path == old.file })
-				choices = append(choices, &kept)
-			}
-		}
+	w.selector.faulty.Add(1)
+	if f.fault = err.Error(); f.fault != before {
+		w.reporting.Lock()
+		defer w.reporting.Unlock()
+		w.report(err)
 	}
-	w.selector.replace(f.choices, choices)
-	*f = folder{files, choices, fault}
 }
 
-// readFolder returns the certificates that can be served, and why others cannot.
-func readFolder(path string, files []file) (choices []*choice, _ error) {
-	var faults []error
-	var keys []crypto.Signer
-	for _, f := range files {
-		if strings.HasSuffix(f.path, leavingSuffix) {
-			continue
-		}
-		mark := strings.TrimSuffix(strings.TrimSuffix(f.path, ".pem"), ".standalone") + leavingSuffix
-		_, err := userfile.Load(f.path, func(data []byte) (any, error) {
-			key, c, err := parsePEM(data)
-			if key != nil {
-				keys = append(keys, key)
-			}
-			if c != nil {
-				c.folder, c.arrived, choices = path, userfile.Arrival(data), append(choices, c)
-				c.file, c.lastResort = f.path, strings.HasSuffix(f.path, asideSuffix)
-				c.leaving = slices.ContainsFunc(files, func(other file) bool { return other.path == mark })
-			}
-			return nil, err
-		})
-		faults = append(faults, err)
-	}
-	choices = slices.DeleteFunc(choices, func(c *choice) bool {
-		for _, key := range keys {
-			if public, ok := key.Public().(interface{ Equal(crypto.PublicKey) bool }); ok && public.Equal(c.Leaf.PublicKey) {
-				c.PrivateKey = key
-				return false
-			}
-		}
-		faults = append(faults, fmt.Errorf("%s: no .pem file has a key that crypto/tls can use with the certificate for %q from %s",
-			path, c.Leaf.DNSNames, c.Leaf.NotBefore.Format(time.RFC3339)))
-		return true
-	})
-	return choices, errors.Join(faults...)
-}
-
-// parsePEM returns a file's first key, and its first certificate if that is a
-// Lantern certificate. It is no error to have neither, as a signing request does.
-func parsePEM(data []byte) (key crypto.Signer, c *choice, err error) {
-	if len(data) == 0 {
-		return nil, nil, errors.New("the file is empty")
-	}
-	key, err = userfile.PrivateKey(data)
-	if err != nil && bytes.Contains(data, []byte("PRIVATE KEY-----")) {
-		return nil, nil, err
-	}
-	der, err := userfile.Certificate(data)
-	if err != nil && bytes.Contains(data, []byte("CERTIFICATE-----")) {
-		return key, nil, err
-	}
-	if _, foreign := mtc.ParseCertificate(der); foreign == nil {
-		c, err = newChoice(tls.Certificate{Certificate: [][]byte{der}})
-		return key, c, err
-	}
-	return key, nil, nil
+func (f *folder) remove() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.watcher.selector.index(f, f.names, nil)
+	f.names = nil
+	f.watcher.loaded.Remove(f)
+	f.setFault(nil)
 }

@@ -2,18 +2,12 @@ package mtctls_test
 
 import (
 	"bytes"
-	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -22,7 +16,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/mtctls"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 func certificatePEM(c tls.Certificate) []byte {
@@ -104,50 +97,6 @@ func TestWatchFollowsFolders(t *testing.T) {
 		check(t, os.Remove(filepath.Join(dir, "b/previous.pem")))
 		check(t, os.Rename(filepath.Join(dir, "b/certs/1.pem"), filepath.Join(dir, "b/certs/1.revoked")))
 		expect("x.wild.test", tls.Certificate{}, "")
-	})
-}
-
-// BenchmarkManySites has 10,000 folders, each with both forms of a certificate.
-func BenchmarkManySites(b *testing.B) {
-	ca, dir := policytest.NewCA(policy.Policy{Start: time.Now().Add(-time.Hour).Truncate(time.Second)}), b.TempDir()
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	check(b, err)
-	spki, err := x509.MarshalPKIXPublicKey(key.Public())
-	check(b, err)
-	subjects := make([]policytest.Subject, 10_000)
-	for i := range subjects {
-		subjects[i] = policytest.Subject{Key: spki, Names: []string{fmt.Sprintf("site%d.test", i)}, Validators: 0b111110}
-	}
-	certificates, signed := ca.Issue(subjects...), ca.View()[0]
-	for i, compact := range certificates {
-		standalone, err := signed.Standalone(ca.Policy, compact)
-		check(b, err)
-		folder := filepath.Join(dir, subjects[i].Names[0], "certs")
-		check(b, os.MkdirAll(folder, 0o700))
-		for name, der := range map[string][]byte{"1.pem": compact, "1.standalone.pem": standalone} {
-			c := tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
-			check(b, os.WriteFile(filepath.Join(folder, name), append(certificatePEM(c), keyPEM(b, c)...), 0o600))
-		}
-	}
-	var selector *mtctls.Selector
-	b.Run("load", func(b *testing.B) {
-		for b.Loop() {
-			ctx, stop := context.WithCancel(b.Context())
-			selector = new(mtctls.Selector)
-			check(b, selector.Watch(ctx, func(err error) { b.Error(err) }, dir))
-			stop()
-		}
-		var memory runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&memory)
-		b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB")
-	})
-	b.Run("choose", func(b *testing.B) {
-		hello := &tls.ClientHelloInfo{ServerName: "site777.test", SupportedVersions: []uint16{tls.VersionTLS13}}
-		for b.Loop() {
-			_, err := selector.GetCertificate(hello)
-			check(b, err)
-		}
 	})
 }
 

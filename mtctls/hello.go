@@ -72,6 +72,18 @@ func (c *helloConn) trustAnchors() *mtc.TrustAnchors {
 	return c.anchors
 }
 
+// announces reports whether a client that sent anchors can check this very certificate.
+func (c *helloConn) announces(cert *choice) bool {
+	batch, ok := c.policy.BatchOfValidity(cert.Leaf.NotBefore, cert.Leaf.NotAfter)
+	if !ok || cert.caID != c.policy.CAID {
+		return false
+	}
+	if cert.standalone {
+		return c.trustAnchors().Standalone
+	}
+	return c.trustAnchors().Has(batch)
+}
+
 // findExtension returns the body of an extension of the ClientHello at the start
 // of some TLS records, or nil. Judging the rest is left to crypto/tls.
 func findExtension(records cryptobyte.String, want uint16) []byte {

@@ -1,17 +1,14 @@
 package mtctls
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -24,12 +21,16 @@ const DefaultLag = 25 * time.Hour
 // A Selector chooses among a server's certificates, for any number of sites. It
 // serves the smallest that the client can check:
 //
-//  1. the newest compact certificate whose batch the client has;
-//  2. or else the newest standalone one, which needs only the policy;
-//  3. or else the one that is farthest from both ends of its validity.
+//  1. the newest compact certificate whose batch the client announces;
+//  2. the newest standalone one, if it announces that it checks those;
+//  3. the site's ordinary certificate, from another CA, unless that has expired.
 //
-// A client tells which batches it has in the trust_anchors extension: see
-// [Listener]. One that does not is taken to have those that closed over Lag ago.
+// A client announces in the trust_anchors extension: see [Listener].
+// With no ordinary certificate, the rest is a guess:
+//
+//  4. for a client that announces nothing, the newest compact one that closed over Lag ago;
+//  5. the newest standalone one, which needs only the policy;
+//  6. the one that is farthest from both ends of its validity.
 //
 // The zero value is ready for use, and safe for concurrent use.
 type Selector struct {
@@ -39,109 +40,92 @@ type Selector struct {
 	Now func() time.Time
 
 	mu     sync.RWMutex
-	byName map[string][]*choice // newest first
-	first  string               // the name that is served to a client which gives none
+	byName map[string]holders
+	first  string // the name that is served to a client which gives none
+	faulty atomic.Int64
 }
 
-// A choice is one certificate, with its Leaf.
-type choice struct {
-	tls.Certificate
-	standalone bool
-	lastResort bool      // it is revoked, or its file has gone
-	leaving    bool      // it is about to be revoked, and has a successor
-	file       string    // its path, if any
-	folder     string    // that it was read from, if any
-	arrived    time.Time // when its batch was published, if its file says
-}
-
-// since returns when clients could first hear of c's batch. In format 3 that is an hour after
-// it became valid, and only the odd hour of its validity shows that to one who has no policy.
-func (c *choice) since() time.Time {
-	closed := c.Leaf.NotBefore
-	if validity := c.Leaf.NotAfter.Sub(closed) + time.Second; validity%(24*time.Hour) == time.Hour {
-		closed = closed.Add(time.Hour)
-	}
-	return cmp.Or(c.arrived, closed)
-}
-
-func newestFirst(a, b *choice) int {
-	return cmp.Or(b.Leaf.NotBefore.Compare(a.Leaf.NotBefore), b.Leaf.SerialNumber.Cmp(a.Leaf.SerialNumber))
-}
-
-func newChoice(certificate tls.Certificate) (*choice, error) {
-	if len(certificate.Certificate) == 0 {
-		return nil, errors.New("certificate chain is empty")
-	}
-	der := certificate.Certificate[0]
-	ours, foreign := mtc.ParseCertificate(der)
-	leaf, err := x509.ParseCertificate(der)
-	if err != nil && foreign == nil {
-		leaf, err = leafOf(ours, der)
-	}
-	if err != nil {
-		return nil, err
-	}
-	certificate.Leaf = leaf
-	return &choice{Certificate: certificate, standalone: foreign == nil && len(ours.Signatures) > 0}, nil
-}
-
-// leafOf returns what a server needs of a certificate whose issuer crypto/x509 cannot read, as at draft 9.
-func leafOf(c *mtc.Certificate, der []byte) (*x509.Certificate, error) {
-	key, err := x509.ParsePKIXPublicKey(c.PublicKey)
-	return &x509.Certificate{
-		Raw: der, SerialNumber: new(big.Int).SetUint64(mtc.Serial(c.Index)), NotBefore: c.NotBefore, NotAfter: c.NotAfter,
-		DNSNames: c.Names, PublicKey: key, RawSubjectPublicKeyInfo: c.PublicKey,
-	}, err
-}
-
-// Add makes a certificate of either form available, and forgets those for its
-// names that have expired. Adding the same one again changes nothing.
+// Add makes a certificate available, in either form or from another CA, and forgets
+// those for its names that have expired. Adding the same one again changes nothing.
 func (s *Selector) Add(certificate tls.Certificate) error {
 	c, err := newChoice(certificate)
-	if err == nil {
-		s.replace(nil, []*choice{c})
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// replace takes some certificates out and puts others in, in one step.
-func (s *Selector) replace(out, in []*choice) {
+	defer s.chooseFirst()
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, claim := range claimsOf([]*choice{c}) {
+		s.change(claim.name, func(h *holders) {
+			h.added = append(without(h.added, func(held *choice) bool { return now.After(held.Leaf.NotAfter) || held.Leaf.Equal(c.Leaf) }), c)
+		})
+	}
+	return nil
+}
+
+// Remove takes back what Add gave for some names, such as "example.com" or "*.example.com".
+// A site that Watch has found goes with its folder.
+func (s *Selector) Remove(names ...string) {
+	defer s.chooseFirst()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range names {
+		s.change(plainName(name), func(h *holders) { h.added = nil })
+	}
+}
+
+// index moves a folder from some names to others, in one step.
+func (s *Selector) index(f *folder, from, to []claim) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range from {
+		s.change(c.name, func(h *holders) { *h.of(c) = without(*h.of(c), func(held *folder) bool { return held == f }) })
+	}
+	for _, c := range to {
+		s.change(c.name, func(h *holders) { *h.of(c) = append(*h.of(c), f) })
+	}
+}
+
+func (s *Selector) change(name string, edit func(*holders)) {
 	if s.byName == nil {
-		s.byName = make(map[string][]*choice)
+		s.byName = make(map[string]holders)
 	}
-	for _, c := range out {
-		for _, name := range c.Leaf.DNSNames {
-			s.byName[name] = slices.DeleteFunc(s.byName[name], func(held *choice) bool { return held == c })
-			if len(s.byName[name]) == 0 {
-				delete(s.byName, name)
-			}
-		}
+	h := s.byName[name]
+	edit(&h)
+	if s.byName[name] = h; h.empty() {
+		delete(s.byName, name)
 	}
-	for _, c := range in {
-		for _, name := range c.Leaf.DNSNames {
-			choices := append(slices.DeleteFunc(s.byName[name], func(held *choice) bool {
-				return now.After(held.Leaf.NotAfter) || held.folder == c.folder && bytes.Equal(held.Leaf.Raw, c.Leaf.Raw)
-			}), c)
-			slices.SortStableFunc(choices, newestFirst)
-			s.byName[name] = choices
-		}
-	}
-	if s.byName[s.first] == nil && len(s.byName) > 0 {
+}
+
+func (s *Selector) chooseFirst() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.byName[s.first]; !ok && len(s.byName) > 0 {
 		s.first = slices.Min(slices.Collect(maps.Keys(s.byName)))
 	}
+}
+
+// Has reports whether a certificate has the name, or its wildcard. It reads no file.
+func (s *Selector) Has(name string) bool {
+	_, both := s.holdersOf(name)
+	return !both[0].empty() || !both[1].empty()
+}
+
+// Count returns how many names have certificates, and how many of Watch's folders are known to have a fault.
+func (s *Selector) Count() (names, faulty int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.byName), int(s.faulty.Load())
 }
 
 // GetCertificate is for [tls.Config.GetCertificate].
 func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	now := s.now()
-	hasBatch := s.batchesOf(hello, now)
 	var best *choice
 	var highest rank
 	for _, c := range s.named(hello.ServerName) {
-		if r := s.rank(c, hasBatch, now); (best == nil || r.above(highest)) && hello.SupportsCertificate(&c.Certificate) == nil {
+		if r := s.rank(c, s.sign(hello, c, now), now); (best == nil || r.above(highest)) && hello.SupportsCertificate(&c.Certificate) == nil {
 			best, highest = c, r
 		}
 	}
@@ -151,56 +135,95 @@ func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate,
 	return &best.Certificate, nil
 }
 
-// named returns the certificates for a name, and then those for its wildcard.
+// named returns the certificates for a name, and then those for its wildcard, each newest first.
 func (s *Selector) named(name string) []*choice {
+	names, both := s.holdersOf(name)
+	return append(both[0].choices(names[0]), both[1].choices(names[1])...)
+}
+
+// holdersOf returns a name and its wildcard, and the holders of each.
+func (s *Selector) holdersOf(name string) ([2]string, [2]holders) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	name = cmp.Or(strings.ToLower(strings.TrimSuffix(name, ".")), s.first)
+	name = cmp.Or(plainName(name), s.first)
 	_, parent, _ := strings.Cut(name, ".")
-	return slices.Concat(s.byName[name], s.byName["*."+parent])
+	wildcard := "*." + parent
+	return [2]string{name, wildcard}, [2]holders{s.byName[name], s.byName[wildcard]}
 }
 
-// batchesOf returns a function that tells whether a client has the batch of
-// a certificate.
-func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(*choice) bool {
-	if conn, ok := hello.Conn.(*helloConn); ok {
-		if anchors := conn.trustAnchors(); anchors != nil {
-			return func(c *choice) bool {
-				batch, ok := conn.policy.BatchOfValidity(c.Leaf.NotBefore, c.Leaf.NotAfter)
-				return ok && anchors.Has(batch)
-			}
-		}
+func plainName(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
+
+// A sign is how a server knows that a client can check a certificate of Lantern's.
+type sign int
+
+const (
+	noSign sign = iota
+	guessed
+	announced
+)
+
+func (s *Selector) sign(hello *tls.ClientHelloInfo, c *choice, now time.Time) sign {
+	var anchors *mtc.TrustAnchors
+	conn, recorded := hello.Conn.(*helloConn)
+	if recorded {
+		anchors = conn.trustAnchors()
 	}
-	return func(c *choice) bool { return now.Sub(c.since()) >= s.lag() }
+	switch {
+	case c.ordinary:
+	case anchors != nil && conn.announces(c):
+		return announced
+	case c.standalone, anchors == nil && now.Sub(c.since()) >= s.lag():
+		return guessed
+	}
+	return noSign
 }
 
-// A rank orders certificates by the rules of [Selector].
+// The rules of [Selector], and then those of [Selector.Watch].
+const (
+	ruleAnnouncedCompact = iota
+	ruleAnnouncedStandalone
+	ruleOrdinary
+	ruleOldCompact
+	ruleStandalone
+	ruleFarthest
+	ruleLeaving
+	ruleExpired
+	ruleLastResort
+)
+
+// A rank orders certificates.
 type rank struct {
 	rule   int
-	margin time.Duration // under the third rule, and once expired
+	margin time.Duration // within a rule
 }
 
 func (r rank) above(other rank) bool {
 	return r.rule < other.rule || r.rule == other.rule && r.margin > other.margin
 }
 
-func (s *Selector) rank(c *choice, hasBatch func(*choice) bool, now time.Time) rank {
+func (s *Selector) rank(c *choice, known sign, now time.Time) rank {
 	from, until := c.Leaf.NotBefore, c.Leaf.NotAfter
 	// A client's clock may be fast. Of 14 days, this leaves out the last 79 minutes.
 	lasts := until.Sub(now) > until.Sub(from)/256
 	switch {
 	case c.lastResort:
-		return rank{rule: 6}
+		return rank{rule: ruleLastResort}
 	case now.After(until):
-		return rank{rule: 5, margin: until.Sub(now)}
+		return rank{rule: ruleExpired, margin: until.Sub(now)}
 	case c.leaving:
-		return rank{rule: 4}
-	case lasts && !c.standalone && hasBatch(c):
-		return rank{rule: 1}
-	case lasts && c.standalone:
-		return rank{rule: 2}
+		return rank{rule: ruleLeaving}
+	case c.ordinary:
+		return rank{rule: ruleOrdinary, margin: min(now.Sub(from), 0)}
+	case !lasts || known == noSign:
+		return rank{rule: ruleFarthest, margin: min(now.Sub(c.since()), until.Sub(now), s.lag())}
+	case known == announced && !c.standalone:
+		return rank{rule: ruleAnnouncedCompact}
+	case known == announced:
+		return rank{rule: ruleAnnouncedStandalone}
+	case !c.standalone:
+		return rank{rule: ruleOldCompact}
 	}
-	return rank{rule: 3, margin: min(now.Sub(c.since()), until.Sub(now), s.lag())}
+	return rank{rule: ruleStandalone}
 }
 
 func (s *Selector) lag() time.Duration { return cmp.Or(s.Lag, DefaultLag) }

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/cli/proxy"
+)
+
+func newProxyCommand() *cobra.Command {
+	var (
+		c          proxy.Config
+		loadPolicy policyLoader
+	)
+	cmd := &cobra.Command{
+		Use:   "proxy --policy FILE --listen ADDRESS --to URL SITES...",
+		Short: "Serve HTTPS before a web server, with a certificate that each visitor accepts",
+		Long: `Serve HTTPS in front of any web server. A visitor gets a Lantern certificate only if
+it says that it can check that one, and otherwise the site's ordinary certificate.
+
+SITES are directories that lantern request or install made, or folders of them. The
+ordinary certificate and its key are in a file there such as ordinary.pem, or listed
+in the site's renewal.toml:
+  ordinary = ["/etc/ssl/example/fullchain.pem", "/etc/ssl/example/privkey.pem"]
+Renewals, new sites and removed ones need no restart.
+
+Each of SITES is also a web root, from which challenges are answered.`,
+		Example: `  lantern proxy --policy policy.toml --http :80 --to http://127.0.0.1:8080 /etc/lantern/sites
+  lantern request --policy policy.toml --webroot /etc/lantern/sites --out /etc/lantern/sites/example.com example.com`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, sites []string) (err error) {
+			if c.Policy, err = loadPolicy(); err != nil {
+				return err
+			}
+			c.Sites = sites
+			return proxy.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		},
+	}
+	flags := cmd.Flags()
+	loadPolicy = policyFlag(cmd)
+	flags.StringVar(&c.Listen, "listen", ":443", "the `address` at which to serve HTTPS")
+	flags.StringVar(&c.To, "to", "", "the `URL` of the web server, such as http://127.0.0.1:8080")
+	flags.StringVar(&c.HTTP, "http", "", "the `address`, such as :80, at which to answer challenges and redirect the rest to HTTPS (default: none)")
+	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics and /debug/pprof/, to anyone who can connect (default: none)")
+	cobra.CheckErr(cmd.MarkFlagRequired("to"))
+	refuseEmpty(cmd)
+	return cmd
+}

@@ -1,0 +1,171 @@
+package proxy_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/websocket"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/cli/proxy"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/sitetest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// start runs a proxy on ports of its own, and returns its settings once it serves.
+func start(t testing.TB, c proxy.Config) proxy.Config {
+	var ports process.Ports
+	t.Cleanup(ports.Close)
+	for _, address := range []*string{&c.Listen, &c.HTTP, &c.Admin} {
+		var err error
+		*address, err = ports.Reserve()
+		logtest.Must(t, err)
+	}
+	ended := make(chan error)
+	go func() { ended <- proxy.Run(t.Context(), c, slog.New(slog.DiscardHandler)) }()
+	t.Cleanup(func() { logtest.Must(t, <-ended) })
+	logtest.Eventually(t, "the proxy serves", func() bool {
+		conn, err := net.Dial("tcp", c.Admin)
+		return err == nil && conn.Close() == nil
+	})
+	return c
+}
+
+// A world has a proxy for a.test, before a web server that says what it was sent.
+type world struct {
+	*testing.T
+	proxy.Config
+	ca        *sitetest.CA
+	web       *httptest.Server
+	transport *http.Transport
+}
+
+func newWorld(t *testing.T) *world {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/plain")
+		fmt.Fprint(w, "web ", r.Header.Get("X-Forwarded-Proto"), "://", r.Host, r.RequestURI, " for ", r.Header["X-Forwarded-For"])
+	})
+	mux.Handle("/echo", websocket.Handler(func(c *websocket.Conn) { _, _ = io.Copy(c, c) }))
+	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
+	t.Cleanup(w.web.Close)
+	sitetest.Write(t, filepath.Join(dir, "a/ordinary.pem"), w.ca.Issue(t, "a.test"))
+	w.Config = start(t, proxy.Config{Policy: policytest.NewCA(policy.Policy{}).Policy, Sites: []string{dir}, To: w.web.URL})
+	w.transport = &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: w.ca.Roots}, ForceAttemptHTTP2: true, DisableKeepAlives: true,
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			_, port, _ := strings.Cut(address, ":")
+			return net.Dial(network, map[string]string{"443": w.Listen, "80": w.HTTP, "7005": w.Admin}[port])
+		},
+	}
+	return w
+}
+
+// get returns an answer's protocol, status, location and body, or the error.
+func (w *world) get(url, host string) string {
+	req, err := http.NewRequestWithContext(w.Context(), http.MethodGet, url, nil)
+	logtest.Must(w, err)
+	req.Host = host
+	req.Header.Set("X-Forwarded-For", "192.0.2.1")
+	resp, err := w.transport.RoundTrip(req)
+	if err != nil {
+		return err.Error()
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	logtest.Must(w, err)
+	return fmt.Sprint(resp.Proto, " ", resp.StatusCode, " ", resp.Header.Get("Location"), string(body))
+}
+
+func (w *world) expect(url, want string) {
+	w.Helper()
+	if got := w.get(url, ""); !strings.Contains(got, want) {
+		w.Errorf("%s: got %q, want %q", url, got, want)
+	}
+}
+
+func TestCallsReachTheWebServer(t *testing.T) {
+	w := newWorld(t)
+	_, port, _ := net.SplitHostPort(w.Listen)
+	w.expect("https://a.test/x%2Fy?a=1;b", "HTTP/2.0 200 web https://a.test/x%2Fy?a=1;b for [127.")
+	w.expect("http://a.test//b.test/%2F?q", "308 https://a.test:"+port+"//b.test/%2F?q")
+	w.expect("http://b.test/", "421")
+	w.expect("https://b.test/", "tls: ")
+	for _, host := range []string{"localhost", ".", ":443"} {
+		if got := w.get("https://a.test/", host); !strings.Contains(got, "421") {
+			t.Errorf("host %q: %s", host, got)
+		}
+	}
+
+	conn, err := tls.Dial("tcp", w.Listen, &tls.Config{ServerName: "a.test", RootCAs: w.ca.Roots})
+	logtest.Must(t, err)
+	defer conn.Close()
+	config, err := websocket.NewConfig("wss://a.test/echo", "https://a.test")
+	logtest.Must(t, err)
+	socket, err := websocket.NewClient(config, conn)
+	logtest.Must(t, err)
+	logtest.Must(t, websocket.Message.Send(socket, "hello"))
+	var echo string
+	if logtest.Must(t, websocket.Message.Receive(socket, &echo)); echo != "hello" {
+		t.Errorf("the WebSocket says %q", echo)
+	}
+
+	w.web.Close()
+	w.expect("https://a.test/", "502 The site's web server does not answer")
+	for _, line := range []string{`handshakes_total{certificate="ordinary"} 6`, `handshakes_total{certificate="none"} 1`, `calls_total{code="421"} 4`, "names 1"} {
+		w.expect("http://a.test:7005/metrics", "\nlantern_proxy_"+line+"\n")
+	}
+}
+
+func TestChallenges(t *testing.T) {
+	w := newWorld(t)
+	const folder = "/.well-known/acme-challenge/"
+	logtest.Must(t, client.WebRoot(w.Sites[0]).Present(t.Context(), []client.Challenge{{Token: "t-1", KeyAuthorization: "t-1.key"}}))
+	logtest.Must(t, os.Symlink("../../a/ordinary.pem", w.Sites[0]+folder+"link"))
+	w.expect("http://new.test"+folder+"t-1", "200 t-1.key")
+	w.expect("https://a.test"+folder+"t-1", "200 t-1.key")
+	w.expect("http://a.test"+folder+"t-2", "200 web http://a.test"+folder+"t-2")
+	for _, token := range []string{"t-2", "link", "../../a/ordinary.pem", "..%2F..%2Fa%2Fordinary.pem", ""} {
+		w.expect("http://new.test"+folder+token, "421")
+	}
+}
+
+func TestSitesComeAndGoBesideADamagedOne(t *testing.T) {
+	w := newWorld(t)
+	in := func(name string) string { return filepath.Join(w.Sites[0], name) }
+	logtest.Must(t, os.WriteFile(in("a/ordinary.pem"), []byte("-----BEGIN CERTIFICATE-----\n"), 0o600))
+	sitetest.Write(t, in("b/ordinary.pem"), w.ca.Issue(t, "b.test"))
+	logtest.Eventually(t, "the new site loads", func() bool { return strings.Contains(w.get("https://b.test/", ""), "200 web") })
+	logtest.Eventually(t, "the fault shows", func() bool { return strings.Contains(w.get("http://a.test:7005/metrics", ""), "faulty_sites 1") })
+	logtest.Must(t, os.RemoveAll(in("b")))
+	logtest.Eventually(t, "the site is gone", func() bool { return strings.Contains(w.get("https://b.test/", ""), "tls: ") })
+	w.expect("https://a.test/", "200 web")
+}
+
+func TestBadSettings(t *testing.T) {
+	w := newWorld(t)
+	for want, c := range map[string]proxy.Config{
+		`--to "localhost:8080": want the URL`: {To: "localhost:8080"},
+		"with no user name":                   {To: "http://me:secret@127.0.0.1"},
+		"--listen: listen tcp: address 443":   {To: w.To, Listen: "443"},
+		"--http: listen tcp " + w.HTTP:        {To: w.To, Listen: "127.0.0.1:0", HTTP: w.HTTP},
+		"sites: open missing":                 {To: w.To, Listen: "127.0.0.1:0", Sites: []string{"missing"}},
+	} {
+		if err := proxy.Run(t.Context(), c, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

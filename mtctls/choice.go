@@ -1,0 +1,99 @@
+package mtctls
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A choice is one certificate, with its Leaf.
+type choice struct {
+	tls.Certificate
+	ordinary   bool   // it is another CA's
+	caID       string // of one that is not
+	standalone bool
+	lastResort bool      // it is revoked, or its file has gone
+	leaving    bool      // it is about to be revoked, and has a successor
+	file       string    // its path, if any
+	arrived    time.Time // when its batch was published, if its file says
+}
+
+func newChoice(certificate tls.Certificate) (*choice, error) {
+	if len(certificate.Certificate) == 0 {
+		return nil, errors.New("certificate chain is empty")
+	}
+	der := certificate.Certificate[0]
+	ours, foreign := mtc.ParseCertificate(der)
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil && foreign == nil {
+		leaf, err = leafOf(ours, der)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if foreign != nil && leaf.SignatureAlgorithm == x509.UnknownSignatureAlgorithm {
+		return nil, foreign // A damaged one of ours must not pass for the one that every client takes.
+	}
+	certificate.Leaf = leaf
+	if foreign != nil {
+		return &choice{Certificate: certificate, ordinary: true}, nil
+	}
+	return &choice{Certificate: certificate, caID: ours.CAID, standalone: len(ours.Signatures) > 0}, nil
+}
+
+// leafOf returns what a server needs of a certificate whose issuer crypto/x509 cannot read, as at draft 9.
+func leafOf(c *mtc.Certificate, der []byte) (*x509.Certificate, error) {
+	key, err := x509.ParsePKIXPublicKey(c.PublicKey)
+	return &x509.Certificate{
+		Raw: der, SerialNumber: new(big.Int).SetUint64(mtc.Serial(c.Index)), NotBefore: c.NotBefore, NotAfter: c.NotAfter,
+		DNSNames: c.Names, PublicKey: key, RawSubjectPublicKeyInfo: c.PublicKey,
+	}, err
+}
+
+// since returns when clients could first hear of c's batch. In format 3 that is an hour after
+// it became valid, and only the odd hour of its validity shows that to one who has no policy.
+func (c *choice) since() time.Time {
+	closed := c.Leaf.NotBefore
+	if validity := c.Leaf.NotAfter.Sub(closed) + time.Second; validity%(24*time.Hour) == time.Hour {
+		closed = closed.Add(time.Hour)
+	}
+	return cmp.Or(c.arrived, closed)
+}
+
+func (c *choice) has(name string) bool {
+	return slices.ContainsFunc(c.Leaf.DNSNames, func(own string) bool { return strings.EqualFold(own, name) })
+}
+
+// newestFirst also puts a certificate with its chain before the same one alone.
+func newestFirst(a, b *choice) int {
+	return cmp.Or(b.Leaf.NotBefore.Compare(a.Leaf.NotBefore), b.Leaf.SerialNumber.Cmp(a.Leaf.SerialNumber),
+		len(b.Certificate.Certificate)-len(a.Certificate.Certificate))
+}
+
+// A claim is a name that some certificates have.
+type claim struct {
+	name     string
+	ordinary bool // none of them is Lantern's
+}
+
+// claimsOf returns each name once, in memory that no certificate shares.
+func claimsOf(choices []*choice) (claims []claim) {
+	ours := make(map[string]bool)
+	for _, c := range choices {
+		for _, name := range c.Leaf.DNSNames {
+			name = strings.ToLower(name)
+			ours[name] = ours[name] || !c.ordinary
+		}
+	}
+	for name, own := range ours {
+		claims = append(claims, claim{strings.Clone(name), !own})
+	}
+	return claims
+}

@@ -1,0 +1,202 @@
+package mtctls
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+)
+
+const (
+	standaloneSuffix = ".standalone.pem"
+	// asideSuffix ends the name of a revoked certificate's file.
+	asideSuffix = ".pem.aside"
+	// These end the names of marks: beside a certificate that is about to be revoked, and in place of one that is.
+	leavingSuffix, revokedSuffix = ".leaving", ".revoked"
+
+	settingsFile = "renewal.toml"
+)
+
+// copies are the files that lantern makes from those in a site's folder certs.
+var copies = []string{"cert.pem", "standalone.pem", "previous.pem", "server.pem"}
+
+var stampSeed = maphash.MakeSeed()
+
+// A listing has the paths of what one folder has for a server. It follows symbolic links.
+type listing struct {
+	dir                 string
+	files, marks, below []string
+	stamp               uint64 // changes when a file or a mark does
+	err                 error  // it may lack some
+	settings            error  // of settingsFile
+}
+
+func listSite(dir string) *listing {
+	l := &listing{dir: dir}
+	l.list(filepath.Join(dir, "certs"), nil)
+	if len(l.files)+len(l.marks) == 0 {
+		*l = listing{dir: dir}
+		l.list(dir, nil)
+		return l
+	}
+	l.list(dir, copies)
+	l.below = nil
+	return l
+}
+
+func (l *listing) list(dir string, except []string) {
+	entries, err := os.ReadDir(dir)
+	l.err = errors.Join(l.err, err)
+	for _, e := range entries {
+		name := e.Name()
+		isPEM := strings.HasSuffix(name, ".pem") || strings.HasSuffix(name, asideSuffix)
+		isMark := strings.HasSuffix(name, leavingSuffix) || strings.HasSuffix(name, revokedSuffix)
+		if name[0] == '.' || slices.Contains(except, name) || e.Type().IsRegular() && !isPEM && !isMark && name != settingsFile {
+			continue
+		}
+		path, kind := filepath.Join(dir, name), e.Type()
+		if !kind.IsDir() {
+			kind = l.stat(path)
+		}
+		switch {
+		case kind.IsDir():
+			l.below = append(l.below, path)
+		case !kind.IsRegular():
+		case isPEM:
+			l.files = append(l.files, path)
+		case isMark:
+			l.marks = append(l.marks, path)
+		case name == settingsFile:
+			_, l.settings = userfile.Load(path, l.listOrdinary)
+		}
+	}
+}
+
+// stat returns the kind of a file, and has the stamp cover it.
+func (l *listing) stat(path string) fs.FileMode {
+	info, err := os.Stat(path)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) { // it has just gone, or is a link to nothing
+			l.err = errors.Join(l.err, err)
+		}
+		return fs.ModeIrregular
+	}
+	l.stamp += maphash.Comparable(stampSeed, struct {
+		path                 string
+		size, changed, inode int64
+	}{path, info.Size(), info.ModTime().UnixNano(), inode(info)})
+	return info.Mode()
+}
+
+// listOrdinary adds the files that a site's settings name.
+func (l *listing) listOrdinary(text []byte) (settings map[string]any, _ error) {
+	if err := tomlfile.Decode(text, &settings); err != nil || settings["ordinary"] == nil {
+		return nil, err
+	}
+	paths, ok := settings["ordinary"].([]any)
+	if !ok {
+		return nil, errors.New(`ordinary must be a list of files, such as ["fullchain.pem", "privkey.pem"]`)
+	}
+	for _, named := range paths {
+		path := fmt.Sprint(named)
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(l.dir, path)
+		}
+		if !l.stat(path).IsRegular() {
+			return nil, fmt.Errorf("ordinary: there is no file %q", path)
+		}
+		l.files = append(l.files, path)
+	}
+	return settings, nil
+}
+
+// claims returns the names of the certificates, at a fraction of the cost of read. It returns nil at any fault.
+func (l *listing) claims() []claim {
+	if l.err != nil || l.settings != nil {
+		return nil
+	}
+	var choices []*choice
+	for _, path := range l.files {
+		if stem, ok := strings.CutSuffix(path, standaloneSuffix); ok && slices.Contains(l.files, stem+".pem") {
+			continue
+		}
+		c, err := userfile.Load(path, parseChain)
+		if err != nil {
+			return nil
+		}
+		if c != nil {
+			choices = append(choices, c)
+		}
+	}
+	return claimsOf(choices)
+}
+
+// read returns the certificates that can be served, and why others cannot.
+func (l *listing) read() (choices []*choice, _ error) {
+	faults := []error{l.err, l.settings}
+	var keys []crypto.Signer
+	for _, path := range l.files {
+		_, err := userfile.Load(path, func(data []byte) (*choice, error) {
+			if key, err := userfile.PrivateKey(data); err == nil {
+				keys = append(keys, key)
+			} else if bytes.Contains(data, []byte("PRIVATE KEY-----")) {
+				return nil, err
+			}
+			c, err := parseChain(data)
+			if c != nil {
+				c.file, c.arrived, c.lastResort = path, userfile.Arrival(data), strings.HasSuffix(path, asideSuffix)
+				c.leaving = slices.Contains(l.marks, strings.TrimSuffix(strings.TrimSuffix(path, standaloneSuffix), ".pem")+leavingSuffix)
+				choices = append(choices, c)
+			}
+			return c, err
+		})
+		faults = append(faults, err)
+	}
+	choices = slices.DeleteFunc(choices, func(c *choice) bool {
+		for _, key := range keys {
+			if public, ok := key.Public().(interface{ Equal(crypto.PublicKey) bool }); ok && public.Equal(c.Leaf.PublicKey) {
+				c.PrivateKey = key
+				return false
+			}
+		}
+		faults = append(faults, fmt.Errorf("%s: no .pem file has a key that crypto/tls can use with the certificate for %q from %s",
+			l.dir, c.Leaf.DNSNames, c.Leaf.NotBefore.Format(time.RFC3339)))
+		return true
+	})
+	return choices, errors.Join(faults...)
+}
+
+// parseChain returns a file's certificates, if the first is a site's. It is no error
+// to have none, as a key, a signing request or a CA's chain does.
+func parseChain(data []byte) (*choice, error) {
+	if len(data) == 0 {
+		return nil, errors.New("the file is empty")
+	}
+	blocks, err := userfile.Blocks(data, "CERTIFICATE")
+	if err != nil {
+		if bytes.Contains(data, []byte("CERTIFICATE-----")) {
+			return nil, err
+		}
+		return nil, nil
+	}
+	var chain tls.Certificate
+	for _, block := range blocks {
+		chain.Certificate = append(chain.Certificate, block.Bytes)
+	}
+	c, err := newChoice(chain)
+	if err != nil && blocks[0].Type == "" || err == nil && len(c.Leaf.DNSNames) == 0 { // DER does not say that it is a key.
+		return nil, nil
+	}
+	return c, err
+}
