@@ -25,8 +25,9 @@ func lookPause(took time.Duration) time.Duration {
 }
 
 // Watch serves the certificates in the given directories, and in the folders
-// directly within them, and follows their changes until ctx ends. It returns
-// once it has every site's names, and fails only if it cannot list a directory.
+// directly within them, and follows their changes until ctx ends. It fails only
+// if it cannot list a directory. Thousands of sites are read after it has returned. Meanwhile
+// one whose folder has its name is served at once, and the others' clients wait.
 //
 // It reads every file that ends in .pem, as lantern request and install write them, and those
 // that the key "ordinary" of a renewal.toml lists. It pairs each certificate with whichever
@@ -46,12 +47,21 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 	}
 	w := &watcher{selector: s, dirs: slices.Clone(dirs), report: report, folders: make(map[string]*folder)}
 	w.loaded, _ = lru.New[*folder, []*choice](maxLoaded) // The size is positive.
-	took := w.look()
+	first := &start{watcher: w, ended: make(chan struct{})}
+	s.mu.Lock()
+	s.starts = append(s.starts, first)
+	s.mu.Unlock()
 	go func() {
+		took := w.look()
+		first.end()
 		for pace.For(ctx, lookPause(took)) {
 			took = w.look()
 		}
 	}()
+	select {
+	case <-first.ended:
+	case <-time.After(startWait):
+	}
 	return nil
 }
 
@@ -75,7 +85,7 @@ type visit struct {
 
 // look takes in the folders that have changed, and returns how long that took.
 func (w *watcher) look() time.Duration {
-	start := time.Now()
+	began := time.Now()
 	seen, faulty := make(map[string]bool, len(w.folders)), make(map[string]bool)
 	for _, top := range w.visit(w.dirs) {
 		faulty[filepath.Clean(top.path)] = top.err != nil && !errors.Is(top.err, fs.ErrNotExist)
@@ -90,7 +100,7 @@ func (w *watcher) look() time.Duration {
 		}
 	}
 	w.selector.chooseFirst()
-	return time.Since(start)
+	return time.Since(began)
 }
 
 // visit updates some folders, on all cores.
@@ -121,7 +131,7 @@ type folder struct {
 
 	mu    sync.Mutex // held while it is read
 	stamp uint64     // of the listing that gave names
-	names []claim // by which the selector finds it
+	names []claim    // by which the selector finds it
 	fault string
 }
 

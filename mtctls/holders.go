@@ -35,4 +35,6 @@ func (h *holders) choices(name string) []*choice {
 	return choices
 }
 
-func without[T any](all []T, drop func(T) bool) []T { return slices.DeleteFunc(slices.Clone(all), drop) }
+func without[T any](all []T, drop func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), drop)
+}

@@ -172,3 +172,22 @@ func TestMoreSitesThanStayInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteIsServedWhileOthersAreRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
+		slow, dir, other, s := t.TempDir(), t.TempDir(), sitetest.NewCA(t), new(mtctls.Selector)
+		own, elsewhere, resume := other.Issue(t, "www.a.test"), other.Issue(t, "b.test"), make(chan struct{})
+		sitetest.Write(t, slow+"/empty.pem", tls.Certificate{})
+		sitetest.Write(t, dir+"/a.test/ordinary.pem", own)
+		sitetest.Write(t, dir+"/b.test/1.pem", issue(t, ca, "b.test"))
+		sitetest.Write(t, dir+"/c/ordinary.pem", elsewhere)
+		check(t, s.Watch(t.Context(), func(error) { <-resume }, slow, dir))
+		if !reflect.DeepEqual(chainFor(s, "www.a.test"), own.Certificate) || !s.Has("www.a.test") {
+			t.Error("a site is not found in the folder of its name")
+		}
+		time.AfterFunc(time.Second, func() { close(resume) })
+		if !reflect.DeepEqual(chainFor(s, "b.test"), elsewhere.Certificate) {
+			t.Error("a client does not wait for the only certificate that it takes")
+		}
+	})
+}

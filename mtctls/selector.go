@@ -42,6 +42,7 @@ type Selector struct {
 	mu     sync.RWMutex
 	byName map[string]holders
 	first  string // the name that is served to a client which gives none
+	starts []*start
 	faulty atomic.Int64
 }
 
@@ -106,13 +107,16 @@ func (s *Selector) chooseFirst() {
 	}
 }
 
-// Has reports whether a certificate has the name, or its wildcard. It reads no file.
+// Has reports whether a certificate has the name, or its wildcard.
 func (s *Selector) Has(name string) bool {
+	if s.early(name, func(choices []*choice) bool { return len(choices) > 0 }) {
+		return true
+	}
 	_, both := s.holdersOf(name)
 	return !both[0].empty() || !both[1].empty()
 }
 
-// Count returns how many names have certificates, and how many of Watch's folders are known to have a fault.
+// Count returns how many names it has found, and how many of Watch's folders are known to have a fault.
 func (s *Selector) Count() (names, faulty int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -121,18 +125,30 @@ func (s *Selector) Count() (names, faulty int) {
 
 // GetCertificate is for [tls.Config.GetCertificate].
 func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	now := s.now()
 	var best *choice
-	var highest rank
-	for _, c := range s.named(hello.ServerName) {
-		if r := s.rank(c, s.sign(hello, c, now), now); (best == nil || r.above(highest)) && hello.SupportsCertificate(&c.Certificate) == nil {
-			best, highest = c, r
-		}
+	// Another folder may have a smaller one, but none that the client is surer to take.
+	isSure := func(choices []*choice) bool {
+		var r rank
+		best, r = s.choose(hello, choices)
+		return best != nil && r.rule <= ruleOrdinary
+	}
+	if !s.early(hello.ServerName, isSure) {
+		best, _ = s.choose(hello, s.named(hello.ServerName))
 	}
 	if best == nil {
 		return nil, fmt.Errorf("no certificate for %q suits the client", hello.ServerName)
 	}
 	return &best.Certificate, nil
+}
+
+func (s *Selector) choose(hello *tls.ClientHelloInfo, choices []*choice) (best *choice, highest rank) {
+	now := s.now()
+	for _, c := range choices {
+		if r := s.rank(c, s.sign(hello, c, now), now); (best == nil || r.above(highest)) && hello.SupportsCertificate(&c.Certificate) == nil {
+			best, highest = c, r
+		}
+	}
+	return best, highest
 }
 
 // named returns the certificates for a name, and then those for its wildcard, each newest first.

@@ -74,10 +74,17 @@ func BenchmarkManySites(b *testing.B) {
 		check(b, s.Watch(ctx, func(err error) { b.Error(err) }, dir))
 		return s
 	}
-	config := &tls.Config{GetCertificate: watch().GetCertificate}
+	config := new(tls.Config)
 	b.Run("start", func(b *testing.B) {
 		for b.Loop() {
-			watch()
+			began := time.Now()
+			s := watch()
+			if chainFor(s, siteName(9999)) == nil {
+				b.Fatal("the last site has no certificate")
+			}
+			b.ReportMetric(time.Since(began).Seconds(), "s-to-serve")
+			s.Has("unknown.test") // which waits until all are read
+			config.GetCertificate = s.GetCertificate
 		}
 		var memory runtime.MemStats
 		runtime.GC()

@@ -284,6 +284,18 @@ func heads(t *testing.T, lab *rig.Rig, profile, want string, args ...string) {
 // if that is empty. It returns the browser's network log.
 func browse(t *testing.T, profile, server string, want map[string]string) []byte {
 	t.Helper()
+	return withBrowser(t, profile, server, goodSite, func(open func(string) error) {
+		for name, code := range want {
+			if err := open(name); (err == nil) != (code == "") || !strings.Contains(fmt.Sprint(err), code) {
+				t.Errorf("%s: got %v, want %q", name, err, code)
+			}
+		}
+	})
+}
+
+// withBrowser starts Chromium, waits until the site first loads, and calls visit. It returns the network log.
+func withBrowser(t *testing.T, profile, server, first string, visit func(open func(name string) error)) []byte {
+	t.Helper()
 	netLog := filepath.Join(t.TempDir(), "net.json")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -309,14 +321,10 @@ func browse(t *testing.T, profile, server string, want map[string]string) []byte
 		return nil
 	}
 	var err error
-	if !pace.Poll(ctx, 200*time.Millisecond, func() bool { err = open(goodSite); return err == nil }) {
-		t.Fatalf("%s: %v", goodSite, err)
+	if !pace.Poll(ctx, 200*time.Millisecond, func() bool { err = open(first); return err == nil }) {
+		t.Fatalf("%s: %v", first, err)
 	}
-	for name, code := range want {
-		if err := open(name); (err == nil) != (code == "") || !strings.Contains(fmt.Sprint(err), code) {
-			t.Errorf("%s: got %v, want %q", name, err, code)
-		}
-	}
+	visit(open)
 	logtest.Must(t, chromedp.Cancel(ctx))
 	details, err := os.ReadFile(netLog)
 	logtest.Must(t, err)

@@ -4,20 +4,18 @@ package chromium_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/chromedp/chromedp"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
@@ -40,6 +38,15 @@ func fetch(transport *http.Transport, url string) string {
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(resp.Body) // The caller misses what is cut off.
 	return string(body)
+}
+
+// trusting returns a browser's directory in which an ordinary CA is a root.
+func trusting(t *testing.T, ca *sitetest.CA) string {
+	dir := t.TempDir()
+	text := fmt.Appendf(nil, `{"certificates":{"ca_certificates":[%q]}}`, base64.StdEncoding.EncodeToString(ca.Root.Leaf.Raw))
+	logtest.Must(t, os.Mkdir(filepath.Join(dir, "Default"), 0o700))
+	logtest.Must(t, os.WriteFile(filepath.Join(dir, "Default", "Preferences"), text, 0o600))
+	return dir
 }
 
 // TestEveryVisitorLoadsThePageThroughTheProxy follows docs/owners/proxy.md for a site that has an ordinary certificate.
@@ -94,7 +101,7 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 	}
 
 	// The old profile has another site's batch, and not this one's.
-	oldProfile, freshProfile := t.TempDir(), t.TempDir()
+	oldProfile, freshProfile := trusting(t, other), trusting(t, other)
 	request := func(name string) {
 		logtest.Must(t, lab.Sites.Point(sites.Host{Name: name, HTTP: plain}))
 		run(t, lab, "Issued", "request", "--out", filepath.Join(top, name), "--webroot", top, name)
@@ -106,9 +113,6 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 	logtest.Eventually(t, "a current client gets the compact form", func() bool { return served(withDial(true)) == "compact" })
 	heads(t, lab, freshProfile, "")
 
-	// This stands for the ordinary CA's root, and covers no other key.
-	hash := sha256.Sum256(ordinary.Leaf.RawSubjectPublicKeyInfo)
-	trust := chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(hash[:]))
 	for _, v := range []struct {
 		name, want string
 		visit      func()
@@ -121,7 +125,7 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 			loaded(fetch(&http.Transport{DialContext: connect, TLSClientConfig: &tls.Config{RootCAs: other.Roots}}, "https://"+goodSite))
 		}},
 		{"dial with no view", "standalone", withDial(false)},
-		{"Chromium with no profile", "ordinary", func() { browse(t, t.TempDir(), secure, nil, trust) }},
+		{"Chromium with no profile", "ordinary", func() { browse(t, trusting(t, other), secure, nil) }},
 	} {
 		if got := served(v.visit); got != v.want {
 			t.Errorf("%s gets %q, want %q", v.name, got, v.want)
@@ -133,6 +137,6 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 			if got := served(func() { logtest.Must(t, open(goodSite)) }); !strings.HasSuffix(got, want) { // It may still be connecting to narrowSite.
 				t.Errorf("Chromium gets %q, want %q", got, want)
 			}
-		}, trust)
+		})
 	}
 }

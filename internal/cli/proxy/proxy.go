@@ -45,7 +45,6 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Hostname() == "" || target.User != nil {
 		return fmt.Errorf("--to %q: want the URL of your web server, such as http://127.0.0.1:8080, with no user name", c.To)
 	}
-	// Visitors who come while the sites are read wait in its backlog.
 	secure, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -67,8 +66,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	registry := prometheus.NewRegistry()
 	m := newMetrics(registry, sites)
 	web := newForwarder(target, log)
-	names, _ := sites.Count()
-	log.Info("proxy is serving", "address", secure.Addr().String(), "names", names, "to", target.String())
+	log.Info("proxy is serving", "address", secure.Addr().String(), "to", target.String())
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
