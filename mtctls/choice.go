@@ -30,22 +30,21 @@ func newChoice(certificate tls.Certificate) (*choice, error) {
 		return nil, errors.New("certificate chain is empty")
 	}
 	der := certificate.Certificate[0]
+	c := &choice{Certificate: certificate}
+	var err error
+	c.Leaf, err = x509.ParseCertificate(der)
 	ours, foreign := mtc.ParseCertificate(der)
-	leaf, err := x509.ParseCertificate(der)
-	if err != nil && foreign == nil {
-		leaf, err = leafOf(ours, der)
+	if c.ordinary = foreign != nil; !c.ordinary {
+		if c.caID, c.standalone = ours.CAID, len(ours.Signatures) > 0; err != nil {
+			c.Leaf, err = leafOf(ours, der)
+		}
+	} else if err == nil && c.Leaf.SignatureAlgorithm == x509.UnknownSignatureAlgorithm {
+		err = foreign // A damaged one of ours must not pass for the one that every client takes.
 	}
 	if err != nil {
 		return nil, err
 	}
-	if foreign != nil && leaf.SignatureAlgorithm == x509.UnknownSignatureAlgorithm {
-		return nil, foreign // A damaged one of ours must not pass for the one that every client takes.
-	}
-	certificate.Leaf = leaf
-	if foreign != nil {
-		return &choice{Certificate: certificate, ordinary: true}, nil
-	}
-	return &choice{Certificate: certificate, caID: ours.CAID, standalone: len(ours.Signatures) > 0}, nil
+	return c, nil
 }
 
 // leafOf returns what a server needs of a certificate whose issuer crypto/x509 cannot read, as at draft 9.

@@ -25,7 +25,7 @@ func siteName(i int) string { return fmt.Sprintf("site%d.test", i) }
 
 // writeSites gives each site both forms of two certificates, an ordinary one, and its settings.
 func writeSites(b *testing.B, ca *policytest.CA, dir string) {
-	key, other := issuertest.NewKey(), sitetest.NewCA(b)
+	key, other := sitetest.NewKey(b), sitetest.NewCA(b)
 	subjects := make([]policytest.Subject, manySites)
 	for i := range subjects {
 		subjects[i] = policytest.Subject{Key: issuertest.SPKI(key), Names: []string{siteName(i), "www." + siteName(i)}, Validators: 0b111110}

@@ -2,6 +2,8 @@
 package sitetest
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 )
 
 // A CA is an ordinary one, with a root and an intermediate.
@@ -41,9 +42,16 @@ func (ca *CA) Issue(t testing.TB, names ...string) tls.Certificate {
 	return c
 }
 
+// NewKey returns a key that browsers take.
+func NewKey(t testing.TB) *ecdsa.PrivateKey {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	logtest.Must(t, err)
+	return key
+}
+
 func sign(t testing.TB, template *x509.Certificate, by *tls.Certificate) tls.Certificate {
 	template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(90*24*time.Hour)
-	key := issuertest.NewKey()
+	key := NewKey(t)
 	if by == nil {
 		by = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
