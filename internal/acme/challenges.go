@@ -126,6 +126,7 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 	if s.Orders.PastTrying(o) {
 		return malformed("the order has expired; make a new one")
 	}
+	s.metrics.day.Began(o.ID[:])
 	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
 }
 
@@ -146,6 +147,7 @@ func (s *Server) concluded(c order.Conclusion) {
 	s.metrics.challenges.WithLabelValues(authz.Method.String(), authz.State.String()).Inc()
 	failed := authz.State == order.Invalid && explain(s.newest(), o.Names[c.Name], authz.Results).Status < http.StatusInternalServerError
 	if failed {
+		s.metrics.day.Rejected(o.ID[:])
 		s.limits.failed(o.Owner, o.Names[c.Name])
 	}
 	if failed || o.IsReady() {

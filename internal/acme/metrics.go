@@ -3,6 +3,7 @@ package acme
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -10,6 +11,7 @@ import (
 type metrics struct {
 	responses, challenges *prometheus.CounterVec
 	held                  prometheus.Gauge
+	day                   *day.Recorder // or nil
 }
 
 func newMetrics() *metrics {
@@ -28,6 +30,9 @@ func newMetrics() *metrics {
 		}),
 	}
 }
+
+// CountIn has a recorder told of each order. It comes before the first call.
+func (s *Server) CountIn(r *day.Recorder) { s.metrics.day = r }
 
 // Collectors returns the server's metrics.
 func (s *Server) Collectors() []prometheus.Collector {

@@ -12,7 +12,15 @@ import (
 // Issue is [slicer.Core.Submit], and lasts across the core's lives. Several callers may give one request.
 // news gets each stage once, in order, on a goroutine that it must not block. After withdraw it may get one more.
 func (o *Operator) Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func()) {
-	return o.tickets.issue(r.ID(o.policy), r, passers, news)
+	return o.tickets.issue(r.ID(o.policy), r, passers, func(a slicer.Answer) {
+		if a.Stage == slicer.Complete && r.Method == request.ACME {
+			order := r.OrderID(o.policy)
+			o.counters.day.Issued(order[:])
+		} else if a.Stage == slicer.Complete {
+			o.counters.day.Issued(a.ID[:])
+		}
+		news(a)
+	})
 }
 
 // Passed says that more operators have passed a request that is being issued.

@@ -3,12 +3,15 @@ package operator
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lantern-trust/lantern/internal/operator/day"
 )
 
 // counters are the metrics of events. Those of state are in gauges.go.
 type counters struct {
 	acknowledged, refused prometheus.Counter
 	publication           prometheus.Histogram
+	day                   *day.Recorder
 }
 
 func newCounters(registry prometheus.Registerer) counters {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
+	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
@@ -40,6 +42,8 @@ func (o *Operator) publicHandler() http.Handler {
 		Revoking: func(index uint64) bool { return o.hasStarted() && o.judge.Revoking(index) },
 	})
 	mux.Handle(statuspage.Pattern, o.page)
+	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
+	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.names)
 	mux.Handle(api.PathNotice, o.board)
 	reads := logserver.New(o.store, o.config.Reads, o.log)

@@ -43,6 +43,8 @@ func (o *Operator) issue(ctx context.Context) error {
 	if err := o.openACME(); err != nil {
 		return err
 	}
+	o.desk.CountIn(o.counters.day)
+	o.acmeServer.CountIn(o.counters.day)
 	close(o.started)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runCore(ctx, start) })
@@ -55,6 +57,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	g.Go(func() error { return o.board.Run(ctx, o.number, o.network.Client) })
 	g.Go(func() error { return o.upgrade.Run(ctx, o, o.checker) })
 	g.Go(func() error { return o.keepRations(ctx) })
+	g.Go(func() error { o.counters.day.Run(ctx, o.Health); return nil })
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return o.collectFromLeavers(ctx) })

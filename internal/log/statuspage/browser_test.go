@@ -178,7 +178,7 @@ func TestLookUpsInBrowser(t *testing.T) {
 		if b.eval(`document.querySelector(".signers").getBoundingClientRect().bottom < innerHeight`) != "true" {
 			b.Error("the newest batch's signers are not on the first screen")
 		}
-		if bars := b.eval(`document.querySelectorAll(".chart rect").length`); bars != strconv.Itoa(2*336) {
+		if bars := b.eval(`document.querySelectorAll(".chart rect").length`); bars != strconv.Itoa(2*maxBars) {
 			b.Errorf("the charts have %s bars", bars)
 		}
 		countdown := func() string { return b.eval(`document.getElementById("countdown").textContent`) }

@@ -3,17 +3,21 @@ package statuspage
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Charts and strips are drawn one unit wide for each batch, and stretched to
+// Charts and strips are drawn one unit wide for each bar or batch, and stretched to
 // fit the screen. Their labels are ordinary text, which is not stretched.
 const chartHeight = 100
 
-// A chart has a bar for each batch.
+// maxBars leaves each about five pixels on a phone.
+const maxBars = 56
+
+// A chart has a bar for each group of batches.
 type chart struct {
 	Title, Top string // Top labels the full height
 	Slots      int
@@ -26,34 +30,63 @@ type bar struct {
 	Class, Label string
 }
 
+// A group is the batches of one bar.
+type group struct {
+	label   string
+	size    uint64
+	longest time.Duration
+}
+
+// groupsOf also returns how many batches each has. Only the oldest may have fewer.
+func groupsOf(p *policy.Policy, batches []summary) (groups []group, each int) {
+	each = (len(batches) + maxBars - 1) / maxBars
+	for end := len(batches); end > 0; end -= each {
+		some, last := batches[max(end-each, 0):end], batches[end-1].Number
+		g := group{label: fmt.Sprintf("Batches %d to %d, until %s", some[0].Number, last, dated(p.Close(last)))}
+		if len(some) == 1 {
+			g.label = fmt.Sprintf("Batch %d, %s", last, dated(p.Close(last)))
+		}
+		for _, b := range some {
+			g.size, g.longest = g.size+b.Size, max(g.longest, b.Within)
+		}
+		groups = append(groups, g)
+	}
+	slices.Reverse(groups)
+	return groups, each
+}
+
 func sizeChart(p *policy.Policy, batches []summary) chart {
+	groups, each := groupsOf(p, batches)
 	var most uint64
-	for _, b := range batches {
-		most = max(most, b.Size)
+	for _, g := range groups {
+		most = max(most, g.size)
 	}
 	top := roundUp(most)
-	c := chart{Title: "Entries", Top: count(top), Slots: len(batches)}
-	for x, b := range batches {
-		closed := p.Close(b.Number).UTC().Format("2 Jan 15:04:05")
-		c.add(x, float64(b.Size)/float64(top), "size", fmt.Sprintf("Batch %d, %s: %s", b.Number, closed, plural(b.Size, "entry", "entries")))
+	c := chart{Title: "Entries", Top: count(top), Slots: len(groups)}
+	if each > 1 {
+		c.Title = fmt.Sprintf("Entries in each %d batches", each)
+	}
+	for x, g := range groups {
+		c.add(x, float64(g.size)/float64(top), "size", g.label+": "+plural(g.size, "entry", "entries"))
 	}
 	return c
 }
 
-func delayChart(batches []summary) chart {
+func delayChart(p *policy.Policy, batches []summary) chart {
+	groups, _ := groupsOf(p, batches)
 	most := 2 * time.Second
-	for _, b := range batches {
-		most = max(most, b.Within)
+	for _, g := range groups {
+		most = max(most, g.longest)
 	}
 	top := roundUp(uint64(min(most, api.Deadline).Seconds())) // or one outage would flatten the rest
-	c := chart{Title: "From close to publication", Top: count(top) + " s", Slots: len(batches)}
-	for x, b := range batches {
+	c := chart{Title: "From close to publication, at worst", Top: count(top) + " s", Slots: len(groups)}
+	for x, g := range groups {
 		class := "delay"
-		if b.Within > api.Deadline {
+		if g.longest > api.Deadline {
 			class = "bad"
 		}
-		if b.Within > 0 {
-			c.add(x, b.Within.Seconds()/float64(top), class, fmt.Sprintf("Batch %d: within %v", b.Number, b.Within))
+		if g.longest > 0 {
+			c.add(x, g.longest.Seconds()/float64(top), class, fmt.Sprintf("%s: within %v", g.label, g.longest))
 		}
 	}
 	return c

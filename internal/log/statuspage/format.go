@@ -16,11 +16,23 @@ func formats() template.FuncMap {
 		"plural": plural,
 		"short":  func(h mtc.Hash) string { return h.String()[:10] },
 		"utc":    utc,
+		"clock":  clock,
+		"dated":  dated,
 		"join":   strings.Join,
 	}
 }
 
 func utc(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
+
+func clock(t time.Time) string { return strings.TrimSuffix(t.UTC().Format("15:04:05"), ":00") }
+
+func dated(t time.Time) string { return t.UTC().Format("2 Jan ") + clock(t) }
+
+// brief is about for a table.
+func brief(d time.Duration) string {
+	number, unit, _ := strings.Cut(about(d), " ")
+	return number + " " + map[byte]string{'s': "s", 'm': "min", 'h': "h"}[unit[0]]
+}
 
 // about returns a length of time, roughly and in words.
 func about(d time.Duration) string {

@@ -32,6 +32,8 @@ type summary struct {
 	// is in whole seconds, and zero if the window is not held.
 	Within time.Duration
 
+	signedIn [policy.MaxOperator + 1]int32 // likewise for each of the signers, in seconds
+
 	heldUp bool       // it was overdue
 	absent policy.Set // then, if this server saw it
 
@@ -96,13 +98,14 @@ func (h *history) readWindow(s *summary) {
 	slices.Sort(times)
 	const longest = 1 << 30 // seconds; a lying signer can write any time
 	quorumAt := times[min(p.Quorum, len(times))-1]
+	within := func(at uint64) int32 { return int32(min(max(int64(at)-p.Close(s.Number).Unix(), 0), longest)) + 1 }
 	for _, signature := range w.Signatures {
-		if at := binary.BigEndian.Uint64(signature.Checkpoint); at > quorumAt && at-quorumAt > lateAfter {
+		at := binary.BigEndian.Uint64(signature.Checkpoint)
+		if s.signedIn[signature.Operator] = within(at); at > quorumAt && at-quorumAt > lateAfter {
 			s.late = s.late.With(signature.Operator)
 		}
 	}
-	seconds := min(max(int64(quorumAt)-p.Close(s.Number).Unix(), 0), longest)
-	s.held, s.Within = w.Signers(), time.Duration(seconds+1)*time.Second
+	s.held, s.Within = w.Signers(), time.Duration(within(quorumAt))*time.Second
 }
 
 // sample counts the validators in a few bundles, spread evenly over the batch.

@@ -22,8 +22,10 @@ type overview struct {
 	Newest      *batchRow
 	Earlier     []batchRow // newest first
 	First       uint64
+	FirstClosed time.Time
+	Day         *lastDay
 	LiveEntries uint64
-	Slots       int // the charts' width, in batches
+	Slots       int // how many batches are live
 	Size, Delay chart
 	Operators   []operatorRow
 }
@@ -77,7 +79,8 @@ func (s *Page) overview(now *situation) *overview {
 		batches[i].absent = s.outages.absentFrom(b.Number)
 		batches[i].heldUp = batches[i].absent != 0 || b.Within > overdue(p)+time.Second
 	}
-	o.Size, o.Delay = sizeChart(p, batches), delayChart(batches)
+	o.Size, o.Delay = sizeChart(p, batches), delayChart(p, batches)
+	o.FirstClosed, o.Day = p.Close(o.First), s.lastDay(now, batches, o.Open)
 	for _, op := range p.Operators {
 		o.Operators = append(o.Operators, newOperatorRow(op, batches, now))
 	}
@@ -114,6 +117,7 @@ func (s *Page) warnings(now *situation) (warnings []string) {
 type operatorRow struct {
 	policy.Operator
 	Link              state
+	Delay             string
 	Signed, Validated strip
 }
 
@@ -127,6 +131,7 @@ func newOperatorRow(op policy.Operator, batches []summary, now *situation) opera
 	return operatorRow{
 		Operator: op,
 		Link:     linkOf(op.Number, now),
+		Delay:    delayOf(now.policy, op.Number, batches),
 		Signed: newStrip(batches, func(b *summary) mark {
 			switch {
 			case b.absent.Has(op.Number):

@@ -26,6 +26,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
+	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -86,6 +87,7 @@ type Page struct {
 	history  *history
 	searcher *searcher
 	reports  shared[poll]
+	days     shared[map[int]day.Report]
 	front    shared[[]byte]
 	outages  outages
 }

@@ -163,7 +163,9 @@ func (d *Desk) begin(ctx context.Context, c *call) (shut <-chan struct{}) {
 	}
 	d.mu.Unlock()
 	for i, e := range c.entries {
-		found[i] = d.logged(ctx, e.ID)
+		if found[i] = d.logged(ctx, e.ID); found[i] == nil && e.Request.Revocation == nil {
+			d.day.Began(e.ID[:])
+		}
 	}
 	d.step(func() {
 		for i, status := range found {

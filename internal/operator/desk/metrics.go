@@ -6,16 +6,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/operator/day"
 )
 
-type meters struct{ native, acme doorMeters }
+type meters struct {
+	native, acme doorMeters
+	day          *day.Recorder // or nil
+}
 
 type doorMeters struct {
 	waits   prometheus.Histogram
 	dropped prometheus.Counter
 }
 
-func newMeters() meters { return meters{newDoorMeters("native"), newDoorMeters("acme")} }
+func newMeters() meters { return meters{native: newDoorMeters("native"), acme: newDoorMeters("acme")} }
 
 func newDoorMeters(door string) doorMeters {
 	labels := prometheus.Labels{"door": door}
@@ -36,6 +40,9 @@ func (m *meters) metersOf(p *place) doorMeters {
 	}
 	return m.native
 }
+
+// CountIn has a recorder told of each request for a certificate. It comes before the first call.
+func (d *Desk) CountIn(r *day.Recorder) { d.day = r }
 
 // Collectors returns the desk's metrics.
 func (d *Desk) Collectors() []prometheus.Collector {

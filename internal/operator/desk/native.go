@@ -33,6 +33,7 @@ type admitted struct {
 	refund       func() // may be nil
 	finished     bool   // it is under way no longer
 	acknowledged bool
+	revokes      bool
 	seats        seats
 
 	withdraw func() // once the core has it; only for runMachine
@@ -64,7 +65,7 @@ func (d *Desk) open(id request.ID, r *request.Request, a *admitted) bool {
 		a.seats.end(errFull())
 		return false
 	}
-	d.cases[id] = a
+	d.cases[id], a.revokes = a, r.Revocation != nil
 	d.admitted.Add(time.Now(), 1)
 	for _, s := range a.seats {
 		s.advance(checked)
@@ -138,7 +139,9 @@ func (d *Desk) end(a *admitted, n native.News) {
 		return
 	}
 	d.finish(a)
-	d.noteFailure(a)
+	if d.noteFailure(a); !a.revokes {
+		d.day.Rejected(n.ID[:])
+	}
 }
 
 // Status returns that of a request which is pending or rejected at this door, or else nil. The log outranks it.

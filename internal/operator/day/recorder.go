@@ -1,0 +1,146 @@
+package day
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/recent"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// File is the name of the saved report in a data directory. It holds no promise, and may be lost.
+const File = "day"
+
+const (
+	lookPause = 3 * time.Second
+	// remembered is how many attempts may begin before one that has not ended is forgotten:
+	// ten minutes' worth at one of seven doors, when they issue 1,500 a second.
+	remembered = 1 << 17
+)
+
+// A Recorder is safe for concurrent use. A nil one counts nothing.
+type Recorder struct {
+	policy   *policy.Policy
+	path     string
+	now      func() time.Time
+	attempts *recent.Map[[8]byte, *attempt]
+
+	mu      sync.Mutex
+	report  Report
+	encoded []byte // as of the last look
+}
+
+// An attempt is a native request, or an ACME order. The recorder's lock guards it.
+type attempt struct {
+	began int64 // in Unix nanoseconds
+	ended bool
+}
+
+// Open returns a recorder that goes on from the report at path, if that can be read.
+func Open(path string, p *policy.Policy, now func() time.Time) *Recorder {
+	r := &Recorder{policy: p, path: path, now: now, attempts: recent.New[[8]byte, *attempt](remembered)}
+	if r.encoded, _ = os.ReadFile(path); json.Unmarshal(r.encoded, &r.report) != nil || r.report == nil {
+		r.report, r.encoded = Report{}, []byte("{}")
+	}
+	return r
+}
+
+func keyOf(id []byte) [8]byte { return [8]byte(id[len(id)-8:]) }
+
+// Began says that an owner is waiting for the request or order with an ID. The first call counts.
+func (r *Recorder) Began(id []byte) {
+	if r != nil {
+		r.attempts.Keep(keyOf(id), &attempt{began: r.now().UnixNano()})
+	}
+}
+
+// Issued says that what began has its certificate.
+func (r *Recorder) Issued(id []byte) {
+	r.end(id, func(s *Span, wait time.Duration) { s.Waits.add(wait) })
+}
+
+// Rejected says that a request or order has failed its checks.
+func (r *Recorder) Rejected(id []byte) {
+	r.Began(id) // It may have been forgotten.
+	r.end(id, func(s *Span, _ time.Duration) { s.Rejected++ })
+}
+
+func (r *Recorder) end(id []byte, count func(*Span, time.Duration)) {
+	if r == nil {
+		return
+	}
+	a, _ := r.attempts.Get(keyOf(id))
+	r.change(func(s *Span) {
+		if a != nil && !a.ended {
+			a.ended = true
+			count(s, r.now().Sub(time.Unix(0, a.began)))
+		}
+	})
+}
+
+// change has the span of the present changed, under the lock.
+func (r *Recorder) change(f func(*Span)) {
+	first := SpanAt(r.policy, r.now())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.report[first]
+	if s.Waits == nil || s.Absent == nil || s.Behind == nil {
+		s = Span{Waits: Waits{}, Absent: map[int]uint32{}, Behind: map[int]uint32{}}
+		maps.DeleteFunc(r.report, func(n uint64, _ Span) bool { return n+Spans*SpanLength(r.policy) <= first })
+	}
+	f(&s)
+	r.report[first] = s
+}
+
+// Run looks at the peers and saves the report, until ctx ends.
+func (r *Recorder) Run(ctx context.Context, health func() api.Health) {
+	save := func() { _ = maybe.WriteFile(r.path, r.encode(), 0o600) } // Others tell of a disk that fails.
+	defer save()
+	saves := rate.Sometimes{Interval: time.Minute}
+	for slice := uint64(0); pace.For(ctx, lookPause); saves.Do(save) {
+		h := health()
+		r.look(h, slice)
+		slice = h.Slice
+		r.encode()
+	}
+}
+
+// look takes this operator's health, and its newest slice at the last look.
+func (r *Recorder) look(h api.Health, slice uint64) {
+	r.change(func(s *Span) {
+		for _, peer := range h.Peers {
+			if !peer.Up || peer.Recovering {
+				s.Absent[peer.Operator] += uint32(lookPause / time.Second)
+			} else if peer.Slice < slice {
+				s.Behind[peer.Operator] += uint32(lookPause / time.Second)
+			}
+		}
+	})
+}
+
+func (r *Recorder) encode() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.encoded, _ = json.Marshal(r.report) // Numbers cannot fail.
+	return r.encoded
+}
+
+// ServeHTTP serves [Path].
+func (r *Recorder) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	r.mu.Lock()
+	encoded := r.encoded
+	r.mu.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = w.Write(encoded) // It fails only if the caller has gone.
+}

@@ -1,0 +1,69 @@
+// Package day is an operator's account of the last day, for the status page: what the log
+// cannot say of rejections, of the owners' waits, and of peers that were absent or behind.
+package day
+
+import (
+	"math"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Path is where an operator serves its [Report].
+const Path = "/v1/day"
+
+// Spans is how many make a day.
+const Spans = 24
+
+// SpanLength returns how many batches make a span. That is an hour's worth, unless the window is under a day.
+func SpanLength(p *policy.Policy) uint64 {
+	return uint64(max(min(int(time.Hour/p.Period), p.WindowLength/Spans), 1))
+}
+
+// SpanAt returns the first batch of the span that has a time.
+func SpanAt(p *policy.Policy, t time.Time) uint64 {
+	return p.OpenBatch(t) / SpanLength(p) * SpanLength(p)
+}
+
+// A Report has the spans in which an operator ran, by their first batches.
+type Report map[uint64]Span
+
+// A Span is what one operator saw in it.
+type Span struct {
+	// Rejected counts the requests and orders at its front door that failed their checks.
+	Rejected uint32 `json:"rejected"`
+	Waits    Waits  `json:"waits"`
+	// Absent has the seconds for which each peer took no part, and Behind those for
+	// which it lacked a slice that was some seconds old. Both leave out zeros.
+	Absent map[int]uint32 `json:"absent"`
+	Behind map[int]uint32 `json:"behind"`
+}
+
+// Waits counts certificates by how long their owners waited: at k, up to 2^(k/4) seconds.
+type Waits map[uint8]uint32
+
+// longest is over a year.
+const longest = 100
+
+func (w Waits) add(wait time.Duration) {
+	w[uint8(min(math.Ceil(4*math.Log2(max(wait.Seconds(), 1))), longest))]++
+}
+
+// Within returns the time within which a share of some waits ended, or zero if there are none.
+func Within(share float64, all ...Waits) time.Duration {
+	var counts [longest + 1]float64
+	var total float64
+	for _, w := range all {
+		for k, count := range w {
+			counts[min(k, longest)] += float64(count)
+			total += float64(count)
+		}
+	}
+	left := share * total
+	for k, count := range counts {
+		if left -= count; count > 0 && left <= 0 {
+			return time.Duration(math.Exp2(float64(k)/4) * float64(time.Second))
+		}
+	}
+	return 0
+}
