@@ -56,7 +56,8 @@ type conn struct {
 	shaken      atomic.Bool  // it has yielded one
 	hasDeadline atomic.Bool  // for writing, set from above
 
-	nonce atomic.Pointer[string] // in its last answer, if that was to an ACME client
+	nonce     atomic.Pointer[string] // in its last answer, if that was to an ACME client
+	dismissed atomic.Bool
 
 	// The budget's lock guards the rest.
 	source   source.Source

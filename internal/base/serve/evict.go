@@ -41,14 +41,12 @@ func (b *budget) closeSilent() {
 		}
 	}
 	b.mu.Unlock()
-	for _, c := range silent {
-		c.dismiss()
-	}
+	closeAll(silent)
 }
 
 func closeAll(conns []*conn) {
 	for _, c := range conns {
-		_ = c.Conn.Close() // its goroutine finds out, and ends
+		c.dismiss()
 	}
 }
 

@@ -1,7 +1,11 @@
 package serve
 
 import (
+	"cmp"
+	"errors"
+	"net"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -25,19 +29,28 @@ func (c *conn) dismiss() {
 		_ = c.Conn.Close()
 		return
 	}
+	c.dismissed.Store(true)
 	_ = c.SetReadDeadline(time.Unix(1, 0)) // or it is closed
 }
 
-// bidFarewell follows a read that has timed out. The call that it answers has not spent the last nonce.
-func (s stream) bidFarewell() {
-	if s.conn.inCall.Load() {
-		return
+// readOrPart reads, unless the wait for the next call is over. A call that it answers has not spent the last nonce.
+func (s stream) readOrPart(b []byte) (n int, err error) {
+	c := s.conn
+	if c.inCall.Load() {
+		return s.Conn.Read(b)
 	}
-	if nonce := s.conn.nonce.Swap(nil); nonce != nil {
+	if !c.dismissed.Load() {
+		if n, err = s.Conn.Read(b); !c.dismissed.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+	}
+	if nonce := c.nonce.Swap(nil); nonce != nil {
 		a := &Answer{status: http.StatusBadRequest, header: http.Header{"Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}}
 		a.WriteString(unread)
 		_, _ = s.SetWriteDeadline(time.Now().Add(farewellTime)), a.send(s.Conn, false) // or the client has gone
+		_ = c.Close()                                                                  // below TLS, whose own last word can block for seconds
 	}
+	return 0, cmp.Or(err, net.ErrClosed)
 }
 
 // note takes the header of an answer that is about to leave.

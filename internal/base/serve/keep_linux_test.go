@@ -170,3 +170,36 @@ func parkBriefly(w http.ResponseWriter, r *http.Request) {
 	end()
 	Park(over, w, r, func(http.ResponseWriter, error) context.Context { return nil })
 }
+
+// A provider has more connections than there are places for it, and would need a handshake for each call.
+func TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom(t *testing.T) {
+	f := start(t, Server{}, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(headerNonce, "next")
+		sayOK(w, r)
+	})
+	fit := int(f.budget.size / f.budget.connCost)
+	kept := f.keptAfter(t, fit/2, post(0, 0, ""))
+	if len(kept) != fit/2 {
+		t.Fatalf("%d of %d connections were kept", len(kept), fit/2)
+	}
+	for range fit {
+		f.send(t, "")
+	}
+	await(t, "the crowd is in", func() bool {
+		f.budget.mu.Lock()
+		defer f.budget.mu.Unlock()
+		return f.budget.evicted+f.budget.open == int64(fit+len(kept))
+	})
+	again := 0
+	for _, c := range kept {
+		_, _ = io.WriteString(c, post(0, 0, ""))
+		if got := answer(c); strings.Contains(got, "badNonce") {
+			again++
+		} else if got != "ok" {
+			t.Fatalf("a call got %q", got)
+		}
+	}
+	if again == 0 {
+		t.Error("none gave way")
+	}
+}

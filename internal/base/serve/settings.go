@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"runtime"
 	"strconv"
 )
 
@@ -17,8 +18,10 @@ func CheckAddress(address string) error {
 }
 
 // PublicMemory returns a public listener's budget in bytes, given its setting. The default
-// holds 10,000 status calls, or several times as many ACME polls.
-func PublicMemory(mib int) int64 { return int64(cmp.Or(mib, 512)) << 20 }
+// follows the cores, since each order that they can serve keeps a connection for some seconds.
+func PublicMemory(mib int) int64 {
+	return int64(cmp.Or(mib, min(max(96*runtime.GOMAXPROCS(0), 512), 1536))) << 20
+}
 
 // CheckMemory reports why a setting is neither a budget in MiB, nor zero for the default.
 func CheckMemory(mib int) error {

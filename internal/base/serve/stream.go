@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 )
 
 const (
@@ -28,15 +27,12 @@ func (s stream) Read(b []byte) (int, error) {
 	if s.conn.owesBody.Load() {
 		s.conn.awaitBody()
 	}
-	n, err := s.Conn.Read(b)
+	n, err := s.readOrPart(b)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes HTTPS only.\n") // or the client has gone
 	}
 	c := s.conn
 	if n == 0 {
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			s.bidFarewell()
-		}
 		return 0, err
 	}
 	c.sealed.Store(0)

@@ -162,7 +162,7 @@ func (d *Desk) Update(s slicer.Summary) {
 	d.credit, d.fit = s.Credit()
 	d.machine.World = native.World{Policy: s.Policy, Batch: s.Batch, Up: s.Up, Able: s.Able()}
 	r, self := d.with.Rations, d.with.Self
-	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*(s.Policy.Faults()+1))
+	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*ration.QuotaParts(s.Policy))
 	d.allowance.left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
 	if d.line.Len() > 0 {
 		d.turnsDue.raise()

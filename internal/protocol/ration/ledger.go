@@ -23,7 +23,7 @@ const (
 
 	// Shares are never less than those of the default policy.
 	leastCapacity, leastWindow = 1_000_000, 336
-	// A door may have one part in f+1 of a batch, so that the liars cannot fill it. In a small batch, that is one call's worth.
+	// In a small batch, a door's quota is one call's worth.
 	leastQuota = 1000
 	// burstBatches spreads the last of a burst, so that a door slows and does not stop.
 	burstBatches = 4
@@ -78,6 +78,10 @@ func (l *Ledger) Marshal() []byte {
 	return data
 }
 
+// QuotaParts returns how many doors' quotas make a batch. The liars cannot fill it, though each needs only
+// f+1 honest yeses, and so can get nearly twice its quota by asking different operators.
+func QuotaParts(p *policy.Policy) int { return max(2*p.Faults(), 1) }
+
 // Turn sets the shares, for the open batch and the bytes of disk that are spare.
 func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 	capacity, window := int(max(p.Capacity, leastCapacity))<<10, max(p.WindowLength, leastWindow)
@@ -86,7 +90,7 @@ func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.quota = int(max(p.Capacity/uint64(p.Faults()+1), leastQuota))
+	l.quota = int(max(p.Capacity/uint64(QuotaParts(p)), leastQuota))
 	if l.steady = whole / 3 * 2 / window; open != l.book.Open {
 		l.book.Slowed[l.book.Open] = most/3*2/window - l.steady
 		l.close(open, uint64(window))

@@ -218,7 +218,7 @@ func TestADoorCannotFillABatch(t *testing.T) {
 		for granted < 9000 && l.Grant(7, numbered(batch<<16+granted), r) {
 			granted++
 		}
-		if granted != 3000 || l.RequestsLeft(7) != 0 || l.RequestsLeft(1) != 3000 {
+		if granted != 2250 || l.RequestsLeft(7) != 0 || l.RequestsLeft(1) != 2250 { // Two liars, with three of five honest yeses each, get 7,500.
 			t.Errorf("it gets %d in batch %d", granted, batch)
 		}
 	}

@@ -58,3 +58,13 @@ A client's first call, for the directory, needs no peer. Answering that late whi
 None was kept. Spreading alone can do harm, probably because late registrations then queue behind the orders and challenges of earlier owners.
 The fifth row is worth a run at full size, which it has not had. It would also hold newcomers at the start of any burst across continents, and lets a stale door take a deactivated account's order.
 No variant is a cure. A stock client waits a bounded time at each of three calls, and a 201 needs four peers' answers, so some burst always outlasts them.
+
+## The third attempt: read less
+
+Both earlier attempts spread the reading. Neither asked why there was so much. Each peer answered an offer with the whole record that it had just been sent, key and all: 170 to 370 bytes, which the door parsed and merged.
+An answer that equals its offer is now only the ticket, 9 bytes. A door that is behind also stops pulling the peers' feeds of keys, by which each of six peers sent it the same burst again.
+
+The test's 500 owners at 2 kB/s, of whom 274 were lost, now all get through (`TestBurstAtADoorThatHardlyReadsLosesNoOwner`).
+
+To answer 201 before a quorum has the account would end the bound altogether. It was not built: a stale door would call a deactivated key valid, and the account would not outlive two disks.
+So a door still confirms at most 768 accounts for each round trip, and a burst beyond 25 s of that gets 503.

@@ -33,3 +33,15 @@ A reserve that doors count in their [marks](../../decisions/sockets-by-standing.
 
 Holding the call for its whole time cures it. The call's other receipts then wait four times as long, 60 s against 15 in `TestRequestIsPackedOnlyWhileItsOwnerCalls`, and the API promises the quarter.
 A call has one answer, so it cannot both bring a receipt within the quarter and wait longer for another. A client that sends each request in a call of its own has neither wait.
+
+## Overdue orders
+
+To force every late order's turn lets junk and overload take all the validators' time. To force a few does not. An order that has waited 200 s now goes with no room, oldest first, unless its owner stands as failed or no quorum is able.
+Such orders get a seventh of a crawl, which is four names a second, and an eighth of the door's recent turns.
+
+| Option | Judgement |
+|---|---|
+| Overdue orders go first whenever there is room | A flood is all admitted in its first 100 s, and would then keep good owners waiting for minutes |
+| **A bounded part, with or without room** | Chosen |
+
+`TestAnOrderHasItsTurnBeforeItsClientGivesUp` replaces the test in the table. If the operators stay out of room while more orders than that fall due, the rest still outwait their clients, and that has no cure.

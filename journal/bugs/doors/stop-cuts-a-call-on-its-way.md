@@ -1,4 +1,4 @@
-# An orderly stop cuts a call that is on its way (fixed in part)
+# An orderly stop cuts a call that is on its way
 
 **Found by** `ci/bare-quorum`, once [a restart excused no stock client](../testing/lab-excused-stock-clients.md). One certbot of 2,400 owners got `EOF` at `newAccount`.
 
@@ -10,9 +10,27 @@ and each answer ends its connection. The lab now excuses no stock client at an o
 
 An independent test of the fix cut 5 of 60 clients between their first nonce and their first POST, so a HEAD now reserves a place too (`TestAClientThatHasFetchedANonceHasAPlace`).
 
-**What is left.** A connection that has carried only GETs is still closed after 750 ms. A client that sleeps for longer with its connection open, as for a DNS record to spread, is cut if it calls within one round trip of the stop's end.
+**What that left.** A client that sleeps for longer with its connection open, as for a DNS record to spread, is cut if it calls within one round trip of the stop's end.
 Any end of an idle connection has that race. To hand connections to the next process would close it for plain HTTP only, since a TLS session cannot be handed over.
 
-**Tests.** `TestAStopServesAPollThatIsOnItsWay`, and `TestKnownBugAStopCutsACallThatIsOnItsWay` for what is left.
+**Tests.** `TestAStopServesAPollThatIsOnItsWay`, and those below.
 
 **Cost.** With such a connection open, a stop takes 3.5 s, and new clients wait for that long.
+
+## The answer that goes ahead
+
+The race cannot be removed, but its loser can be told. Before it closes an idle ACME connection, the server writes a `badNonce` answer that nobody has asked for, with the nonce of its last answer.
+A client whose call is on its way reads that as the call's answer, and sends the call again on a new connection, which waits in the socket's queue for the next process. An idle client drops the bytes with the connection.
+
+| Option | Judgement |
+|---|---|
+| Close after each answer that a long sleep may follow | Two more handshakes for every order |
+| Send 408, as HTTP suggests | By their sources, certbot and lego exit on it |
+| **Send `badNonce`** | The one answer on which RFC 8555 has every client repeat a POST. The call was not read, so to repeat it is safe |
+
+The same answer goes ahead of an eviction and of the idle time-out. So an ACME connection no longer needs a reserved place to be kept, where a provider's connections beyond the first 146 each paid a handshake for every call.
+
+**Tests.** `TestAStopHasACallThatIsOnItsWaySentAgain`, `TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom`, and real certbot in `TestADoorChangesItsLimitsRestartsAndDies`.
+
+**What is left.** A connection that has carried only GETs is closed after 750 ms with no answer. If the call on its way is a GET or a HEAD, it gets the 400, where Go's client would have repeated it by itself.
+Go's client also logs a line about the answer that it did not ask for.
