@@ -99,7 +99,8 @@ func tryBinding(o *owner) {
 	save := func(text, refused string) {
 		check(o.T, os.WriteFile(door.Config, []byte(text), 0o600))
 		o.eventually(func() error {
-			resp := must(http.Get(door.Admin + "/metrics"))
+			resp, err := http.Get(door.Admin + "/metrics")
+			check(o.T, err)
 			defer resp.Body.Close()
 			if !strings.Contains(string(must(io.ReadAll(resp.Body))), "\nlantern_config_refused "+refused) {
 				return errors.New("the door has not read the file")
