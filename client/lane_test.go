@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -34,6 +35,8 @@ func finishing(t *testing.T, orders ...[]time.Duration) []time.Duration {
 		var running sync.WaitGroup
 		for i, calls := range orders {
 			running.Go(func() {
+				ctx, leave := asProgram(ctx, strconv.Itoa(i))
+				defer leave()
 				for range inTurn(ctx, make([]Challenge, len(calls))) {
 					time.Sleep(calls[0])
 					calls = calls[1:]
@@ -47,12 +50,32 @@ func finishing(t *testing.T, orders ...[]time.Duration) []time.Duration {
 	return ends
 }
 
-func TestAHungHookGivesUpTheFloor(t *testing.T) {
-	// The first call's late end must not free the second's turn, and its order must queue again.
-	ends := finishing(t, []time.Duration{90 * time.Second, time.Second}, []time.Duration{time.Hour}, []time.Duration{time.Second})
-	if !slices.Equal(ends, []time.Duration{122 * time.Second, 61 * time.Minute, 121 * time.Second}) {
+func TestNoHookRunsBesideALongCall(t *testing.T) {
+	if ends := finishing(t, []time.Duration{90 * time.Second}, []time.Duration{time.Second}); ends[1] != 91*time.Second {
 		t.Errorf("they ended after %v", ends)
 	}
+}
+
+func TestAProgramThatHangsDelaysOthersOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := withFloor(t.Context(), time.Minute), time.Now()
+		sites := func(program string, each time.Duration) {
+			ctx, leave := asProgram(ctx, program)
+			defer leave()
+			for range 100 {
+				for range inTurn(ctx, make([]Challenge, 2)) {
+					time.Sleep(each)
+				}
+			}
+		}
+		var running sync.WaitGroup
+		running.Go(func() { sites("hung", hookTimeout) })
+		synctest.Wait()
+		if sites("quick", time.Second); time.Since(start) != hookTimeout+200*time.Second {
+			t.Errorf("the other's sites took %v", time.Since(start))
+		}
+		running.Wait()
+	})
 }
 
 func TestSlowHooksStarveNoOrder(t *testing.T) {
@@ -84,7 +107,7 @@ func TestLongOrdersTakeTurns(t *testing.T) {
 	if ends := finishing(t, calls(100, 45*time.Second), calls(10, 30*time.Second)); ends[1] > 17*time.Minute {
 		t.Errorf("beside a longer one, an order ended after %v", ends[1])
 	}
-	if ends := finishing(t, append(calls(9, 30*time.Second), time.Hour), calls(10, 30*time.Second)); ends[1] > 11*time.Minute {
+	if ends := finishing(t, append(calls(9, 30*time.Second), hookTimeout), calls(10, 30*time.Second)); ends[1] > hookTimeout+10*time.Minute {
 		t.Errorf("beside one that hangs, an order ended after %v", ends[1])
 	}
 }

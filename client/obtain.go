@@ -69,9 +69,8 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // that one has ended: no order waits for another's outcome.
 //
 // Functions of different orders, done among them, may be called at once.
-// The programs of [DNSHook]s run one at a time, but a call that has hung for a sixtieth of
-// a period holds up only its own program. The caller's own solvers are called one at a
-// time. No order waits for any other solver.
+// The programs of [DNSHook]s run one at a time, unless they are Parallel, and so do the
+// caller's own solvers. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
 	ctx = withFloor(ctx, max(c.policy.Period/patiencesPerPeriod, 2*time.Second))
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
@@ -81,7 +80,7 @@ func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index 
 	}
 	lanes := split(attempts, (*attempt).lane)
 	for l := range lanes {
-		p.turns[l] = make(chan struct{}, 1)
+		p.turns[l] = make(chan struct{}, 1+l.beside)
 	}
 	for _, group := range lanes {
 		p.running.Go(func() { p.begin(ctx, group) })
@@ -166,6 +165,7 @@ func (p *pursuit) end(ctx context.Context, group []*attempt) {
 func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 	var mu sync.Mutex
 	var again []*attempt
+	ctx, leave := group[0].lane().join(ctx)
 	inParallel(group, func(_ int, a *attempt) {
 		der, err := a.result.Certificate, a.result.Err
 		if der == nil {
@@ -191,7 +191,7 @@ func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 		defer mu.Unlock()
 		again = append(again, a)
 	})
-	if len(again) > 0 {
+	if leave(); len(again) > 0 {
 		p.begin(ctx, again)
 	}
 }
@@ -264,7 +264,9 @@ func pick[T any](all []T, indices []int) []T {
 
 func inParallel(group []*attempt, f func(int, *attempt)) {
 	var calls errgroup.Group
-	calls.SetLimit(parallelCallbacks)
+	if len(group) > 0 {
+		calls.SetLimit(parallelCallbacks + group[0].lane().beside)
+	}
 	for i, a := range group {
 		calls.Go(func() error { f(i, a); return nil })
 	}

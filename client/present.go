@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"sync"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -21,7 +23,16 @@ const headStart = time.Second
 // except that hooks share a floor. The zero lane's, which answer over HTTP, may overlap.
 type lane struct {
 	hook   string // a DNSHook's program
+	beside int    // how many more of its calls may run beside one
 	custom bool   // the caller's own solvers, which may share anything
+}
+
+// join returns the context for the calls of a group in the lane, which ends with leave.
+func (l lane) join(ctx context.Context) (_ context.Context, leave func()) {
+	if l.hook == "" || l.beside > 0 {
+		return ctx, func() {}
+	}
+	return asProgram(ctx, l.hook)
 }
 
 // programs has the file of each hook that was given a lane of its own.
@@ -48,9 +59,9 @@ func (seen programs) laneOf(solver Solver) lane {
 	case WebRoot, *Standalone:
 		return lane{}
 	case DNSHook:
-		return lane{hook: seen.first(solver.Program)}
+		return lane{hook: seen.first(solver.Program), beside: max(solver.Parallel-1, 0)}
 	case *DNSHook:
-		return lane{hook: seen.first(solver.Program)}
+		return seen.laneOf(*solver)
 	}
 	return lane{custom: true}
 }
@@ -78,6 +89,7 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 		rand.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	}
 	p.findTaken(ctx, group)
+	ctx, leave := group[0].lane().join(ctx)
 	ready := make(chan *attempt, len(group))
 	p.running.Go(func() {
 		for first := range ready {
@@ -95,27 +107,35 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 		ready <- a
 		return true
 	}
-	var failed []*attempt
-	var preparing sync.WaitGroup
-	for _, a := range group {
+	failed := make([]*attempt, len(group))
+	var preparing errgroup.Group
+	if l := group[0].lane(); l != (lane{}) {
+		preparing.SetLimit(1 + l.beside)
+	}
+	for i, a := range group {
 		if a.lane() != (lane{}) {
-			if !prepare(a) {
-				failed = append(failed, a)
-			}
+			preparing.Go(func() error {
+				if !prepare(a) {
+					failed[i] = a
+				}
+				return nil
+			})
 			continue
 		}
 		own, over := context.WithTimeout(context.WithoutCancel(ctx), headStart)
-		preparing.Go(func() {
+		preparing.Go(func() error {
 			defer over()
 			if !prepare(a) {
 				p.end(ctx, []*attempt{a})
 			}
+			return nil
 		})
 		<-own.Done()
 	}
-	preparing.Wait()
+	_ = preparing.Wait()
+	leave()
 	close(ready)
-	p.end(ctx, failed)
+	p.end(ctx, slices.DeleteFunc(failed, func(a *attempt) bool { return a == nil }))
 }
 
 // gather returns first, with those that are ready within a tick of it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"net/http"
 	"os"
 	"os/exec"
@@ -189,8 +190,21 @@ type DNSHook struct {
 	// Propagation is how long to wait, after the last record is added, for
 	// all of the zone's name servers to have it.
 	Propagation time.Duration
+	// Parallel, if over 1, is for how many orders [Client.ObtainAll] runs the program at once.
+	// It must then be safe beside itself, and beside any other hook.
+	Parallel int
 	// Output takes what the program prints; nil discards it.
 	Output io.Writer
+}
+
+// MaxParallelHooks is the most calls that run side by side, of all programs together.
+const MaxParallelHooks = 64
+
+func (h DNSHook) each(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
+	if h.Parallel > 1 {
+		return sideBySide(ctx, challenges)
+	}
+	return inTurn(ctx, challenges)
 }
 
 // Method returns request.DNS01.
@@ -198,7 +212,7 @@ func (DNSHook) Method() request.Method { return request.DNS01 }
 
 // Present adds the TXT records.
 func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
-	for c := range inTurn(ctx, challenges) {
+	for c := range h.each(ctx, challenges) {
 		if err := h.run(ctx, "present", c); err != nil {
 			return err
 		}
@@ -210,7 +224,7 @@ func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
 // Remove removes the TXT records.
 func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 	var errs []error
-	for c := range inTurn(ctx, challenges) {
+	for c := range h.each(ctx, challenges) {
 		err := h.run(ctx, "cleanup", c)
 		if errs = append(errs, err); errors.Is(err, context.DeadlineExceeded) {
 			break // it would hang for each name

@@ -96,6 +96,7 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 	}
 	f.addTo(cmd)
 	flags := cmd.Flags()
+	flags.IntVar(&f.challenge.DNSParallel, "dns-parallel", 0, "let renewals run the hook for this `number` of sites at once, up to 64 (default: one call of any hook at a time)")
 	flags.StringVar(&job.NamesFile, "names-file", "", "a `file` with more names")
 	flags.StringVar(&job.Key, "key", "", "a private key `file` to certify: RSA, ECDSA, Ed25519 or ML-DSA (default: key.pem in the directory, made if missing)")
 	flags.StringVar(&job.CSR, "csr", "", "a signing request `file` that gives the key and names")

@@ -27,18 +27,14 @@ An owner runs `renew` from a timer and looks only at its exit status. Two dozen 
 | Only leave `server.pem` alone when there is no window | The exit status would fall from 3 to 0, and a Go server would still present the certificate |
 | **A `.revoked` file, and the certificate set aside** | Chosen |
 
-## Where the rules and an owner's expectations part
+## Where two expectations meet
 
-Each row has an expected-to-fail test in `known_test.go` of `internal/cli/owner` or `client`.
-
-| Expected | Why not both |
+| Expected | What gives way |
 |---|---|
-| Never two DNS hook calls at once, and no site waits for another's hook | With one call running, a second either waits or overlaps. Killing the first fails hooks that wait for their provider. So sites take turns, and a call that has run for a minute may have another program beside it. Each side loses something |
-| A reload command runs once in a run | Site A's files have changed, and B shares its command and awaits a batch. One reload for both makes A wait for B, for three hours if B fails. It does run once if no order is awaited, or if only the orders of one batch change files |
-| The key's group may read every file that has the key | If `key.pem` links into a folder that shuts the group out, a readable copy makes the key more readable than it was |
-
-One more is a choice, for which a cure exists and has not been tried. The copy of the current key in `keys/` is mode 600: it outlives `key.pem`, so each run would have to
-bring its permissions into line, and close it when the key is replaced.
+| Never two DNS hook calls at once, and no site waits for another's hook | The second. See [a hook ran beside a long call](../bugs/owners/hook-beside-a-long-call.md) |
+| A reload command runs once in a run, and no site waits for another | Each, by a minute. See [a reload ran twice](../bugs/owners/reload-ran-twice.md) |
+| `cert.pem` is the newest certificate, and a server that reads it stays up | The first, while the newest is revoked |
+| The key's group may read every file that has the key, and no key is made more readable | The first. If `key.pem` links into a closed folder, the owner lets the group in by `server.pem`. The copies in `keys/` stay private, since no server reads them |
 
 ## The seeded test
 

@@ -53,14 +53,15 @@ func (a *access) copyACL(to *os.File) error {
 }
 
 // writeSecret is write for a file with the certificate's key. Whoever may read
-// key.pem, or with none server.pem, may read it too: that is how an owner lets a server in.
+// key.pem may read it too: that is how an owner lets a server in. If there is no key.pem, or it
+// leads into a closed folder, the owner does that with server.pem.
 func (f *folder) writeSecret(file string, data []byte) error {
 	if err := f.spare(file); err != nil {
 		return err
 	}
 	source := keyFile
 	model, err := f.accessOf(keyFile)
-	if err != nil {
+	if err != nil || f.shutAway(keyFile, groupOf(model)) && f.isGivenAway(serverFile) {
 		source = serverFile
 		model, err = f.accessOf(serverFile)
 		if err == nil && model.Mode()&0o004 != 0 { // a public file says nothing of who may have a key
@@ -119,6 +120,12 @@ func realPath(path string) (string, error) {
 func (f *folder) givenTo(group uint32, file string) bool {
 	info, err := os.Stat(f.path(file))
 	return err == nil && groupOf(info) == group && info.Mode()&0o044 == 0o040
+}
+
+// isGivenAway is givenTo for whatever group a file has.
+func (f *folder) isGivenAway(file string) bool {
+	info, err := os.Stat(f.path(file))
+	return err == nil && f.givenTo(groupOf(info), file)
 }
 
 func errLockOut(group uint32, path string) error {

@@ -1,6 +1,9 @@
 package owner
 
-import "github.com/lantern-trust/lantern/internal/base/files"
+import (
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/files"
+)
 
 const (
 	parallelSites = 16  // that are read or written at once, so that they share syncs
@@ -8,17 +11,19 @@ const (
 	spareFiles    = 512 // that locks must leave, or half of a limit that is under twice this
 )
 
-// A budget shares out a renewal's open files. Of those that the locks leave, half are for a
+// A budget shares out a renewal's open files. Of those that locks and hooks leave, half are for a
 // standalone server, a quarter for the sites being worked on, and a quarter for calls.
 type budget struct {
 	locks    int // that may be held at once
+	hooks    int // that may run side by side
 	spare    int
 	parallel int // sites
 }
 
 func newBudget(limit files.Limit) budget {
 	spare := min(spareFiles, int(limit)/2)
-	return budget{locks: int(limit) - spare, spare: spare, parallel: min(max(spare/4/filesPerSite, 1), parallelSites)}
+	hooks := min(spare/2/filesPerSite, client.MaxParallelHooks)
+	return budget{locks: int(limit) - spare - hooks*filesPerSite, hooks: hooks, spare: spare, parallel: min(max(spare/4/filesPerSite, 1), parallelSites)}
 }
 
 // connections returns how many a standalone server may have. It gets the locks that no site needs.

@@ -26,6 +26,8 @@ type Challenge struct {
 	WebRoot    string             `toml:"webroot,omitempty"`
 	DNSHook    string             `toml:"dns_hook,omitempty"`
 	DNSWait    *tomlfile.Duration `toml:"dns_wait"` // nil for the default
+	// DNSParallel is for how many sites the hook may run at once.
+	DNSParallel int `toml:"dns_parallel,omitempty"`
 }
 
 func (c *Challenge) ways() (count int) {
@@ -79,7 +81,7 @@ func (s *session) solver(c Challenge) (client.Solver, error) {
 		if c.DNSWait != nil {
 			wait = c.DNSWait.Duration
 		}
-		return client.DNSHook{Program: c.DNSHook, Propagation: wait, Output: s.printer}, nil
+		return client.DNSHook{Program: c.DNSHook, Propagation: wait, Parallel: min(c.DNSParallel, s.hooks), Output: s.printer}, nil
 	case s.servers[c.Standalone] == nil:
 		listener, err := net.Listen("tcp", c.Standalone)
 		if err != nil {

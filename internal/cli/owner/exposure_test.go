@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -69,5 +70,17 @@ func TestAFolderLetsInOnlyItsOwnGroup(t *testing.T) {
 		if got := [2]bool{f.shutAway(keyFile, own), f.shutAway(keyFile, own+1)}; got != want {
 			t.Errorf("mode %v shuts out its own group, and another: %v", mode, got)
 		}
+	}
+}
+
+func TestAGroupKeepsServerPEMBesideALinkedKey(t *testing.T) {
+	f, key := &folder{dir: t.TempDir()}, filepath.Join(t.TempDir(), "key")
+	put(newKeyText(), key)
+	must(0, errors.Join(os.Chmod(key, 0o640), os.Chmod(filepath.Dir(key), 0o700), os.Symlink(key, f.path(keyFile))))
+	must(0, f.writeSecret(serverFile, must(os.ReadFile(key))))
+	must(0, os.Chmod(f.path(serverFile), 0o640)) // The owner lets the server in.
+	must(0, f.writeSecret(serverFile, must(os.ReadFile(key))))
+	if mode := must(os.Stat(f.path(serverFile))).Mode(); mode != 0o640 {
+		t.Errorf("server.pem has mode %v", mode)
 	}
 }

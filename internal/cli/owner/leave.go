@@ -8,46 +8,70 @@ import (
 	"github.com/lantern-trust/lantern/client"
 )
 
-// lullsPerPeriod says how long a reload waits for one more site of the same batch: a minute, of an hour.
-const lullsPerPeriod = 60
+const (
+	// lullsPerPeriod says how long a reload waits for one more site: a minute, of an hour.
+	lullsPerPeriod = 60
+	// mostLulls says how long it waits in all, while sites keep coming.
+	mostLulls = 10
+)
 
-// reloadInGroups takes a number of sites as their orders end, and reloads those together
-// that end close together.
-func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit, count int) {
-	var group []*visit
-	for count > 0 {
-		var lull <-chan time.Time
+// reloadInGroups takes a wave's sites as their orders end, and reloads together those that
+// change close together. What the first look has changed is part of the first group.
+func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit) {
+	lull := max(r.Policy.Period/lullsPerPeriod, time.Second)
+	group := make(map[*visit]bool) // with whether each has no order left
+	var awaited int
+	var down bool
+	for _, v := range r.visits {
+		if v.order != nil {
+			awaited++
+		}
+		if down = down || v.down; v.order == nil || len(v.owed.commands) > 0 {
+			group[v] = v.order == nil
+		}
+	}
+	latest := time.Now().Add(mostLulls * lull)
+	if down {
+		latest = time.Now()
+	}
+	for awaited > 0 {
+		var enough <-chan time.Time
 		if len(group) > 0 {
-			lull = time.After(max(r.Policy.Period/lullsPerPeriod, time.Second))
+			enough = time.After(max(min(lull, time.Until(latest)), time.Nanosecond))
 		}
 		select {
 		case v := <-ended:
-			group, count = append(group, v), count-1
-		case <-lull:
-			r.reload(ctx, group, true)
-			group = nil
+			if len(group) == 0 {
+				latest = time.Now().Add(mostLulls * lull)
+			}
+			group[v], awaited = true, awaited-1
+		case <-enough:
+			r.reload(ctx, group)
+			group = make(map[*visit]bool)
 		}
 	}
-	r.reload(ctx, group, true)
+	r.reload(ctx, group)
 }
 
-// reload starts the commands that some sites are owed, and leaves each site after its
-// own. Until their orders have ended, it leaves only the sites that have none.
-func (r *renewer) reload(ctx context.Context, visits []*visit, ended bool) {
-	debts, bySite := make([]debt, len(visits)), make(map[*site]*visit)
-	for i, v := range visits {
-		if !ended {
-			v.earlier.Add(1)
+// reload starts the commands that a group is owed, and leaves each site that has no order left after its own.
+func (r *renewer) reload(ctx context.Context, group map[*visit]bool) {
+	var debts []debt
+	bySite := make(map[*site]*visit)
+	for _, v := range r.visits {
+		if ended, in := group[v]; in {
+			if bySite[v.site] = v; ended {
+				debts = append(debts, v.debt())
+			} else { // Its order may be changing its settings.
+				v.earlier.Add(1)
+				debts = append(debts, v.owed)
+			}
 		}
-		debts[i], bySite[v.site] = v.debt(), v
 	}
 	r.reloads.Go(func() {
 		err := r.session.reload(ctx, debts, func(d debt, ok bool) {
-			v := bySite[d.site]
-			if !ended {
+			if v := bySite[d.site]; !group[v] {
 				v.earlier.Done()
-			}
-			if ended || v.order == nil {
+			} else {
 				r.reloads.Go(func() {
 					v.earlier.Wait()
 					v.mayBeStale = v.mayBeStale || !ok

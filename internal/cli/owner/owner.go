@@ -49,6 +49,7 @@ type session struct {
 	servers map[string]*http.Server
 	// connections is how many each server may have; 0 means any number.
 	connections int
+	hooks       int // that may run side by side
 }
 
 func newSession(ctx context.Context, o Options) (*session, error) {

@@ -65,6 +65,8 @@ type visit struct {
 	result  Result
 	trusted bool           // so its commands may be run
 	err     error          // of the whole visit
+	owed    debt           // after the first look
+	down    bool           // the server needs that reload at once
 	earlier sync.WaitGroup // the reload for what changed before its order
 }
 
@@ -87,7 +89,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		v.err = err
 		r.leave(ctx, v)
 	})
-	r.session.connections = r.budget.connections(len(dirs))
+	r.session.connections, r.session.hooks = r.budget.connections(len(dirs)), r.budget.hooks
 	stop := r.tally.show(len(dirs))
 	r.wave(ctx, dirs)
 	for len(r.putOff) > 0 {
@@ -148,7 +150,11 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 	}
 	v.folder = f
 	due, err := r.examine(ctx, v)
-	owed := v.trusted && len(v.debt().commands) > 0
+	if v.trusted {
+		v.owed = v.debt()
+	}
+	owed := len(v.owed.commands) > 0
+	v.down = owed && v.danger(ctx, reloadFile) != ""
 	held := (due || owed) && r.hold(v)
 	waits := (due || owed) && !held
 	if due && held {

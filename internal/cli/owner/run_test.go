@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestARunEnds(t *testing.T) {
@@ -77,6 +79,15 @@ func TestNoSettingIsDropped(t *testing.T) {
 		w.renew(Renewal{Force: true, NewKey: true, Reload: "true", Challenge: w.Challenge}, w.Dir)
 		if s := must(parseSettings([]byte(snapshot(w.Dir)[settingsFile]))); s.Reload != "true" || !s.NewKey {
 			w.Errorf("recorded %+v", s)
+		}
+	})
+	simulateDays(t, "the ordinary certificate, by a later request", func(w *world) {
+		put(snapshot(w.site())[settingsFile]+"ordinary = ['other.pem']\n", w.Dir, settingsFile)
+		key := newKeyText()
+		put(key, w.Dir, "other.pem")
+		must(Run(w.Context(), w.Job))
+		if files := snapshot(w.Dir); !strings.Contains(files[settingsFile], "other.pem") || files["other.pem"] != key {
+			w.Errorf("it is gone, or is not in:\n%s", files[settingsFile])
 		}
 	})
 	simulateDays(t, "a relative web root", func(w *world) {
@@ -182,4 +193,60 @@ func (w *world) saveOldReceipt() {
 	must(0, json.Unmarshal([]byte(snapshot(w.Dir)[pendingFile]), &fields))
 	fields["receipt"] = fmt.Appendf(nil, `{"batch": 0, "digest": "%064x", "count": 3, "index": 2, "path": null, "holds": ["AQE=", "AQI=", "AQM=", "AQQ=", "AQU="]}`, 1)
 	put(string(must(json.Marshal(fields))), w.Dir, pendingFile)
+}
+
+func TestOneReloadServesARun(t *testing.T) {
+	instant := func(t testing.TB, p policy.Policy) *issuertest.Issuer {
+		p.Instant = true
+		return issuertest.NewSliced(t, p)
+	}
+	simulateDaysBy(t, "with one site that has changed, and one that is due", instant, func(w *world) {
+		log, top := filepath.Join(w.TempDir(), "log"), w.request("a.test", "b.test")
+		w.renew(Renewal{Force: true, Reload: "true"}, top)
+		time.Sleep(2 * day)
+		put("", top, "b.test", wishFile)
+		w.renew(Renewal{Reload: "wc -l >> " + log}, top)
+		if got := string(must(os.ReadFile(log))); got != "2\n" {
+			w.Errorf("the numbers of sites in each reload are %q", got)
+		}
+	})
+	simulateDays(t, "unless a server has a revoked certificate", func(w *world) {
+		mark := filepath.Join(w.TempDir(), "reloaded")
+		w.Reload = "touch " + mark
+		older, _ := w.twoCertificates()
+		w.revoke(older)
+		must(0, os.Remove(mark))
+		time.AfterFunc(5*time.Second, func() {
+			if _, err := os.Stat(mark); err != nil {
+				w.Error("its reload waits for the order")
+			}
+		})
+		w.renew(Renewal{Force: true}, w.Dir)
+	})
+}
+
+func TestAHookRunsSideBySide(t *testing.T) {
+	simulateDays(t, "for as many sites as it may", func(w *world) {
+		top, zone := w.TempDir(), w.TempDir()
+		// No call ends until three have begun, and each notes how many are running.
+		put(`#!/bin/sh
+cd `+zone+`; mkdir -p $1; touch $1/$2 running$2
+for try in $(seq 1000); do [ $(ls $1 | wc -l) -ge 3 ] && break; sleep 0.01; done
+ls running* 2>/dev/null | wc -l >> counts; rm running$2; [ $try != 1000 ]`, top, "hook")
+		must(0, os.Chmod(filepath.Join(top, "hook"), 0o700))
+		for i := range 7 {
+			put(fmt.Sprintf("names = ['%d.test']\ndns_hook = '../hook'\ndns_parallel = 3\n", i), top, fmt.Sprint(i), settingsFile)
+		}
+		for _, result := range w.renew(Renewal{}, top) {
+			w.wantState(result, Renewed, "")
+		}
+		if counts := strings.Fields(snapshot(zone)["counts"]); len(counts) != 14 || slices.Max(counts) > "3" || strings.Contains(w.said.String(), "still up") {
+			w.Errorf("calls had this much company: %v\n%s", counts, &w.said)
+		}
+	})
+	for line, want := range map[string]string{"dns_hook = 'true'\ndns_parallel = 65": "from 1 to 64", "webroot = '.'\ndns_parallel = 2": "only with dns_hook"} {
+		if _, err := parseSettings([]byte("names = ['a.test']\n" + line)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/request"
@@ -76,6 +77,10 @@ func (s *settings) check() (err error) {
 		return fmt.Errorf("the wait for DNS, %v, is negative", s.DNSWait)
 	case s.DNSWait != nil && s.DNSWait.Duration > 0 && s.DNSHook == "":
 		return errors.New("dns_wait has an effect only with dns_hook")
+	case s.DNSParallel != 0 && s.DNSHook == "":
+		return errors.New("dns_parallel has an effect only with dns_hook")
+	case s.DNSParallel < 0 || s.DNSParallel > client.MaxParallelHooks:
+		return fmt.Errorf("dns_parallel is %d: it may be from 1 to %d", s.DNSParallel, client.MaxParallelHooks)
 	case s.Key != "" && s.PublicKey != "":
 		return errors.New("a key and a CSR's key are both given, and a certificate has one")
 	case s.NewKey && s.Key+s.PublicKey != "":

@@ -22,9 +22,7 @@ func (r *renewer) wave(ctx context.Context, dirs []string) {
 		group.Go(func() error { r.visit(ctx, dir); return nil })
 	}
 	_ = group.Wait()
-	ordered := only(r.visits, func(v *visit) bool { return v.order != nil })
-	r.reload(ctx, r.visits, false) // what has changed already should not wait for the renewals
-	r.obtain(ctx, ordered)
+	r.obtain(ctx, only(r.visits, func(v *visit) bool { return v.order != nil }))
 	r.reloads.Wait()
 }
 
@@ -103,7 +101,7 @@ func (r *renewer) obtain(ctx context.Context, visits []*visit) {
 			})
 		}
 	}
-	r.reloads.Go(func() { r.reloadInGroups(ctx, ended, len(visits)) })
+	r.reloads.Go(func() { r.reloadInGroups(ctx, ended) })
 	r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) {
 		r.work(func() {
 			if der == nil {
