@@ -15,9 +15,6 @@ import (
 const (
 	// newsTime is how long after a close the operators may still tell of the last batch's shares.
 	newsTime = 5 * time.Second
-	// listedKeyCost is added to a request's count for a compromised key, so that one
-	// address can list about 250 at a door in a batch.
-	listedKeyCost = 224
 
 	// The second half of a door's room for keys is for domains that have had no more than
 	// littleKeys of it, which is three keys, in about keysRemembered batches.
@@ -35,8 +32,9 @@ type allowance struct {
 	given    *ration.Given
 	requests map[string]int // by source, through the native door
 	bytes    map[purse]int
-	keys     int
-	reserved map[string]reserved // by domain
+	// Half of the room for keys is open to all, and has the burst. That is owed until later batches make it up.
+	openKeys, reservedKeys int
+	reserved               map[string]reserved // by domain
 }
 
 // A payer that can have no more certificates can still revoke.
@@ -79,12 +77,7 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 	c, count = ration.ClaimOf(r), 1+r.Size()/1024
 	c.Payer, c.Known = o.Source, d.record.Standing(o) == line.Passed
 	c.Weight = float64(d.allowance.configured) / float64(max(d.operator.Newest().Capacity/ration.Parts, api.MaxBulk))
-	if r.Revocation != nil && r.Method != request.Approval {
-		count += r.Revocation.List.Size() // Every verifier downloads it.
-	}
-	if c.Keys > 0 {
-		count += listedKeyCost
-	}
+	count += c.Entries // Every verifier downloads them. Keys have a room of their own.
 	return c, count
 }
 
@@ -92,7 +85,8 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 	a, p, now := &d.allowance, d.operator.Newest(), d.with.Now()
 	if open := p.OpenBatch(now); a.bytes == nil || open != a.batch { // The clock may have been ahead.
-		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
+		a.openKeys = ration.Drain(a.openKeys, ration.KeyRoom/2, a.batch, open)
+		a.batch, a.requests, a.bytes, a.reservedKeys = open, map[string]int{}, map[purse]int{}, 0
 		a.given = ration.NewGiven(a.domain)
 		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open || r.since > open+1 })
 	}
@@ -128,14 +122,14 @@ func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64)
 		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024), true
 	case !a.given.Lists(c):
 		return "this front door takes no more revocations from " + c.Payer + " in this batch; try another operator", false
-	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.hasHadReserve(c)):
+	case a.needsReserve(c) && (a.reservedKeys+c.Keys > ration.KeyRoom/2 || a.hasHadReserve(c)):
 		return "this front door lists no more keys for " + a.domain(c.Name) + " in this batch; try another operator, or revoke the certificate alone", false
 	}
 	return "", false
 }
 
 func (a *allowance) needsReserve(c ration.Claim) bool {
-	return c.Keys > 0 && a.keys+c.Keys > ration.KeyRoom/2
+	return c.Keys > 0 && a.openKeys+c.Keys > ration.KeyRoom/2+ration.KeyBurst
 }
 
 func (a *allowance) hasHadReserve(c ration.Claim) bool {
@@ -149,7 +143,10 @@ func (a *allowance) charge(c ration.Claim, count int) (refund func()) {
 	add := func(sign int) {
 		addTo(a.requests, c.Payer, sign*count)
 		addTo(a.bytes, purse{c.Payer, c.Issues}, sign*c.Bytes)
-		if a.keys += sign * c.Keys; fromReserve {
+		if !fromReserve {
+			a.openKeys += sign * c.Keys
+		} else {
+			a.reservedKeys += sign * c.Keys
 			domain := a.domain(c.Name)
 			r := cmp.Or(a.reserved[domain], reserved{since: batch})
 			r.keys += sign * c.Keys

@@ -71,8 +71,16 @@ func TestOneAddressCannotFillTheDiskOrTheLists(t *testing.T) {
 		if o.send("here", revoking("a.test"), 2) != 2 {
 			t.Error("and can then revoke nothing")
 		}
-		if keys := spend(revoking("a.test", mtc.Hash{}), wholeShare); keys > 1700 {
-			t.Errorf("%d keys can be listed in a batch", keys)
+		if keys := spend(revoking("a.test", mtc.Hash{}), wholeShare); keys/7*5 < 30_000 || keys > 60_000 {
+			t.Errorf("a provider can list %d keys at once", keys)
+		}
+		spend(revoking("a.test", mtc.Hash{}), wholeShare) // the rest of the burst
+		listed := 0
+		for range 100 {
+			listed += spend(revoking("a.test", mtc.Hash{}), wholeShare)
+		}
+		if listed/100/7 > ration.KeyRoom/2/revoking("a.test", mtc.Hash{}).Revocation.List.Size()+1 {
+			t.Errorf("%d keys can be listed in each batch", listed/100)
 		}
 		full := ration.Left{Requests: wholeShare.Requests}
 		if count := spend(revoking("a.test"), wholeShare); count < 40_000 || count*revoking("a.test").Revocation.List.Size() > 512<<10 {
@@ -131,14 +139,16 @@ func TestBothDoorsDrawOnOneAllowance(t *testing.T) {
 func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		size := revoking("a.test", mtc.Hash{}).Revocation.List.Size()
+		ledger := ration.Open(nil)
 		for batch := range 2 * keysRemembered {
+			ledger.Turn(o.policy, uint64(batch), 1<<40)
 			time.Sleep(o.policy.Period)
 			o.setLeft(wholeShare)
 			listed := 0
 			for domain := range 2000 {
 				listed += size * o.send(fmt.Sprint(domain), revoking(fmt.Sprint(domain, ".test"), mtc.Hash{}), endless)
 			}
-			if listed > ration.KeyRoom {
+			if !ledger.Take(1, ration.Cost{Keys: listed}) {
 				t.Fatalf("the door lets in %d bytes of keys, which is more than the operators hold", listed)
 			}
 			if o.send("bank", revoking("bank.test"), 1) == 0 {

@@ -114,7 +114,14 @@ func TestOneSourceCannotFillABatch(t *testing.T) {
 
 func TestNoRequestIsTooDearForASourceThatHasSentNothing(t *testing.T) {
 	inOffice(t, 100, func(o *office) {
-		dear := o.revocations("a", "b")
+		dear, many := o.revocations("a", "b"), new(api.Origin)
+		for i := range uint64(100) {
+			many.Indexes = append(many.Indexes, 1000*i)
+		}
+		for i, e := range dear {
+			e.Request.Revocation = many.Revocation()
+			dear[i].ID = e.Request.ID(o.policy)
+		}
 		o.allow(100)
 		o.want(o.call(o.t.Context(), time.Minute, dear[:1]), "[certificate]", 0)
 		o.want(o.call(o.t.Context(), time.Minute, dear[1:]), "[refused]", 0)

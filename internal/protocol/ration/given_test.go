@@ -62,14 +62,14 @@ func TestWhateverIsEndorsedFitsTheList(t *testing.T) {
 		d.next()
 		for _, c := range []Cost{{Keys: 64}, {Entries: 64}} {
 			for size < revocation.MaxSize && d.Take(door, c) {
-				size += 64
+				size += c.Entries + 2*c.Keys // A key is listed with its negation.
 			}
 		}
 		return size
 	}
 	// Five honest doors, and two liars who give each of five operators other parcels to endorse.
 	most := (5 + 2*5) * taken(1)
-	if most+request.MaxDecisionSize > revocation.MaxSize/2 {
+	if most > revocation.MaxSize/2 || most+request.MaxDecisionSize > revocation.MaxSize { // The other half is the operators' reserve.
 		t.Errorf("owners can have %d bytes granted, beside the largest decision", most)
 	}
 }

@@ -18,6 +18,8 @@ const (
 
 	// KeyRoom is each door's Keys in a batch: about a thousand keys.
 	KeyRoom = 40 << 10
+	// KeyBurst is how far a door may be ahead of that rate, for a provider whose keys are all stolen.
+	KeyBurst = 280 << 10
 	// EntryRoom is its Entries: about 60,000 certificates. All doors' together fit in a list.
 	EntryRoom = 440 << 10
 
@@ -52,7 +54,7 @@ type Ledger struct {
 // A book is what a Ledger must remember across a restart.
 type book struct {
 	Open                               uint64
-	Bytes, Keys, Entries, Certificates line.ByDoor            // in the open batch
+	Bytes, Keys, Entries, Certificates line.ByDoor            // in the open batch; Keys has what is left of a burst too
 	Bursts                             map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
 	Slowed                             map[uint64]int         // by batch: how much less that rate was, for want of disk
 }
@@ -124,7 +126,15 @@ func (l *Ledger) close(next, window uint64) {
 	}
 	maps.DeleteFunc(b.Bursts, func(batch uint64, _ map[int]int) bool { return batch+window < next || batch > next+1 })
 	maps.DeleteFunc(b.Slowed, func(batch uint64, _ int) bool { return b.Bursts[batch] == nil })
-	*b = book{Open: next, Bursts: b.Bursts, Slowed: b.Slowed}
+	for door, keys := range b.Keys {
+		b.Keys[door] = Drain(keys, KeyRoom, b.Open, next)
+	}
+	*b = book{Open: next, Keys: b.Keys, Bursts: b.Bursts, Slowed: b.Slowed}
+}
+
+// Drain returns what is still owed of a debt that shrinks by rate in each batch. A clock that goes back counts as one.
+func Drain(debt, rate int, from, to uint64) int {
+	return max(debt-rate*int(min(max(to, from+1)-from, 1<<16)), 0)
 }
 
 // Left returns the bytes of a door's share of the open batch that it has not spent. It may be negative.
@@ -206,7 +216,7 @@ func (l *Ledger) spend(door int, c Cost, owed bool) bool {
 	if !c.Issues {
 		bytes += Reserve
 	}
-	if !owed && (c.Bytes > bytes || c.Keys > max(KeyRoom-l.book.Keys[door], 0) || c.Entries > max(EntryRoom-l.book.Entries[door], 0)) {
+	if !owed && (c.Bytes > bytes || c.Keys > max(KeyRoom+KeyBurst-l.book.Keys[door], 0) || c.Entries > max(EntryRoom-l.book.Entries[door], 0)) {
 		return false
 	}
 	l.book.Bytes[door] += c.Bytes

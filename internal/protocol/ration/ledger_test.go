@@ -165,11 +165,14 @@ func TestAFullDiskTakesRevocations(t *testing.T) {
 		t.Errorf("a door has %d bytes, or no room for the largest decision", d.Left(2))
 	}
 	listed := 0
-	for listed <= KeyRoom && d.Take(2, Cost{Keys: 40}) {
+	for listed <= KeyRoom+KeyBurst && d.Take(2, Cost{Keys: 40}) {
 		listed += 40
 	}
-	if listed != KeyRoom || !d.Take(2, Cost{Bytes: usual}) || !d.Take(3, Cost{Keys: 40}) {
+	if listed != KeyRoom+KeyBurst || !d.Take(2, Cost{Bytes: usual}) || !d.Take(3, Cost{Keys: 40}) {
 		t.Errorf("a door lists %d bytes of keys, or stops other revocations", listed)
+	}
+	if d.next(); !d.Take(2, Cost{Keys: KeyRoom}) || d.Take(2, Cost{Keys: 1}) {
+		t.Error("after a burst, it does not have just the steady rate")
 	}
 }
 
