@@ -137,6 +137,10 @@ func (c *Client) isAlreadyRevoked(ctx context.Context, r *request.Request, err e
 // NewRevocation returns the signed request for a revocation, counting from the
 // batch that is open now. It asks the operators which entries to name.
 func (c *Client) NewRevocation(ctx context.Context, v Revocation) (*request.Request, error) {
+	return c.newRevocation(ctx, v, c.origin)
+}
+
+func (c *Client) newRevocation(ctx context.Context, v Revocation, originOf func(context.Context, uint64) (*api.Origin, error)) (*request.Request, error) {
 	cert, err := mtc.ParseCertificate(v.Certificate)
 	if err != nil {
 		return nil, err
@@ -159,7 +163,7 @@ func (c *Client) NewRevocation(ctx context.Context, v Revocation) (*request.Requ
 		}
 		keys = append(keys, cert.KeyHash)
 	}
-	origin, err := c.origin(ctx, cert.Index)
+	origin, err := originOf(ctx, cert.Index)
 	if err != nil {
 		return nil, err
 	}

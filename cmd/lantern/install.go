@@ -11,7 +11,7 @@ import (
 func newInstallCommand() *cobra.Command {
 	var job owner.Installation
 	cmd := &cobra.Command{
-		Use:   "install --policy FILE --certificate FILE --key FILE NAME...",
+		Use:   "install --policy FILE --certificate FILE [--key FILE] NAME...",
 		Short: "Serve the certificates that an ACME client gets",
 		Long: `Verify the certificate that an ACME client has written, and make a directory like
 that of lantern request. Point your server at server.pem there, and not at the
@@ -38,13 +38,11 @@ Run it every few hours. The path of server.pem goes to standard output.`,
 		return err
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&job.Certificate, "certificate", "", "the `file` in which the client keeps its newest certificate or chain")
-	flags.StringVar(&job.Key, "key", "", "the `file` in which it keeps that certificate's private key")
+	flags.StringVar(&job.Certificate, "certificate", "", "the `file` in which the client keeps its newest certificate or chain, or Traefik's acme.json")
+	flags.StringVar(&job.Key, "key", "", "the `file` in which it keeps that certificate's private key (default: the same file)")
 	flags.StringVar(&job.Dir, "out", "", "the `directory` for this site's files (default: its first name)")
 	flags.StringVar(&job.Reload, "reload", "", "a shell `command` to run whenever the files have changed, now and at renewals")
-	for _, required := range []string{"certificate", "key"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(required))
-	}
+	cobra.CheckErr(cmd.MarkFlagRequired("certificate"))
 	refuseEmpty(cmd)
 	return cmd
 }

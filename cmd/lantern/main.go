@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("For site owners:", newRequestCommand(), newInstallCommand(), newRenewCommand(), newProxyCommand(), newRevokeCommand(), newRebuildCommand(), newWatchCommand())
+	group("For site owners:", newRequestCommand(), newInstallCommand(), newRenewCommand(), newProxyCommand(), newRevokeCommand(), newStolenCommand(), newRebuildCommand(), newWatchCommand())
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
 	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(), newWorkerCommand(),

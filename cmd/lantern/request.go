@@ -21,15 +21,21 @@ type ownerFlags struct {
 	timeout   time.Duration
 }
 
-func (f *ownerFlags) addTo(cmd *cobra.Command) {
+// addCommon adds all but the challenge's.
+func (f *ownerFlags) addCommon(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	f.policy = policyFlag(cmd)
+	flags.IntVar(&f.operator, "operator", 0, "the `number` of the operator to try first (default: any)")
+	flags.DurationVar(&f.timeout, "timeout", 0, "stop after this long, as if interrupted (default: never)")
+}
+
+func (f *ownerFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	f.addCommon(cmd)
 	flags.StringVar(&f.challenge.Standalone, "standalone", "", "answer http-01 by listening on this `address`, which port 80 must reach")
 	flags.StringVar(&f.challenge.WebRoot, "webroot", "", "answer http-01 with files in your web server's `directory`")
 	flags.StringVar(&f.challenge.DNSHook, "dns-hook", "", "answer dns-01 by running this `program`")
 	flags.DurationVar(&f.dnsWait.Duration, "dns-wait", owner.DefaultDNSWait, "time for the hook's records to reach all your name servers")
-	flags.IntVar(&f.operator, "operator", 0, "the `number` of the operator to try first (default: any)")
-	flags.DurationVar(&f.timeout, "timeout", 0, "stop after this long, as if interrupted (default: never)")
 	cmd.MarkFlagsMutuallyExclusive("standalone", "webroot", "dns-hook")
 }
 

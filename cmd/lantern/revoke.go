@@ -27,7 +27,8 @@ cannot be undone.
 
 With --compromised, every certificate that has the key fails, whoever ordered it,
 and the key is never certified again. Given a site's directory in place of --key
-and CERT, it does that for the key of each live certificate there.
+and CERT, it does that for the key of each live certificate there. To replace
+those keys too, use lantern stolen.
 
 The commands below are for operators, who can revoke anything if a quorum approve.`,
 		Example: `  lantern revoke --policy policy.toml --key example.com/key.pem --compromised example.com/cert.pem

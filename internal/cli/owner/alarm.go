@@ -16,6 +16,7 @@ import (
 // alarm says why what a site serves needs its owner at once, or returns "". It goes by
 // the files alone, and only reads them, so it needs no lock, no settings and no trust.
 func (s *site) alarm(ctx context.Context) string {
+	s.loadTheft()
 	file := serverFile
 	if !s.has(file) {
 		file = certificateFile
@@ -81,6 +82,8 @@ func (s *site) danger(ctx context.Context, file string) string {
 	switch s.judge(ctx, k); {
 	case k.revoked:
 		return "is revoked"
+	case s.isStolen(k.PublicKey):
+		return "has a stolen key"
 	case k.nearlyOver(s.now()):
 		return lastDay
 	case k.invalid:

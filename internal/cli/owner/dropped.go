@@ -1,15 +1,8 @@
 package owner
 
 import (
-	"bytes"
-	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -37,52 +30,18 @@ func (s *site) noteEnded(cause error) error {
 	return s.noteDropped()
 }
 
-// keyFileOf returns the file that has a request's key, or "".
-func (f *folder) keyFileOf(r *request.Request) string {
-	for _, file := range []string{savedKeyFile(r.Key), nextKeyFile} {
-		if f.findKey(r.Key, file) != nil {
-			return f.path(file)
-		}
+// unfinished returns the site's request, and those that it has dropped.
+func (f *folder) unfinished() (requests []*request.Request, _ error) {
+	current, err := load(f, pendingFile, parsePending)
+	if err == nil && current != nil {
+		requests = append(requests, current.request)
 	}
-	return ""
-}
-
-// dropped returns a site's dropped and unfinished requests that may have live certificates, for keys that no other job revokes.
-func (job Revocation) dropped(others []Revocation) (requests []*request.Request, err error) {
-	f := &folder{dir: job.Certificate}
-	unfinished, err := load(f, pendingFile, parsePending)
-	if err == nil && unfinished != nil && f.keyFileOf(unfinished.request) != "" {
-		requests = append(requests, unfinished.request)
-	}
-	files, _ := fs.Glob(os.DirFS(f.path(keysDir)), "*"+droppedSuffix) // The pattern is sound.
+	files, unlisted := f.list(keysDir, droppedSuffix)
 	for _, file := range files {
-		r, unreadable := userfile.Load(f.path(filepath.Join(keysDir, file)), request.Parse)
+		r, unreadable := userfile.Load(f.path(file), request.Parse)
 		if err = errors.Join(err, unreadable); unreadable == nil {
 			requests = append(requests, r)
 		}
 	}
-	return slices.DeleteFunc(requests, func(r *request.Request) bool {
-		return time.Now().After(job.Policy.NotAfter(r.Batch+runPeriods)) || slices.ContainsFunc(others, func(other Revocation) bool {
-			key, _ := userfile.Load(other.Key, userfile.PublicKey)
-			return bytes.Equal(key, r.Key)
-		})
-	}), err
-}
-
-// revokeDropped lists a dropped request's key as compromised, if the request is issued.
-func (job Revocation) revokeDropped(ctx context.Context, r *request.Request) (string, error) {
-	outcome := client.New(job.Policy, job.Client).Wait(ctx, r)[0]
-	if outcome.Certificate == nil {
-		if ctx.Err() != nil {
-			return "", fmt.Errorf("cannot tell whether the request %v was issued: %w", r.ID(job.Policy), outcome.Err)
-		}
-		if errors.As(outcome.Err, new(*client.UnusableError)) {
-			return "", fmt.Errorf("the key of request %v is not revoked: %w; it is valid if they do, so run this again then", r.ID(job.Policy), outcome.Err)
-		}
-		return "", nil
-	}
-	if job.Key = (&folder{dir: job.Certificate}).keyFileOf(r); job.Key == "" {
-		return "", fmt.Errorf("the request %v was issued, but its key is not in the directory, so this has not revoked it", r.ID(job.Policy))
-	}
-	return revokeCertificate(ctx, job, outcome.Certificate)
+	return requests, errors.Join(err, unlisted)
 }

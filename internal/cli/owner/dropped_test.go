@@ -1,19 +1,16 @@
 package owner
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
-	"github.com/lantern-trust/lantern/request"
 )
 
 func TestRevokeFindsARequestWhoseCertificateTheSiteLacks(t *testing.T) {
@@ -23,8 +20,7 @@ func TestRevokeFindsARequestWhoseCertificateTheSiteLacks(t *testing.T) {
 		w.Key = w.file([]byte(newKeyText()))
 		run()
 		key := must(userfile.Load(w.Key, userfile.PublicKey))
-		job := Revocation{Options: w.Options, Certificate: w.Dir}
-		return slices.ContainsFunc(must(job.dropped(must(job.forEachKey()))), func(r *request.Request) bool { return bytes.Equal(r.Key, key) })
+		return len(must(w.look(w.Dir).loot())[string(key)].requests) > 0
 	}
 	// failAtReceipt runs the job as far as a receipt that cannot be saved.
 	failAtReceipt := func(w *world, alsoBlocked ...string) {
@@ -81,8 +77,10 @@ func TestRevokeFailsForARequestThatMayYetBeSigned(t *testing.T) {
 		time.Sleep(time.Until(w.Policy.Close(unfinished.Batch)))
 		w.issuer.Judge(issuertest.Set(1, 2, 3, 4, 5), "", unfinished)
 		w.issuer.Publish(issuertest.Set(2, 3, 4, 5, 6))
-		_, err := Revocation{Options: w.Options, Certificate: w.Dir}.revokeDropped(w.Context(), unfinished)
-		if !errors.As(err, new(*client.UnusableError)) {
+		s := w.look(w.Dir)
+		key := must(s.loot())[string(unfinished.Key)]
+		s.awaitRequests(w.Context(), []*takenKey{key})
+		if err := key.err; !errors.As(err, new(*client.UnusableError)) {
 			w.Errorf("got %v", err)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -46,8 +47,9 @@ var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leavi
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.
 type folder struct {
-	dir  string
-	lock *os.File
+	dir   string
+	lock  *os.File
+	theft *theftNote // as loadTheft last found it
 }
 
 func openFolder(dir string) (*folder, error) {
@@ -86,6 +88,20 @@ func (f *folder) has(file string) bool {
 func (f *folder) holds(file string, data []byte) bool {
 	old, err := os.ReadFile(f.path(file))
 	return err == nil && bytes.Equal(old, data)
+}
+
+// list returns the files in a folder of the directory, if there is one, whose names have a suffix.
+func (f *folder) list(sub, suffix string) (files []string, _ error) {
+	entries, err := os.ReadDir(f.path(sub))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			files = append(files, filepath.Join(sub, entry.Name()))
+		}
+	}
+	return files, err
 }
 
 // same reports whether two paths lead to one file.

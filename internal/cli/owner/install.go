@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 // overdueLags is how much time, in lags, may be left when another program's
@@ -21,7 +19,7 @@ const overdueLags = 3
 // browsers still need, so the server must not read its files.
 type Installation struct {
 	Options
-	Certificate, Key string   // the other program's files
+	Certificate, Key string   // the other program's files; with no Key, Certificate has that too
 	Names            []string // that each certificate must have
 	Reload, Dir      string   // as in a Job
 }
@@ -38,8 +36,10 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 	if wanted.Certificate, err = filepath.Abs(job.Certificate); err != nil {
 		return "", err
 	}
-	if wanted.Key, err = pinKey(job.Key); err != nil {
-		return "", err
+	if wanted.Key = wanted.Certificate; job.Key != "" && job.Key != job.Certificate {
+		if wanted.Key, err = pinKey(job.Key); err != nil {
+			return "", err
+		}
 	}
 	if err := wanted.check(); err != nil {
 		return "", err
@@ -83,7 +83,7 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 // all that the site then keeps. After an error those are as they were.
 func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	file := s.path(s.settings.Certificate)
-	der, err := userfile.Load(file, userfile.Certificate)
+	der, err := s.givenCertificate(s.settings)
 	if err != nil {
 		return all, err
 	}
@@ -97,9 +97,9 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if len(all) > 0 && cert.is(all[0]) && (cert.compact == nil || all[0].compact == nil || bytes.Equal(cert.compact, all[0].compact)) {
 		return all, nil // A slice's certificate has a standalone form for each later slice.
 	}
-	key, err := s.readKey(s.settings.Key)
+	key, err := s.givenKey(s.settings)
 	if err != nil {
-		return all, err
+		return all, fmt.Errorf("its --key: %w", err)
 	}
 	if !isKey(key, cert.PublicKey) {
 		return all, fmt.Errorf("%s is not for the key in %s, so it is not served", file, s.path(s.settings.Key))
@@ -124,6 +124,8 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 func (s *site) checkRenewed(newest *kept, now time.Time) error {
 	var why string
 	switch {
+	case s.isStolen(newest.PublicKey):
+		why = "its key is stolen, so it needs a new key too, as with certbot renew --force-renewal --new-key"
 	case newest.revoked:
 		why = "it is revoked"
 	case newest.invalid:

@@ -59,11 +59,12 @@ func TestInstalledSite(t *testing.T) {
 	simulateDays(t, "is not called revoked while its client has a newer key", func(w *world) {
 		c := newStockClient(w)
 		c.order("a.test")
-		revocation := Revocation{Options: w.Options, Certificate: c.ours}
-		if jobs, err := revocation.forEachKey(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), c.theirs) {
-			w.Errorf("%d revocations, and %v", len(jobs), err)
+		s := w.look(c.ours)
+		keys := must(s.loot())
+		if err := s.notTakenIn(keys); len(keys) != 1 || err == nil || !strings.Contains(err.Error(), c.theirs) {
+			w.Errorf("%d revocations, and %v", len(keys), err)
 		}
-		if c.serves(Renewed, ""); len(must(revocation.forEachKey())) != 2 {
+		if c.serves(Renewed, ""); len(must(s.loot())) != 2 {
 			w.Error("once it is taken in, it is not revoked")
 		}
 	})

@@ -37,7 +37,7 @@ type kept struct {
 	arrived    time.Time // when clients could first hear of its batch, if that is not its notBefore
 	revoked    bool
 	invalid    bool // it does not verify
-	// If the operators are going to revoke it: when to renew it, and to stop serving it.
+	// If it is going to be revoked: when to renew it, and to stop serving it.
 	early, leaveBy time.Time
 }
 
@@ -145,6 +145,7 @@ func encodeCertificate(der []byte) []byte {
 // certificates returns those that the site keeps, newest first, each as far as this
 // run can judge it. A revocation is written down, so that no later run forgets it.
 func (s *site) certificates(ctx context.Context) ([]*kept, error) {
+	s.loadTheft()
 	all, err := s.readKept()
 	if err != nil {
 		return nil, err
@@ -162,6 +163,11 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 		s.newest.batch, s.newest.index = s.batchOf(all[0]), all[0].Index
 	}
 	s.markEarly(ctx, slices.DeleteFunc(slices.Clone(all), s.fresh.is))
+	for _, k := range all {
+		if s.isStolen(k.PublicKey) {
+			k.early, k.leaveBy = k.NotBefore, k.NotBefore
+		}
+	}
 	return all, errors.Join(errs...)
 }
 

@@ -21,6 +21,9 @@ func (s *site) account() (crypto.Signer, error) {
 	if s.settings.Account != "" {
 		return s.readKey(s.settings.Account)
 	}
+	if err := s.retireAccount(); err != nil {
+		return nil, err
+	}
 	return s.ownKey(accountFile, nil)
 }
 
@@ -56,7 +59,7 @@ func (s *site) foreignSubject() ([]byte, error) {
 	spki, err := base64.StdEncoding.DecodeString(s.settings.PublicKey)
 	k := s.certificateIn(serverFile)
 	if err != nil || k == nil || bytes.Equal(k.PublicKey, spki) || len(overlap(k.Names, s.settings.Names)) == 0 ||
-		k.compact == nil || !k.issuedUnder(s.Policy) || k.nearlyOver(s.now()) || s.has(k.file(revokedSuffix)) {
+		k.compact == nil || !k.issuedUnder(s.Policy) || k.nearlyOver(s.now()) || s.has(k.file(revokedSuffix)) || s.isStolen(k.PublicKey) {
 		return spki, err
 	}
 	return nil, fmt.Errorf("the CSR is for another key than %s, which browsers need for a day after a new certificate is issued: "+

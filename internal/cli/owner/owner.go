@@ -43,6 +43,8 @@ type session struct {
 	notice      notice
 	// published has, by batch, a func() time.Time that asks once when it was signed.
 	published sync.Map
+	// stores has, by path, a func that reads an ACME client's file once, if that is a store.
+	stores sync.Map
 	// reloading has a *sync.Mutex for each reload command, held while it runs.
 	reloading sync.Map
 	// servers answer http-01, by address. They are started one at a time.

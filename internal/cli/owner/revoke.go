@@ -2,16 +2,12 @@ package owner
 
 import (
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -25,8 +21,6 @@ type Revocation struct {
 	Key         string
 	Challenge   Challenge
 	Compromised bool
-
-	signer crypto.Signer // in place of Key
 }
 
 // Revoke revokes a certificate, and returns a sentence that says so.
@@ -37,7 +31,7 @@ func Revoke(ctx context.Context, job Revocation) (string, error) {
 	return revokeFile(ctx, job)
 }
 
-func revokeFile(ctx context.Context, job Revocation) (string, error) {
+func revokeFile(ctx context.Context, job Revocation) (_ string, err error) {
 	if job.Key == "" && job.Challenge.ways() == 0 {
 		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
 	}
@@ -45,10 +39,6 @@ func revokeFile(ctx context.Context, job Revocation) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return revokeCertificate(ctx, job, der)
-}
-
-func revokeCertificate(ctx context.Context, job Revocation, der []byte) (_ string, err error) {
 	v := client.Revocation{Certificate: der, Compromised: job.Compromised, Operator: job.Operator}
 	cert, err := mtc.ParseCertificate(v.Certificate)
 	if err != nil {
@@ -109,85 +99,47 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	if !job.Compromised || job.Key != "" || job.Challenge.ways() > 0 {
 		return "", fmt.Errorf("%s is a directory: give --compromised alone to revoke all its keys, or name one certificate", job.Certificate)
 	}
-	job.Progress = newPrinter(job.Progress)
-	jobs, left := job.forEachKey()
-	dropped, unread := job.dropped(jobs)
-	strays := job.strays(jobs, dropped)
-	var revocations []func() (string, error)
-	for _, job := range jobs {
-		revocations = append(revocations, func() (string, error) { return revokeFile(ctx, job) })
+	session, err := newSession(ctx, job.Options)
+	if err != nil {
+		return "", err
 	}
-	for _, r := range dropped {
-		revocations = append(revocations, func() (string, error) { return job.revokeDropped(ctx, r) })
+	session.newestWindow(ctx)
+	s := &site{session: session, folder: &folder{dir: job.Certificate}}
+	keys, left := s.loot()
+	if !slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(key *takenKey) bool { return key.certificate != nil || key.requests != nil }) {
+		left = errors.Join(left, fmt.Errorf("%s has no live certificate with its key, if this machine's clock is right: name a certificate, and give --key", s.dir))
 	}
-	revocations = append(revocations, func() (string, error) { return job.revokeStrays(ctx, strays) })
-	said, err := sideBySide(revocations)
-	return said, errors.Join(err, left, unread)
+	s.listKeys(ctx, keys)
+	left = errors.Join(left, s.notTakenIn(keys), keys.failures(keys))
+	listed, last := keys.acknowledged()
+	if listed == 0 && left != nil {
+		return "", left
+	} else if listed == 0 {
+		return "Nothing to do: the operators have already revoked its keys.", nil
+	}
+	s.printf("Acknowledged: %d keys are in batch %d, whether or not you wait.", listed, last)
+	if err := s.awaitList(ctx, keys); err != nil {
+		return "", errors.Join(err, left)
+	}
+	return fmt.Sprintf("Batch %d has revoked %d keys, and all their certificates.", last, listed), left
 }
 
-// sideBySide runs revocations so that they share a batch, and returns what they say.
-func sideBySide(revocations []func() (string, error)) (string, error) {
-	said, errs := make([]string, len(revocations)), make([]error, len(revocations))
-	var running sync.WaitGroup
-	for i, revoke := range revocations {
-		running.Go(func() { said[i], errs[i] = revoke() })
+// notTakenIn names a certificate that the site's ACME client has for none of the keys.
+// It may be the one that replaces them.
+func (s *site) notTakenIn(keys loot) error {
+	set, _ := load(s.folder, settingsFile, parseSettings)
+	if set == nil || set.Certificate == "" {
+		return nil
 	}
-	running.Wait()
-	return joinLines(said...), errors.Join(errs...)
-}
-
-func joinLines(lines ...string) string {
-	return strings.Join(only(lines, func(line string) bool { return line != "" }), "\n")
-}
-
-// forEachKey returns a revocation for each different key of a site's live certificates.
-// Its error names those whose key the site lacks, and the rest are to be revoked even so.
-func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
-	f := &folder{dir: job.Certificate}
-	files := []string{serverFile, certificateFile, previousFile}
-	entries, err := os.ReadDir(f.path(keptDir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	der, _ := s.givenCertificate(set)
+	if k, _ := newKept(der); k != nil && s.isLive(k) && keys[string(k.PublicKey)] == nil && !s.has(k.file(revokedSuffix)) {
+		return fmt.Errorf("the site has not taken in %s, so this has not revoked its key: if that is stolen too, use lantern stolen", set.Certificate)
 	}
-	for _, entry := range entries {
-		files = append(files, filepath.Join(keptDir, entry.Name()))
-	}
-	seen := make(map[mtc.Hash]bool)
-	isNew := func(k *kept) bool {
-		return k != nil && !seen[k.KeyHash] && k.issuedUnder(job.Policy) && !time.Now().After(k.NotAfter)
-	}
-	var lacking []error
-	for _, file := range files {
-		k := f.certificateIn(file)
-		if !isNew(k) {
-			continue
-		}
-		places := append([]string{savedKeyFile(k.PublicKey), keyFile}, files...)
-		if i := slices.IndexFunc(places, func(place string) bool { return f.findKey(k.PublicKey, place) != nil }); i >= 0 {
-			seen[k.KeyHash] = true
-			jobs = append(jobs, Revocation{Options: job.Options, Certificate: f.path(file), Key: f.path(places[i]), Compromised: true})
-		} else if !f.has(k.file(revokedSuffix)) {
-			seen[k.KeyHash] = true
-			lacking = append(lacking, fmt.Errorf("the key of %s is not in the directory, so this has not revoked it: name that file, and give --key", f.path(file)))
-		}
-	}
-	// It may be the one that replaces these, if this is a second try.
-	if set, _ := load(f, settingsFile, parseSettings); set != nil && set.Certificate != "" {
-		if k := f.certificateIn(set.Certificate); isNew(k) && !f.has(k.file(revokedSuffix)) {
-			lacking = append(lacking, fmt.Errorf("the site has not taken in %s, so this has not revoked its key: if that is stolen too, name that file, and give --key %s", set.Certificate, set.Key))
-		}
-	}
-	if len(jobs) == 0 {
-		return nil, fmt.Errorf("%s has no live certificate with its key, if this machine's clock is right: name a certificate, and give --key", job.Certificate)
-	}
-	return jobs, errors.Join(lacking...)
+	return nil
 }
 
 // authorize gives a revocation its signer, and its solver if it needs one.
 func (s *session) authorize(v *client.Revocation, job Revocation, cert *mtc.Certificate) (err error) {
-	if v.Signer = job.signer; v.Signer != nil {
-		return nil
-	}
 	if job.Key != "" {
 		v.Signer, err = userfile.Load(job.Key, userfile.PrivateKey)
 		if err == nil && !job.Compromised && isKey(v.Signer, cert.PublicKey) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -111,8 +112,11 @@ func (s *session) compromised(spki []byte) bool {
 // own, and refuses one that the owner gave.
 func (s *site) soundSubject(change bool) ([]byte, error) {
 	spki, err := s.subject(change)
-	if err != nil || !s.compromised(spki) {
+	if err != nil || !s.compromised(spki) && !s.isStolen(spki) {
 		return spki, err
+	}
+	if s.isStolen(spki) && s.settings.Key != "" {
+		return nil, fmt.Errorf("the key in %s is stolen, and only you can replace it: put a new one there", s.path(s.settings.Key))
 	}
 	return s.rekey()
 }

@@ -115,7 +115,7 @@ func TestRevokingASiteNamesAKeyThatItLacks(t *testing.T) {
 		w.site()
 		w.Names, w.CSR = []string{"b.test"}, w.file(csr(x509.CertificateRequest{}))
 		must(Run(w.Context(), w.Job))
-		if jobs, err := (Revocation{Options: w.Options, Certificate: w.Dir}).forEachKey(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), serverFile) {
+		if jobs, err := w.look(w.Dir).loot(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), serverFile) {
 			w.Errorf("%d revocations, and %v", len(jobs), err)
 		}
 	})

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 func TestKeyAndCertificateChangeTogether(t *testing.T) {
@@ -47,13 +49,12 @@ func TestStolenSiteHasEveryKeyRevoked(t *testing.T) {
 	simulateDays(t, "on the day after a change of key", func(w *world) {
 		w.NewKey = true
 		older, newer := w.twoCertificates()
-		var keys []string
-		for _, job := range must(Revocation{Options: w.Options, Certificate: w.Dir}.forEachKey()) {
-			if cert := certificateIn(job.Certificate); job.Compromised && new(folder).findKey(cert.PublicKey, job.Key) != nil {
-				keys = append(keys, string(cert.PublicKey))
-			}
+		keys := must(w.look(w.Dir).loot())
+		revokes := func(cert *mtc.Certificate) bool {
+			key := keys[string(cert.PublicKey)]
+			return key != nil && isKey(key.Signer, cert.PublicKey) && must(mtc.ParseCertificate(key.certificate)).Index == cert.Index
 		}
-		if !slices.Equal(keys, []string{string(older.PublicKey), string(newer.PublicKey)}) {
+		if len(keys) != 2 || !revokes(older) || !revokes(newer) {
 			w.Errorf("it revokes %d keys, or not these two", len(keys))
 		}
 	})

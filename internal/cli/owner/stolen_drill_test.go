@@ -3,41 +3,135 @@
 package owner_test
 
 import (
-	"errors"
+	"bytes"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
+	"sync"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 )
 
-// TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
-func TestStolenKeySteps(t *testing.T) {
-	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
-	u := user{t, lab, t.TempDir()}
-	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
-	u.check(u.command("renew", "--force", "site.test").Run())
-	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
+// stolen runs the command, and checks its exit status.
+func (u user) stolen(status int, args ...string) string {
+	u.Helper()
+	cmd := u.command("stolen", append(args, "--timeout", "2m")...)
+	out, _ := cmd.CombinedOutput()
+	if u.Logf("%s", out); cmd.ProcessState.ExitCode() != status {
+		u.Fatalf("lantern stolen: %v", cmd.ProcessState)
+	}
+	return string(out)
+}
 
-	shell := exec.CommandContext(t.Context(), "sh", "-ec", owner.StolenKeySteps("site.test", lab.PolicyPath))
-	shell.Dir, shell.Stdout, shell.Stderr = u.dir, t.Output(), t.Output()
-	shell.Env = []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH"), "TMPDIR=" + t.TempDir()}
-	u.check(shell.Run())
+// steal copies a directory to loot.
+func (u user) steal(dir string) {
+	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, dir))))
+}
 
-	for _, file := range []string{"loot/server.pem", "loot/cert.pem"} {
+func (u user) wantListed(files ...string) {
+	u.Helper()
+	for _, file := range files {
 		out, _ := u.command("verify", file).CombinedOutput()
 		u.want(string(out), "lists its key as compromised")
 	}
-	if out, err := u.command("revoke", "--key", "loot/account.key", "site.test/cert.pem").CombinedOutput(); err == nil {
-		t.Errorf("the thief revokes the new certificate: %s", out)
+}
+
+func (u user) wantUp(name, dir string) {
+	u.Helper()
+	if out, err := u.command("verify", "--name", name, filepath.Join(dir, "server.pem")).CombinedOutput(); err != nil {
+		u.Errorf("%s is down: %s", dir, out)
 	}
-	u.check(u.command("verify", "--name", "site.test", "site.test/server.pem").Run())
+}
+
+func TestStolenCommand(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
+	var running sync.WaitGroup // and not t.Parallel, since they only wait
+	defer running.Wait()
+	for name, story := range map[string]func(user){
+		"every key that a site has had": everyKey, "a shared key": sharedKey, "killed": killedRecovery, "a site that fails": failingSite, "an ACME client's": clientsKeys,
+	} {
+		running.Go(func() { t.Run(name, func(t *testing.T) { story(user{t, lab, t.TempDir()}) }) })
+	}
+}
+
+// The server still has its old key, and the thief has had a certificate for a third.
+func everyKey(u user) {
+	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "--reload", "xargs -I@ cp @/server.pem "+u.dir, "site.test")
+	u.check(u.command("renew", "--force", "site.test").Run())
+	u.saveKey("site.test/keys/retired.key", issuertest.NewKey())
+	u.request(true, "--key", "site.test/keys/retired.key", "--webroot", u.webRoot("thief.test", 0), "thief.test")
+	u.steal("site.test")
+	u.want(u.stolen(0, "site.test"), "1 of 1 sites serve a new key. 3 old keys", "has revoked the keys")
+	u.wantListed("loot/server.pem", "loot/cert.pem", "thief.test/cert.pem")
+	u.wantUp("site.test", ".")
+	if u.command("verify", "--offline", "server.pem").Run() == nil {
+		u.Error("the server lacks the compact form")
+	}
+	u.want(u.revoke(false, "--key", "loot/account.key", "site.test/cert.pem"), "neither the certificate's key nor the account")
+}
+
+func sharedKey(u user) {
+	u.saveKey("shared.key", issuertest.NewKey())
+	names := []string{"a.shared.test", "b.shared.test"}
+	for _, name := range names {
+		u.request(true, "--key", "shared.key", "--webroot", u.webRoot(name, 0), "--out", "sites/"+name, name)
+	}
+	u.steal("sites")
+	u.want(u.stolen(2, "sites"), "LEFT     sites/b.shared.test", "put a new one there", "0 of 2 sites serve a new key. 1 old keys")
+	u.saveKey("shared.key", issuertest.NewKey())
+	u.check(u.command("renew", "sites/"+names[1]).Run()) // which puts the new key in its directory
+	u.want(u.stolen(0, "sites"), "2 of 2 sites", "resumed")
+	u.awaitWindows(1, 2)
+	for _, name := range names {
+		u.wantListed("loot/" + name + "/server.pem")
+		u.wantUp(name, "sites/"+name)
+	}
+}
+
+func killedRecovery(u user) {
+	root, interrupt := u.stallingRoot("killed.test")
+	u.request(true, "--webroot", root, "killed.test")
+	u.steal("killed.test")
+	interrupt(u.command("stolen", "killed.test"), os.Kill)
+	next, err := os.ReadFile(filepath.Join(u.dir, "killed.test/next.key"))
+	u.check(err)
+	for range 2 {
+		u.want(u.stolen(0, "--no-wait", "killed.test"), "1 of 1 sites", "resumed")
+	}
+	if key, _ := os.ReadFile(filepath.Join(u.dir, "killed.test/key.pem")); !bytes.Equal(key, next) {
+		u.Error("it has not kept the key that it had made")
+	}
+	u.awaitWindows(1, 2)
+	u.wantListed("loot/server.pem")
+	u.wantUp("killed.test", "killed.test")
+}
+
+func failingSite(u user) {
+	for _, name := range []string{"gone.test", "fine.test"} {
+		u.request(true, "--webroot", u.webRoot(name, 0), "--out", "sites/"+name, name)
+	}
+	u.webRoot("gone.test", 0) // The name now leads elsewhere.
+	u.want(u.stolen(2, "sites"), "LEFT     sites/gone.test", "404", "1 of 2 sites serve a new key. 2 old keys")
+	u.awaitWindows(1, 2)
+	u.wantListed("sites/gone.test/server.pem")
+	u.wantUp("fine.test", "sites/fine.test")
+}
+
+// The client has a newer key, which the site never took in.
+func clientsKeys(u user) {
+	order := []string{"--new-key", "--webroot", u.webRoot("client.test", 0), "--out", "client", "client.test"}
+	u.request(true, order...)
+	u.check(u.command("install", "--certificate", "client/cert.pem", "--key", "client/key.pem", "client.test").Run())
+	u.request(true, order...)
+	u.steal("client")
+	u.want(u.stolen(2, "client.test"), "have your ACME client renew", "2 old keys")
+	u.request(true, order...)
+	u.stolen(0, "client.test")
+	u.awaitWindows(1, 2)
+	u.wantListed("loot/server.pem", "loot/cert.pem")
+	u.wantUp("client.test", "client.test")
 }
 
 func TestAStolenSiteHasTheKeyOfADroppedRequestRevoked(t *testing.T) {
@@ -66,52 +160,4 @@ func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
 	u.check(u.command("revoke", "--compromised", "site.test").Run())
 	out, _ := u.command("rebuild", "--key", "loot/next.key").CombinedOutput()
 	u.want(string(out), "lists its key as compromised")
-}
-
-// TestStolenKeyStepsForSitesThatShareIt runs the manual's first line for both sites, replaces the key, and runs the rest.
-func TestStolenKeyStepsForSitesThatShareIt(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
-	for name, together := range map[string]bool{"together": true, "apart": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u, sites := user{t, lab, t.TempDir()}, []string{"a." + name + ".test", "b." + name + ".test"}
-			replaceKey := func() {
-				key, err := userfile.EncodePrivateKey(issuertest.NewKey())
-				u.check(errors.Join(err, os.WriteFile(filepath.Join(u.dir, "shared.key"), key, 0o600)))
-			}
-			shell := func(lines string) *exec.Cmd {
-				cmd := exec.CommandContext(t.Context(), "sh", "-ec", lines)
-				cmd.Dir, cmd.Stderr = u.dir, t.Output()
-				cmd.Env = []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH"), "TMPDIR=" + t.TempDir()}
-				return cmd
-			}
-			replaceKey()
-			var steps []*exec.Cmd
-			for _, site := range sites {
-				u.request(true, "--key", "shared.key", "--webroot", u.webRoot(site, 0), site)
-				u.check(os.CopyFS(filepath.Join(u.dir, "loot", site), os.DirFS(filepath.Join(u.dir, site))))
-				first, rest, _ := strings.Cut(strings.ReplaceAll(owner.StolenKeySteps(site, lab.PolicyPath), " --new-key", ""), "\n")
-				state, err := shell(first + `; echo "cd $PWD; stolen=$stolen"`).Output()
-				u.check(err)
-				steps = append(steps, shell(string(state)+rest))
-			}
-			replaceKey()
-
-			if together {
-				u.check(steps[0].Start())
-				u.check(errors.Join(steps[1].Run(), steps[0].Wait()))
-			} else {
-				u.check(steps[0].Run())
-				u.check(u.command("renew", sites[1]).Run()) // which puts the new key in its directory
-				u.check(steps[1].Run())
-			}
-			for _, site := range sites {
-				out, _ := u.command("verify", filepath.Join("loot", site, "server.pem")).CombinedOutput()
-				u.want(string(out), "lists its key as compromised")
-				if out, err := u.command("verify", "--name", site, filepath.Join(site, "server.pem")).CombinedOutput(); err != nil {
-					t.Errorf("%s is down: %s", site, out)
-				}
-			}
-		})
-	}
 }

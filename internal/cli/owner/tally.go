@@ -48,32 +48,41 @@ func (t *tally) observe(x client.Exchange) {
 	t.setback(x.Operator, x.Err)
 }
 
-// show prints the counts whenever they have changed, until stop is called. A run
-// that is over in a moment prints nothing.
+// show prints the counts until stop is called.
 func (t *tally) show(sites int) (stop func()) {
+	return t.showWhile(func() string { return t.counts(sites) }, func() string {
+		open := t.Policy.OpenBatch(t.now())
+		if t.visited.Load() < int64(sites) || t.acknowledged.Load() <= t.issued.Load() || t.client.Policy().At(open).Instant {
+			return ""
+		}
+		return " " + closing(t.Policy, open, t.now())
+	})
+}
+
+// showWhile prints some counts whenever they have changed, until stop is called. A run that
+// is over in a moment prints nothing. remark, if set, gives the end of each line.
+func (p *printer) showWhile(counts, remark func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var showing sync.WaitGroup
 	showing.Go(func() {
 		var last string
 		for pace.For(ctx, tallyGap) {
-			counts, waiting := t.counts(sites)
-			if counts == last && t.silence() < reminderGap {
+			line := counts()
+			if line == last && p.silence() < reminderGap {
 				continue
 			}
-			last = counts
-			if waiting && !t.client.Policy().At(t.Policy.OpenBatch(t.now())).Instant {
-				counts += " " + closing(t.Policy, t.Policy.OpenBatch(t.now()), t.now())
+			if last = line; remark != nil {
+				line += remark()
 			}
-			t.printf("%s", counts)
+			p.printf("%s", line)
 		}
 	})
 	return func() { cancel(); showing.Wait() }
 }
 
-func (t *tally) counts(sites int) (text string, waiting bool) {
+func (t *tally) counts(sites int) string {
 	if visited := t.visited.Load(); visited < int64(sites) {
-		return fmt.Sprintf("Read %d of %d sites.", visited, sites), false
+		return fmt.Sprintf("Read %d of %d sites.", visited, sites)
 	}
-	acknowledged, ended := t.acknowledged.Load(), t.ended.Load()
-	return fmt.Sprintf("Renewing %d of %d sites: %d acknowledged, %d done.", t.ordered.Load(), sites, acknowledged, ended), acknowledged > t.issued.Load()
+	return fmt.Sprintf("Renewing %d of %d sites: %d acknowledged, %d done.", t.ordered.Load(), sites, t.acknowledged.Load(), t.ended.Load())
 }

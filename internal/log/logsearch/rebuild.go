@@ -108,20 +108,33 @@ func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query,
 	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
 }
 
-// Newest returns for each key the certificate of its newest live entry, or nil if it has none.
+// Newest returns for each of some different keys the certificate of its newest live entry, or nil if it has none.
 // They may not verify. It reads the log once, and fails if that may be out of date.
 func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	type keyed struct {
 		key int
 		match
 	}
+	wanted := make(map[mtc.Hash]int, len(keys))
+	for at, key := range keys {
+		wanted[sha256.Sum256(key)] = at
+	}
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []keyed, _ error) {
-		for at, key := range keys {
-			found, err := (&Query{Key: key}).find(b, i, c)
+		var leaves []mtc.Hash
+		for j, data := range c.Entries {
+			e, err := mtc.ParseEntry(data)
 			if err != nil {
-				return nil, err
-			} else if len(found) > 0 {
-				matches = append(matches, keyed{at, found[len(found)-1]})
+				continue
+			}
+			if at, ok := wanted[e.KeyHash]; ok {
+				certificate, err := mtc.CertificateOf(bytes.Clone(data), keys[at], b.Head.Start+uint64(i*bundle.Width+j))
+				if err != nil {
+					return nil, err
+				}
+				if leaves == nil {
+					leaves = slices.Clone(c.Leaves)
+				}
+				matches = append(matches, keyed{at, match{certificate, b, leaves}})
 			}
 		}
 		return matches, nil

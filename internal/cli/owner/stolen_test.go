@@ -1,0 +1,107 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// look returns a site that is not locked.
+func (w *world) look(dir string) *site {
+	return &site{session: must(newSession(w.Context(), w.Options)), folder: &folder{dir: dir}}
+}
+
+// noteTheft is a recovery that is killed once it has written its note. It returns the keys that it would revoke.
+func (w *world) noteTheft(dir string, anew bool) loot {
+	s := w.look(dir)
+	r := &recovery{Theft: &Theft{New: anew}, session: s.session, keys: loot{}, bySite: map[string]loot{}, notes: map[string][]string{}}
+	must(0, r.note(s))
+	return r.keys
+}
+
+// These operators cannot revoke, so the drills have the whole command.
+func TestATheft(t *testing.T) {
+	simulateDays(t, "that is only noted is mended by the timer", func(w *world) {
+		old := w.served(w.site())
+		time.Sleep(2 * day)
+		account := snapshot(w.Dir)[accountFile]
+		w.noteTheft(w.Dir, false)
+		if result := w.timer(); result.State != Renewed || result.Urgent || bytes.Equal(certificateIn(w.Dir, serverFile).PublicKey, old.PublicKey) {
+			w.Errorf("the stolen key is still served: %+v", result)
+		}
+		saved := must(filepath.Glob(filepath.Join(w.Dir, keysDir, "*.account")))
+		if snapshot(w.Dir)[accountFile] == account || len(saved) != 1 || string(must(os.ReadFile(saved[0]))) != account {
+			w.Error("the account's key is not replaced, or is destroyed")
+		}
+		if !w.look(w.Dir).has((&kept{Certificate: old}).file(leavingSuffix)) {
+			w.Error("a Go server still presents the stolen key")
+		}
+		w.wantState(w.timer(), NotDue, "")
+		if keys := w.noteTheft(w.Dir, false); len(keys) != 1 || keys[string(old.PublicKey)] == nil {
+			w.Errorf("a run that resumes revokes %d keys", len(keys))
+		}
+	})
+	for name, anew := range map[string]bool{"again, a day later": false, "again, with --new": true} {
+		simulateDays(t, name, func(w *world) {
+			w.noteTheft(w.site(), false)
+			if w.timer(); !anew {
+				time.Sleep(resumeFor)
+			}
+			if keys := w.noteTheft(w.Dir, anew); len(keys) != 2 {
+				w.Errorf("it revokes %d keys", len(keys))
+			}
+		})
+	}
+	simulateDays(t, "during a change of key", func(w *world) {
+		w.site()
+		w.NewKey = true
+		w.cutShort(w.Job)
+		keys := w.noteTheft(w.Dir, false)
+		if w.wantState(w.timer(), Renewed, ""); len(keys) != 2 || keys[string(certificateIn(w.Dir, serverFile).PublicKey)] != nil {
+			w.Error("the next key is served, or is not revoked")
+		}
+	})
+	simulateDays(t, "of the owner's own key", func(w *world) {
+		w.Key = w.file([]byte(newKeyText()))
+		w.noteTheft(w.site(), false)
+		if result := w.timer(); !strings.Contains(result.Error, w.Key) || !strings.Contains(result.Alarm, "stolen") {
+			w.Errorf("got %+v", result)
+		}
+		put(newKeyText(), w.Key)
+		if w.wantState(w.timer(), Renewed, ""); len(w.noteTheft(w.Dir, false)) != 1 {
+			w.Error("the new key is revoked")
+		}
+	})
+	simulateDays(t, "of an ACME client's keys", func(w *world) {
+		c := newStockClient(w)
+		c.order("a.test")
+		if keys := w.noteTheft(c.ours, false); len(keys) != 2 {
+			w.Errorf("it revokes %d keys, and the client has had two", len(keys))
+		}
+		c.serves(Failed, "its key is stolen")
+		if fresh := c.order("a.test"); c.serves(Renewed, "") != fresh {
+			w.Error("the new key waits its day")
+		}
+	})
+	simulateDays(t, "says what is left", func(w *world) {
+		w.Account = w.file([]byte(newKeyText()))
+		top := w.request("a.test", "open.test")
+		must(0, os.Chmod(filepath.Join(top, "open.test"), 0o777))
+		put(snapshot(top)["a.test/"+settingsFile]+"ordinary = ['other.pem']\n", top, "a.test", settingsFile)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		w.offline(func() {
+			err := Recover(ctx, Theft{Options: w.Options, Dirs: []string{top, "missing"}, Say: func(format string, args ...any) { fmt.Fprintf(&w.said, format+"\n", args...) }})
+			if !errors.Is(err, LeftError(3)) {
+				w.Errorf("got %v", err)
+			}
+		})
+		w.wantSaid("is not revoked", "has a stolen key", "anyone may write", "LEFT     missing", w.Account, "ordinary certificate", "0 of 1 sites")
+	})
+}
