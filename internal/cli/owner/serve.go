@@ -32,10 +32,10 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 	choices := only(fit, func(k *kept) bool { return covers(k.Certificate, names) })
 
 	if served != nil && s.usable(served, all[0], now) && answersFor(served.Names, working...) && served.lasts(now) {
-		// A run with no window can verify nothing, but cert.pem has what an earlier run has verified.
-		newer := func(k *kept) bool {
-			return newestFirst(k, served) < 0 && (!s.blind() || !s.isTheirs(certificateFile) && s.holds(certificateFile, encodeCertificate(k.der())))
+		if s.blind() { // it may not know what the last run knew, or that a newer one is revoked
+			return served
 		}
+		newer := func(k *kept) bool { return newestFirst(k, served) < 0 }
 		if !slices.ContainsFunc(choices, func(k *kept) bool { return newer(k) && k.widelyKnown(now) }) {
 			choices = fit // an added name does not hold back the names that work
 		}

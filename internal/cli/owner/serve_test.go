@@ -100,8 +100,9 @@ func TestARevocationIsRemembered(t *testing.T) {
 		})
 		w.wantServed(older)
 	})
-	simulateDays(t, "by such a run, once the revoked one is a day old", func(w *world) {
-		older := revokeNewer(w)
+	simulateDays(t, "by such a run, if no other has heard of the revocation", func(w *world) {
+		older, newer := w.twoCertificates()
+		w.revoke(newer)
 		time.Sleep(2 * day)
 		w.offline(func() { w.timer() })
 		w.wantServed(older)
@@ -303,11 +304,14 @@ func TestCertPEMIsTheNewestThatWorks(t *testing.T) {
 }
 
 func TestServerPEMMovesOnInTime(t *testing.T) {
-	simulateDays(t, "in a run that reaches no operator", func(w *world) {
-		w.renew(Renewal{Force: true}, w.site())
+	simulateDays(t, "in the first run that can tell that it is not revoked", func(w *world) {
+		older, newer := w.twoCertificates()
 		time.Sleep(3 * day)
 		w.offline(func() { w.timer() })
-		w.wantServed(certificateIn(w.Dir, certificateFile))
+		w.wantServed(older)
+		w.wantSaid("cannot tell whether any certificate has been revoked")
+		w.timer()
+		w.wantServed(newer)
 	})
 	simulateDays(t, "if the certificate is collected late", func(w *world) {
 		w.site()
@@ -315,16 +319,6 @@ func TestServerPEMMovesOnInTime(t *testing.T) {
 		time.Sleep(3 * day)
 		w.wantState(w.timer(), Renewed, "")
 		w.wantServed(certificateIn(w.Dir, certificateFile))
-	})
-	simulateDays(t, "but not offline to a copy that has been damaged", func(w *world) {
-		older, _ := w.twoCertificates()
-		k := (&folder{dir: w.Dir}).certificateIn(certificateFile)
-		damaged := bytes.Clone(k.compact)
-		damaged[len(damaged)-3] ^= 1 // in its path
-		put(string(encodeCertificate(damaged))+snapshot(w.Dir)[keyFile], w.Dir, k.file(compactSuffix))
-		time.Sleep(3 * day)
-		w.offline(func() { w.timer() })
-		w.wantServed(older)
 	})
 }
 

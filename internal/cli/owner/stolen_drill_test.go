@@ -81,7 +81,9 @@ func sharedKey(u user) {
 	u.steal("sites")
 	u.want(u.stolen(2, "sites"), "LEFT     sites/b.shared.test", "put a new one there", "0 of 2 sites serve a new key. 1 old keys")
 	u.saveKey("shared.key", issuertest.NewKey())
+	u.want(u.stolen(0, "sites/"+names[0]), "1 of 1 sites", "resumed")
 	u.check(u.command("renew", "sites/"+names[1]).Run()) // which puts the new key in its directory
+	u.stolen(0, "sites/"+names[1])
 	u.want(u.stolen(0, "sites"), "2 of 2 sites", "resumed")
 	u.awaitWindows(1, 2)
 	for _, name := range names {

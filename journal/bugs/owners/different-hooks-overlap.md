@@ -9,3 +9,5 @@
 **Test.** `TestDifferentHooksTakeTurns` and `TestAHungHookGivesUpTheFloor`.
 
 **Cost.** Each hung call delays other programs by a minute. A call that takes longer can still have company.
+
+**Since then** [a long call keeps the floor](hook-beside-a-long-call.md).

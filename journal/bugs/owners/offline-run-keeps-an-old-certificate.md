@@ -1,4 +1,4 @@
-# A run that reaches no operator does not move `server.pem` on (open)
+# A run that reaches no operator does not move `server.pem` on (by design)
 
 **Found by** a review of the [rules for a site's directory](../../decisions/site-directory-rules.md). A certificate that is days old stays out of `server.pem`, until the one there has a day left.
 
@@ -9,4 +9,6 @@ An independent test of that fix revoked the newer certificate between two runs. 
 
 **Why there is no cure.** A certificate can be revoked from any machine, so the run sees the same directory either way.
 
-**Tests.** `TestKnownBugServerPEMMovesOnLate` is expected to fail. `TestARevocationIsRemembered` fails with the fix that was undone.
+**Tried again, and undone again.** The second try argued that the older certificate is the likelier to be revoked. But staying costs only time, and moving can take a working site down.
+
+**Tests.** `TestServerPEMMovesOnInTime` asserts that it stays, warns, and moves at the next run that reaches an operator. `TestARevocationIsRemembered` fails with either fix.

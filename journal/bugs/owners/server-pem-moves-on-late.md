@@ -6,10 +6,7 @@
 Now `Client.Published` reads the fifth timestamp among the batch's cosignatures, once for a batch in a run. We had turned that down because the public listeners alone could have been out.
 But that takes all seven operators and every mirror, and the old rule did not cover such an outage either if it began just after a run. With too few timestamps the run's time still counts.
 
-**A run that reached no operator** left `server.pem` alone, in case the newer certificate had been revoked. It knows as little of the older one, which is the likelier to be revoked: owners and operators both renew first, and revoke the old one a day later.
-It now moves on, but only to the certificate in `cert.pem`, which an earlier run has verified. A revocation that any run has seen is on disk.
-
-**Cost.** If the newer one is revoked and no run has heard of it, an offline run serves it. A test demanded the opposite, for the very same files and answers, so one of the two tests had to change.
+**A run that reaches no operator** [still leaves `server.pem` alone](offline-run-keeps-an-old-certificate.md), on purpose.
 
 **Tests.** `TestServerPEMMovesOnInTime`. `TestACertificateWaitsUntilClientsCanKnowIt` still has the batch that is published late.
 

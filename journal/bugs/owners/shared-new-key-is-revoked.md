@@ -9,3 +9,5 @@
 **Fix.** Only in the manual: the steps now stop the timer and copy every such directory first. They then run for all the sites at once, or the later ones are down meanwhile. **Cost.** None.
 
 **Test.** `TestStolenKeyStepsForSitesThatShareIt` follows them on real processes: at once, and in turn with a renewal between. An owner who copies later still loses the new key.
+
+**Since then** [one command](../../decisions/stolen-keys.md) has replaced the steps, and `TestStolenCommand` their tests.

@@ -15,3 +15,5 @@
 `TestAStreamOfShortOrdersStarvesNoLongOne`.
 
 **Cost.** A short order can wait about three minutes for each other program, and a long one eleven, and the short ones besides. Hooks still share a run's three hours, and orders that need over ten minutes each still advance in step.
+
+**Since then** [a long call keeps the floor](hook-beside-a-long-call.md).

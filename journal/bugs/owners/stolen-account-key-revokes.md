@@ -7,3 +7,5 @@
 **Fix.** They have a new account key made. The old one stays in the copy.
 
 **Test.** `TestStolenKeySteps`, which runs the manual's lines. **Cost.** A CAA `accounturi` must be changed first. Nothing else was tried.
+
+**Since then** [one command](../../decisions/stolen-keys.md) has replaced the steps, and `TestStolenCommand` their tests.

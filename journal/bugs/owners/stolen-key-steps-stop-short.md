@@ -9,3 +9,5 @@
 **Test.** `TestStolenKeyStepsGoOnAfterRevokeFails` runs the manual's lines.
 
 **Cost.** One more line.
+
+**Since then** [one command](../../decisions/stolen-keys.md) has replaced the steps, and `TestStolenCommand` their tests.

@@ -9,3 +9,5 @@
 **Test.** `TestStolenSiteHasEveryKeyRevoked`, and the drill `TestStolenKeySteps`, which runs the manual's lines.
 
 **Cost.** The steps have changed. Having `renew` revoke a listed key's siblings by itself was rejected: revocation cannot be undone, and the owner may know that only one key leaked.
+
+**Since then** [one command](../../decisions/stolen-keys.md) has replaced the steps, and `TestStolenCommand` their tests.

@@ -17,3 +17,5 @@ A certificate for a key that only the thief has is shown, but its revocation tak
 
 **The step could revoke the new key,** as an independent test of it showed: if the owner began again after a failed renewal, `keys/` was a link, or certbot reused its key. The loop now passes over the key of `cert.pem`.
 That needs an `openssl` that reads the key, so not for ML-DSA with OpenSSL 3.0. The guard has no test in the project.
+
+**Since then** [one command](../../decisions/stolen-keys.md) has replaced the steps, and `TestStolenCommand` their tests.
