@@ -1,0 +1,146 @@
+package kv
+
+import (
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+)
+
+// A guard is Pebble's file system. Pebble ends the process if its log or manifest cannot be written, and
+// tries a table again for ever. So from the first failure on, a guard leaves the disk as a crash would, and
+// lets Pebble believe that all is well: new files are in memory, and other changes are dropped.
+type guard struct {
+	vfs.FS
+	disk   disk.Disk
+	memory *vfs.MemFS
+	failed atomic.Pointer[error]
+}
+
+func newGuard(d disk.Disk, failure error) *guard {
+	g := &guard{FS: vfs.Default, disk: d, memory: vfs.NewMem()}
+	g.fail(failure)
+	return g
+}
+
+func (g *guard) fail(err error) {
+	if err != nil {
+		g.failed.CompareAndSwap(nil, &err)
+	}
+}
+
+func (g *guard) failure() error {
+	if err := g.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// change reports whether it has made a change to the disk.
+func (g *guard) change(do func() error) bool {
+	err := g.failure()
+	if err == nil {
+		err = do()
+	}
+	g.fail(err)
+	return err == nil
+}
+
+func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f := &file{guard: g, isTable: strings.HasSuffix(name, ".sst")}
+	if g.change(func() error { return f.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }) {
+		return f, nil
+	}
+	return g.memory.Create(g.PathBase(name), category)
+}
+
+// ReuseForWrite starts afresh, so that a log has nothing after its last write.
+func (g *guard) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	g.change(func() error { return os.Remove(old) })
+	return g.Create(name, category)
+}
+
+func (g *guard) OpenDir(name string) (vfs.File, error) {
+	f := &file{guard: g}
+	if g.change(func() error { return f.open(name, os.O_RDONLY) }) {
+		return f, nil
+	}
+	return g.memory.OpenDir("/")
+}
+
+func (g *guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f, err := g.memory.Open(g.PathBase(name)); err == nil {
+		return f, nil
+	}
+	return g.FS.Open(name, options...)
+}
+
+func (g *guard) Stat(name string) (vfs.FileInfo, error) {
+	if info, err := g.memory.Stat(g.PathBase(name)); err == nil {
+		return info, nil
+	}
+	return g.FS.Stat(name)
+}
+
+func (g *guard) Remove(name string) error {
+	if g.failure() == nil {
+		return os.Remove(name)
+	}
+	return g.memory.RemoveAll(g.PathBase(name))
+}
+
+func (g *guard) Rename(old, name string) error {
+	g.change(func() error { return os.Rename(old, name) })
+	return nil
+}
+
+func (g *guard) MkdirAll(string, os.FileMode) error { return nil }
+
+func (g *guard) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// A file is one that Pebble appends to, or a directory. Only a table is read back.
+type file struct {
+	vfs.File // for reading
+	guard    *guard
+	out      disk.File
+	size     int64
+	isTable  bool
+}
+
+func (f *file) open(name string, flag int) (err error) {
+	if f.out, err = f.guard.disk.Open(name, flag, 0o600); err != nil {
+		return err
+	}
+	if f.File, err = vfs.Default.Open(name); err != nil {
+		_ = f.out.Close() // Nothing was written.
+	}
+	return err
+}
+
+// change lets Pebble know if a table has failed. It then writes that again, to memory.
+func (f *file) change(do func() error) error {
+	if !f.guard.change(do) && f.isTable {
+		return f.guard.failure()
+	}
+	return nil
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	err := f.change(func() error { _, err := f.out.WriteAt(p, f.size); return err })
+	f.size += int64(len(p))
+	return len(p), err
+}
+
+func (f *file) Sync() error                  { return f.change(f.out.Sync) }
+func (f *file) SyncData() error              { return f.Sync() }
+func (f *file) SyncTo(int64) (bool, error)   { return false, nil }
+func (f *file) Preallocate(_, _ int64) error { return nil }
+
+func (f *file) Close() error {
+	f.guard.fail(f.out.Close())
+	return f.File.Close()
+}

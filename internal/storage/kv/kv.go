@@ -1,0 +1,191 @@
+// Package kv is an ordered map on disk, whose memory does not grow with its keys. It is Pebble,
+// behind a file system that keeps a failing disk from ending the process: see fs.go.
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+)
+
+const (
+	cacheSize, memTableSize = 64 << 20, 16 << 20
+	maxOpenFiles            = 128
+	// reopenPause is the least time between two tries at a failing disk.
+	reopenPause = time.Second
+)
+
+// A DB is safe for concurrent use. Stored data that has gone bad gives [wal.ErrDamaged], except that
+// damage to the last writes before a crash can look like an older copy.
+type DB struct {
+	disk disk.Disk
+	dir  string
+
+	mu       sync.RWMutex // held shared by each call
+	pebble   *pebble.DB   // nil if it could not be opened again
+	fs       *guard
+	down     error // why it is nil
+	reopened time.Time
+}
+
+// A Batch is changes that take effect together, in order. The zero value is empty. It copies what it is given.
+type Batch struct{ b pebble.Batch }
+
+// Set gives a key a value. Like the next three, it cannot fail in a batch that has no index.
+func (b *Batch) Set(key, value []byte) { _ = b.b.Set(key, value, nil) }
+
+// Append adds bytes to the end of a key's value.
+func (b *Batch) Append(key, more []byte) { _ = b.b.Merge(key, more, nil) }
+
+// Delete removes a key.
+func (b *Batch) Delete(key []byte) { _ = b.b.Delete(key, nil) }
+
+// DeleteRange removes the keys from one, and before another.
+func (b *Batch) DeleteRange(from, end []byte) { _ = b.b.DeleteRange(from, end, nil) }
+
+// Open opens the map in a directory, and makes that if it is missing. The caller keeps other processes out.
+// It works on a full disk, for reading. Files with names that are not Pebble's are left alone.
+func Open(d disk.Disk, dir string) (*DB, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil { // Pebble syncs its name.
+		return nil, err
+	}
+	db := &DB{disk: d, dir: dir}
+	if db.open(nil); db.down != nil {
+		return nil, db.down
+	}
+	return db, nil
+}
+
+// open takes the disk to have failed already, if it is given a reason.
+func (db *DB) open(failure error) {
+	db.fs = newGuard(db.disk, failure)
+	o := &pebble.Options{
+		FS: db.fs, Logger: logger{}, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize: cacheSize + 2*memTableSize, MemTableSize: memTableSize, MaxOpenFiles: maxOpenFiles,
+		// A write would wait for ever if damage stopped the compactions.
+		L0StopWritesThreshold: math.MaxInt32,
+		EventListener:         &pebble.EventListener{DataCorruption: func(c pebble.DataCorruptionInfo) { db.fs.fail(damaged(c.Details)) }},
+	}
+	o.Levels[0].FilterPolicy, o.TargetFileSizes[0] = bloom.FilterPolicy(10), memTableSize
+	db.pebble, db.down = pebble.Open(db.dir, o)
+	if db.down != nil && !errors.As(db.down, new(*os.PathError)) || errors.Is(db.down, os.ErrNotExist) {
+		db.down = damaged(db.down)
+	}
+}
+
+// logger drops Pebble's chatter. What is fatal is a broken invariant of its own.
+type logger struct{}
+
+func (logger) Infof(string, ...any)              {}
+func (logger) Errorf(string, ...any)             {}
+func (logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+func damaged(cause error) error { return fmt.Errorf("%w: %w", wal.ErrDamaged, cause) }
+
+func (db *DB) use(f func() error) error {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if db.down != nil {
+		return db.down
+	}
+	err := f()
+	if err != nil && pebble.IsCorruptionError(err) {
+		return damaged(err)
+	}
+	return err
+}
+
+// Get returns nil if the key is absent. It may show a batch whose Commit has not returned, or has failed.
+func (db *DB) Get(key []byte) (value []byte, err error) {
+	err = db.use(func() error {
+		found, release, err := db.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value = append([]byte{}, found...)
+		return release.Close()
+	})
+	return value, err
+}
+
+// Scan visits the keys from one, and before another, in order until visit returns false. Nil is no bound.
+// visit may keep what it is given, and must not call the DB.
+func (db *DB) Scan(from, end []byte, visit func(key, value []byte) bool) error {
+	return db.use(func() error {
+		it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+		if err != nil {
+			return err
+		}
+		for ok := it.First(); ok && visit(bytes.Clone(it.Key()), bytes.Clone(it.Value())); {
+			ok = it.Next()
+		}
+		return it.Close()
+	})
+}
+
+// Commit is atomic, and durable if it returns nil. A batch that fails may or may not be stored. Later ones
+// fail for about a second, and then work again if the disk does.
+func (db *DB) Commit(b *Batch) error {
+	failure := func() error { return db.fs.failure() }
+	if db.use(failure) != nil {
+		db.reopen()
+	}
+	return db.use(func() error {
+		if err := failure(); err != nil {
+			return err
+		}
+		own := db.pebble.NewBatch() // Pebble takes each only once.
+		return cmp.Or(own.Apply(&b.b, nil), own.Commit(pebble.Sync), own.Close(), failure())
+	})
+}
+
+// reopen starts again from the disk, as after a crash at its failure.
+func (db *DB) reopen() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	err := cmp.Or(db.down, db.fs.failure())
+	if err == nil || errors.Is(err, os.ErrClosed) || errors.Is(err, wal.ErrDamaged) || time.Since(db.reopened) < reopenPause {
+		return
+	}
+	if db.pebble != nil {
+		_ = db.pebble.Close() // It has failed already.
+	}
+	db.open(nil)
+	db.reopened = time.Now()
+}
+
+// Close waits for the calls in progress, and refuses later ones.
+func (db *DB) Close() (err error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if db.pebble != nil {
+		err = db.pebble.Close()
+	}
+	db.pebble, db.down = nil, os.ErrClosed
+	return err
+}
+
+// Check reads the whole map in a directory. It changes nothing, so another process may have that open.
+func Check(dir string) (err error) {
+	for range 3 { // That one may remove a file meanwhile.
+		db := &DB{dir: dir}
+		db.open(errors.ErrUnsupported)
+		if err = errors.Join(db.Scan(nil, nil, func(_, _ []byte) bool { return true }), db.Close()); err == nil {
+			break
+		}
+	}
+	return err
+}
