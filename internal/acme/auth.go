@@ -196,12 +196,17 @@ func (s *Server) checkStillAllowed(c *call) error {
 	return c.account.Allows(signer)
 }
 
-// checkMayOrder is checkStillAllowed, but takes this operator's own word if the others are slow to
-// give theirs. A stock client gives up if its newOrder or finalize fails, and each verdict asks again.
-func (s *Server) checkMayOrder(c *call) error {
+// checkMayOrder is checkStillAllowed, but takes this operator's own word if that is current, or the others are
+// slow to give theirs. A stock client gives up if its newOrder or finalize fails, and each verdict asks again.
+func (s *Server) checkMayOrder(c *call) (err error) {
 	brief := *c
 	brief.deadline = time.Now() // which leaves the overtime
-	if err := s.checkStillAllowed(&brief); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
+	if !s.Accounts.IsCurrent() {
+		err = s.checkStillAllowed(&brief)
+	} else if a, unread := account.ByID(s.Accounts, c.account.ID); unread == nil {
+		err = a.Allows(c.account.Thumbprint)
+	}
+	if errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
 		return err
 	}
 	return nil

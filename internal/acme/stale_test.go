@@ -335,3 +335,22 @@ func TestFormerKeySpendsNoneOfTheAccountsAllowance(t *testing.T) {
 		w.ok(errorOf(a.NewOrder(w.ctx, "a.test")))
 	})
 }
+
+func TestABusyDoorAsksNobodyAboutAnAccountAndMissesNoEnd(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		must(a.NewOrder(w.ctx, "a.test"))
+		time.Sleep(time.Second)
+		door, there := w.operator(1), w.at(2, a)
+		w.locked(func() { delete(w.operators, 1) })
+		if !door.Accounts.IsCurrent() {
+			t.Error("the door has no lease")
+		}
+		w.ok(w.changeKey(there, newKey()))
+		if door.Accounts.IsCurrent() {
+			t.Error("the change is confirmed, and a door that missed it trusts its copy")
+		}
+		w.locked(func() { w.operators[1] = door })
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "another key")
+	})
+}

@@ -41,6 +41,8 @@ type Accounts struct {
 	disconnected atomic.Uint64 // a policy.Set, since the last step
 	silent       atomic.Uint64 // a policy.Set
 	behind       atomic.Bool
+	leaseWanted  atomic.Bool // since the last step
+	leaseEnd     atomic.Pointer[time.Time]
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -133,6 +135,14 @@ func (a *Accounts) Unreadable() bool {
 
 // IsBehind is [account.Ready.Behind], as of the last step. It waits for no lock.
 func (a *Accounts) IsBehind() bool { return a.behind.Load() }
+
+// IsCurrent reports whether this operator has every ending that is confirmed, so that it need not
+// ask a quorum. That comes true by being asked. It waits for no lock.
+func (a *Accounts) IsCurrent() bool {
+	a.leaseWanted.Store(true)
+	end := a.leaseEnd.Load()
+	return a.trusted.Load() && end != nil && time.Now().Before(*end)
+}
 
 // IsShort is that of [account.Machine].
 func (a *Accounts) IsShort() bool {
@@ -344,6 +354,9 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	a.machine.Disconnected(policy.Set(a.disconnected.Swap(0)))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
+	if a.leaseWanted.Swap(false) {
+		a.machine.WantLease()
+	}
 	ready := a.machine.Ready()
 	a.mu.Unlock()
 
@@ -357,29 +370,14 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	if !stored || store.Damage() != nil {
 		return account.Ready{}
 	}
-	a.send(ready.Send)
+	for _, m := range ready.Send {
+		a.out.add(m.To, m.Message)
+	}
+	a.out.flush()
 	for _, call := range a.settle(&ready, scrubbed) {
 		call()
 	}
 	return ready
-}
-
-// send keeps the order of messages, and gives each claim a packet of its own. A peer that has not
-// upgraded drops that packet, and must not lose other clients' changes with it.
-func (a *Accounts) send(messages []account.Addressed) {
-	for _, m := range messages {
-		if isClaim(m.Message) {
-			a.out.addAlone(m.To, m.Message)
-		} else {
-			a.out.add(m.To, m.Message)
-		}
-	}
-	a.out.flush()
-}
-
-func isClaim(m account.Message) bool {
-	_, is := m.(account.Claim)
-	return is
 }
 
 // settle ends the waits that a Ready ends, and returns what is worth trying again.
@@ -397,6 +395,7 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	end(ready.Taken, account.ErrTaken)
 	a.silent.Store(uint64(ready.Silent))
 	a.behind.Store(ready.Behind)
+	a.leaseEnd.Store(new(a.began.Add(ready.Lease)))
 	if ready.Recovered && scrubbed {
 		a.trusted.Store(true)
 		a.checked.forget()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,8 @@ import (
 type keepers struct {
 	at  [8]*Accounts
 	cut atomic.Uint64 // a policy.Set
-	// early, likewise, have a release that drops any packet with a claim in it.
-	early atomic.Uint64
+	// mute, likewise, answer no claim.
+	mute atomic.Uint64
 }
 
 func withKeepers(t *testing.T, test func(*testing.T, *keepers)) {
@@ -54,10 +53,10 @@ func (k *keepers) carry(from, to int, packet []byte) {
 		return
 	}
 	messages, _ := account.Parse(packet[1:])
-	if policy.Set(k.early.Load()).Has(to) && slices.ContainsFunc(messages, isClaim) {
-		return
-	}
 	for _, m := range messages {
+		if _, ok := m.(account.Claim); ok && policy.Set(k.mute.Load()).Has(to) {
+			continue
+		}
 		if page, ok := m.(account.Page); ok {
 			page.Life++ // It answers, and counts for nothing.
 			m = page
@@ -125,9 +124,9 @@ func TestProblemNamesThoseWhoDoNotAnswer(t *testing.T) {
 	})
 }
 
-func TestAKeyChangeDuringAnUpgradeHoldsUpNothingElse(t *testing.T) {
+func TestAKeyChangeWithTooFewPromisesHoldsUpNothingElse(t *testing.T) {
 	withKeepers(t, func(t *testing.T, k *keepers) {
-		k.early.Store(uint64(policy.Set(0).With(5).With(6).With(7)))
+		k.mute.Store(uint64(policy.Set(0).With(5).With(6).With(7)))
 		door, old, other := k.at[1], ordertest.NewKey(1), ordertest.NewKey(2)
 		if err := door.Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(old.SPKI, nil) }); err != nil {
 			t.Fatal(err)

@@ -187,12 +187,6 @@ func (p *packer) add(to int, message interface{ Write(*wire.Writer) }) {
 	}
 }
 
-func (p *packer) addAlone(to int, message interface{ Write(*wire.Writer) }) {
-	p.seal(to)
-	p.add(to, message)
-	p.seal(to)
-}
-
 func (p *packer) flush() {
 	for to := range p.packets {
 		p.seal(to)

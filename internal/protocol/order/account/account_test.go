@@ -185,7 +185,8 @@ func TestRecallCountsOnlyThoseThatHaveTheRecord(t *testing.T) {
 		for i, r := range []account.Record{ended, ended, ended, last} {
 			o.Receive(2+i, account.Kept{Ticket: ticket, Record: r})
 		}
-		o.Tick(time.Second)
+		o.step()
+		o.Tick(max(time.Second, time.Duration(len(last.Ends))*account.LeaseTime))
 		if ready := o.step(); len(ready.Confirmed) != len(last.Ends) || len(ready.Failed) != 1-len(last.Ends) {
 			t.Errorf("when the fifth has %+v: %d are confirmed and %d have failed", last, len(ready.Confirmed), len(ready.Failed))
 		}

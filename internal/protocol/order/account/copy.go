@@ -79,7 +79,11 @@ func (m *Machine) pullMissed() {
 		return
 	}
 	m.copier.missedDue = m.now + time.Second
-	for peer := range m.copier.missed.All() {
+	m.pullEndings(m.copier.missed)
+}
+
+func (m *Machine) pullEndings(peers policy.Set) {
+	for peer := range peers.All() {
 		if !m.isSpent(peer, purse(Endings)) {
 			m.pull(Source{peer, Endings})
 		}
@@ -115,7 +119,7 @@ func (m *Machine) pull(s Source) {
 		return
 	}
 	if after, err := m.cursor(s); !m.failed(err) {
-		m.send(s.Peer, Pull{m.Life, s.Feed, after})
+		m.send(s.Peer, Pull{m.Life, s.Feed, after, m.now})
 	}
 }
 
@@ -153,6 +157,7 @@ func (m *Machine) takePage(from int, page Page) {
 		m.pull(s)
 	} else if page.Feed == Endings {
 		m.copier.complete = m.copier.complete.With(from)
+		m.lease.until[from] = min(page.Sent, m.now) + LeaseTime
 		m.copier.missed &^= policy.Set(0).With(from)
 	}
 }

@@ -61,6 +61,12 @@ func (h *honest) confirms(ticket account.Ticket, err error) bool {
 	return err == nil && slices.Contains(h.confirmed, ticket)
 }
 
+// confirmsEnd also allows for the leases of the two that do not answer.
+func (h *honest) confirmsEnd(ticket account.Ticket, err error) bool {
+	h.run(time.Second + account.LeaseTime)
+	return err == nil && slices.Contains(h.confirmed, ticket)
+}
+
 func padded(name ...any) account.Record {
 	r := recordOf(ordertest.NewKey(name...))
 	r.Contacts = slices.Repeat([]string{strings.Repeat("a", account.MaxContactSize)}, account.MaxContacts)
@@ -95,7 +101,7 @@ func TestWhatLiarsHavePassedOnStopsNoConfirmation(t *testing.T) {
 	h.run(2 * time.Minute)
 
 	k := ordertest.NewKey("owner")
-	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) || !h.confirms(h.operators[2].End(k.Thumbprint, k.Deactivate(k.Thumbprint))) {
+	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) || !h.confirmsEnd(h.operators[2].End(k.Thumbprint, k.Deactivate(k.Thumbprint))) {
 		t.Fatal("an honest front door cannot have its changes confirmed")
 	}
 	// An operator that lacks the ending gets it by asking, whatever is ahead of it in the feeds.

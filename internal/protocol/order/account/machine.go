@@ -65,6 +65,8 @@ type Ready struct {
 	// this start. It stays true. Until then a record can be trusted only after a
 	// [Machine.Ask] about its key.
 	Recovered bool
+	// Lease is the time until which the storage has every ending that is confirmed. See [Machine.WantLease].
+	Lease time.Duration
 
 	// Silent are the peers that have left this operator's last questions unanswered, if
 	// the rest are no quorum.
@@ -106,6 +108,7 @@ type Machine struct {
 	outboxes [policy.MaxOperator + 1]outbox
 	tickets  Ticket
 	copier   copier
+	lease    lease
 	budget   budget
 	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -315,6 +318,7 @@ func (m *Machine) Ready() Ready {
 	m.answerPulls()
 	m.pullIfDue()
 	m.pullMissed()
+	m.renewLease()
 
 	out := m.out
 	for _, id := range slices.Sorted(maps.Keys(m.changed)) {
@@ -324,6 +328,9 @@ func (m *Machine) Ready() Ready {
 	out.Silent, out.Behind = m.silent(), len(m.rounds) > maxUnanswered
 	if m.copier.missed != 0 {
 		out.Wait = min(out.Wait, m.copier.missedDue-m.now)
+	}
+	if out.Lease = m.leaseEnd(); m.now < m.lease.wanted {
+		out.Wait = min(out.Wait, m.lease.due-m.now)
 	}
 	if len(m.rounds) > 0 {
 		out.Wait = min(out.Wait, repeatEvery)

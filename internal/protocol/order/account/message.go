@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 )
@@ -55,6 +56,7 @@ type Pull struct {
 	Life  uint64 // of the operator that asks, so that no old answer counts
 	Feed  Feed
 	After Cursor
+	Sent  time.Duration // since that life began
 }
 
 // A Page answers a Pull. One with fewer than [PageRecords] ends the feed.
@@ -131,6 +133,7 @@ func (p Pull) write(w *wire.Writer, kind int) {
 	w.U8(int(p.Feed))
 	w.U64(p.After.Change)
 	w.U64(p.After.Life)
+	w.U64(uint64(p.Sent))
 }
 
 // Parse decodes messages that were written one after another.
@@ -168,7 +171,7 @@ func Parse(packet []byte) ([]Message, error) {
 }
 
 func readPull(r *wire.Reader) Pull {
-	p := Pull{r.U64(), Feed(r.U8()), Cursor{r.U64(), r.U64()}}
+	p := Pull{r.U64(), Feed(r.U8()), Cursor{r.U64(), r.U64()}, time.Duration(r.U64())}
 	if p.Feed >= feeds {
 		r.Fail("unknown feed %d", p.Feed)
 	}

@@ -13,8 +13,9 @@ type round struct {
 	Offer
 	kept           policy.Set
 	began, offered time.Duration
-	unstored       bool // its ending, at this operator
-	size           int  // of the record
+	leasesEnd      time.Duration // set once a quorum has kept an ending
+	unstored       bool          // its ending, at this operator
+	size           int           // of the record
 	// spared have had the offer within the last second, and unanswered have it in their outboxes.
 	spared, unanswered policy.Set
 	// claimants say that the key took over an account, which this operator has not seen
@@ -101,6 +102,9 @@ func (m *Machine) review(r *round) bool {
 		}
 		return true
 	case m.isQuorum(r.kept &^ r.lacking):
+		if m.awaitsLeases(r) {
+			return false
+		}
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
 	case m.isQuorum(r.kept) && m.now-r.began >= 4*repeatEvery:
