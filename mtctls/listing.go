@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/tls"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -131,7 +132,13 @@ func (l *listing) claims() []claim {
 		if stem, ok := strings.CutSuffix(path, standaloneSuffix); ok && slices.Contains(l.files, stem+".pem") {
 			continue
 		}
-		c, err := userfile.Load(path, parseChain)
+		c, err := userfile.Load(path, func(data []byte) (*choice, error) {
+			chain, _, err := splitPEM(data)
+			if err != nil {
+				return nil, err
+			}
+			return siteChoice(chain)
+		})
 		if err != nil {
 			return nil
 		}
@@ -145,15 +152,21 @@ func (l *listing) claims() []claim {
 // read returns the certificates that can be served, and why others cannot.
 func (l *listing) read() (choices []*choice, _ error) {
 	faults := []error{l.err, l.settings}
-	var keys []crypto.Signer
+	keys := make(map[string]crypto.Signer)
 	for _, path := range l.files {
 		_, err := userfile.Load(path, func(data []byte) (*choice, error) {
-			if key, err := userfile.PrivateKey(data); err == nil {
-				keys = append(keys, key)
-			} else if bytes.Contains(data, []byte("PRIVATE KEY-----")) {
+			chain, secret, err := splitPEM(data)
+			if err != nil {
 				return nil, err
 			}
-			c, err := parseChain(data)
+			if secret != nil && keys[string(secret)] == nil { // Most of a site's files have the same.
+				key, err := userfile.PrivateKey(secret)
+				if err != nil {
+					return nil, err
+				}
+				keys[string(secret)] = key
+			}
+			c, err := siteChoice(chain)
 			if c != nil {
 				c.file, c.arrived, c.lastResort = path, userfile.Arrival(data), strings.HasSuffix(path, asideSuffix)
 				c.leaving = slices.Contains(l.marks, strings.TrimSuffix(strings.TrimSuffix(path, standaloneSuffix), ".pem")+leavingSuffix)
@@ -177,26 +190,47 @@ func (l *listing) read() (choices []*choice, _ error) {
 	return choices, errors.Join(faults...)
 }
 
-// parseChain returns a file's certificates, if the first is a site's. It is no error
-// to have none, as a key, a signing request or a CA's chain does.
-func parseChain(data []byte) (*choice, error) {
-	if len(data) == 0 {
-		return nil, errors.New("the file is empty")
+// splitPEM returns a file's certificates, and its key as a file of its own. It is no error to have neither, as a signing request does.
+func splitPEM(data []byte) (chain [][]byte, key []byte, _ error) {
+	blocks, err := userfile.Blocks(data, "CERTIFICATE", "PRIVATE KEY")
+	switch {
+	case len(data) == 0:
+		return nil, nil, errors.New("the file is empty")
+	case err != nil && (bytes.Contains(data, []byte("CERTIFICATE-----")) || bytes.Contains(data, []byte("PRIVATE KEY-----"))):
+		return nil, nil, err
 	}
-	blocks, err := userfile.Blocks(data, "CERTIFICATE")
-	if err != nil {
-		if bytes.Contains(data, []byte("CERTIFICATE-----")) {
-			return nil, err
-		}
-		return nil, nil
-	}
-	var chain tls.Certificate
 	for _, block := range blocks {
-		chain.Certificate = append(chain.Certificate, block.Bytes)
+		switch {
+		case block.Type == "":
+			chain, key = splitDER(data)
+		case strings.HasSuffix(block.Type, "CERTIFICATE"):
+			chain = append(chain, block.Bytes)
+		default:
+			key = append(key, pem.EncodeToMemory(block)...)
+		}
 	}
-	c, err := newChoice(chain)
-	if err != nil && blocks[0].Type == "" || err == nil && len(c.Leaf.DNSNames) == 0 { // DER does not say that it is a key.
+	return chain, key, nil
+}
+
+// splitDER is for a file that does not say what it is.
+func splitDER(data []byte) (chain [][]byte, key []byte) {
+	if _, err := userfile.PrivateKey(data); err == nil {
+		return nil, data
+	}
+	if _, err := newChoice(tls.Certificate{Certificate: [][]byte{data}}); err == nil {
+		return [][]byte{data}, nil
+	}
+	return nil, nil
+}
+
+// siteChoice returns nil for a chain that is no site's, such as a CA's own.
+func siteChoice(chain [][]byte) (*choice, error) {
+	if len(chain) == 0 {
 		return nil, nil
 	}
-	return c, err
+	c, err := newChoice(tls.Certificate{Certificate: chain})
+	if err != nil || len(c.Leaf.DNSNames) == 0 {
+		return nil, err
+	}
+	return c, nil
 }
