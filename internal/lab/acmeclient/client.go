@@ -19,9 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/go-jose/go-jose/v4"
-	"github.com/go-jose/go-jose/v4/cryptosigner"
-
 	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
@@ -197,26 +194,13 @@ func (a *Account) Sign(ctx context.Context, url string, payload any) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	options := (&jose.SignerOptions{EmbedJWK: a.URL == ""}).WithHeader("url", url).WithHeader("nonce", nonce)
-	if a.URL != "" {
-		options.WithHeader("kid", a.URL)
-	}
-	key := cryptosigner.Opaque(a.Key)
-	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: key.Algs()[0], Key: key}, options)
-	if err != nil {
-		return nil, err
-	}
 	body := []byte{}
 	if payload != nil {
 		if body, err = json.Marshal(payload); err != nil {
 			return nil, err
 		}
 	}
-	signed, err := signer.Sign(body)
-	if err != nil {
-		return nil, err
-	}
-	return []byte(signed.FullSerialize()), nil
+	return signJWS(a.Key, header{KeyID: a.URL, Nonce: nonce, URL: url}, body)
 }
 
 // Post signs and sends a payload, and decodes the answer into out unless that

@@ -22,6 +22,7 @@ import (
 
 // An algorithm is how one type of key signs.
 type algorithm struct {
+	jws  string
 	hash crypto.Hash // zero if it signs the message itself
 	id   pkix.AlgorithmIdentifier
 }
@@ -30,18 +31,21 @@ func algorithmOf(key crypto.Signer) (algorithm, error) {
 	id := func(oid ...int) pkix.AlgorithmIdentifier { return pkix.AlgorithmIdentifier{Algorithm: oid} }
 	switch public := key.Public().(type) {
 	case *ecdsa.PublicKey:
-		if public.Curve == elliptic.P256() {
-			return algorithm{crypto.SHA256, id(1, 2, 840, 10045, 4, 3, 2)}, nil
+		switch public.Curve {
+		case elliptic.P256():
+			return algorithm{"ES256", crypto.SHA256, id(1, 2, 840, 10045, 4, 3, 2)}, nil
+		case elliptic.P384():
+			return algorithm{"ES384", crypto.SHA384, id(1, 2, 840, 10045, 4, 3, 3)}, nil
 		}
-		return algorithm{crypto.SHA384, id(1, 2, 840, 10045, 4, 3, 3)}, nil
+		return algorithm{"ES512", crypto.SHA512, id(1, 2, 840, 10045, 4, 3, 4)}, nil
 	case *rsa.PublicKey:
-		a := algorithm{crypto.SHA256, id(1, 2, 840, 113549, 1, 1, 11)}
+		a := algorithm{"RS256", crypto.SHA256, id(1, 2, 840, 113549, 1, 1, 11)}
 		a.id.Parameters = asn1.NullRawValue
 		return a, nil
 	case ed25519.PublicKey:
-		return algorithm{0, id(1, 3, 101, 112)}, nil
+		return algorithm{"EdDSA", 0, id(1, 3, 101, 112)}, nil
 	case *mldsa44.PublicKey:
-		return algorithm{0, id(2, 16, 840, 1, 101, 3, 4, 3, 17)}, nil
+		return algorithm{"ML-DSA-44", 0, id(2, 16, 840, 1, 101, 3, 4, 3, 17)}, nil
 	default:
 		return algorithm{}, fmt.Errorf("cannot sign for a key of type %T", public)
 	}

@@ -45,10 +45,12 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	defer o.enter("")
 	defer o.awaitTurn()()
 	ctx = acmeclient.With(ctx, o.Manner)
-	if l.Scenario.Consortium.TLS && !o.obedient {
-		var hangUp func()
-		ctx, hangUp = apart(ctx, e.Client != scenario.Dehydrated) // which runs curl for each call
-		defer hangUp()
+	if o.obedient {
+		ctx = over(ctx, l.providers)
+	} else if l.Scenario.Consortium.TLS {
+		own := &connections{trusted: &l.trusted, single: e.Client == scenario.Dehydrated} // which runs curl for each call
+		ctx = over(ctx, own)
+		defer own.hangUp()
 	}
 	o.recordAttempt(&o.Site)
 	if err := o.place(ctx); err != nil {
@@ -186,9 +188,11 @@ func (o *orderer) place(ctx context.Context) error {
 
 func (o *orderer) finalize(ctx context.Context) error {
 	if o.Rivals && o.race(ctx) {
+		o.key = o.Keys.SPKI(&o.Site)
 		return nil
 	}
 	key := o.Keys.Signer(&o.Site)
+	o.key, _ = acmeclient.SPKI(key) // If that fails, so does the CSR.
 	err := o.account.Finalize(ctx, o.placed.order, key)
 	if err != nil && o.changesDoor(o.door, err) {
 		return o.stock.finalizeAgain(ctx, &o.placed, key, err)
@@ -264,7 +268,7 @@ func (o *orderer) acknowledge() ticket {
 	o.countGood(func() { o.counts.OrderAck.Add(time.Since(o.began)) })
 	o.recordAck(&o.Site, record.Ack{Operator: o.door, ID: order.Request, Order: order.URL, State: order.Status, Started: o.finalized})
 	o.acknowledged(o.errand)
-	o.acknowledger, o.key = o.door, o.Keys.SPKI(&o.Site)
+	o.acknowledger = o.door
 	return o.ticket(o.errand, order.Request, api.Pending)
 }
 

@@ -50,6 +50,8 @@ type Load struct {
 	client     *client.Client
 	flooding   *http.Client
 	stock      *stock
+	providers  *connections
+	trusted    sync.Map      // by trust
 	waiting    chan struct{} // a slot for each owner
 	open       sync.Map      // by ACME provider: chan struct{}, with a slot for each order
 	presenter  presenter
@@ -78,6 +80,7 @@ func New(o Options) (*Load, error) {
 		Options: o, policy: p, verifier: verify.New(p), claims: newClaims(o.Record), passed: make(map[population.Owner]bool),
 		waiting: make(chan struct{}, maxWaiting), workers: balance.New(o.Doors, o.Admins),
 	}
+	l.providers = &connections{trusted: &l.trusted}
 	l.counts.Planned = o.Population.Total()
 	noOwner := func(time.Duration) {}
 	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(ownersPool(1-o.Scenario.Load.ACME), l.heldUp), Observe: l.noteCall})
@@ -128,6 +131,7 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	stop()
 	background.Wait()
 	l.counts.Followed = l.followers.compare(&l.violations)
+	l.providers.hangUp()
 	for _, transport := range l.transports {
 		transport.CloseIdleConnections()
 	}

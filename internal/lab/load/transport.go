@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -41,10 +42,9 @@ func from(ctx context.Context, owner population.Owner) context.Context {
 
 type transportKey struct{}
 
-// apart returns a context whose calls share no connection with any other's, until done.
-func apart(ctx context.Context, keepAlive bool) (_ context.Context, done func()) {
-	own := &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: !keepAlive}
-	return context.WithValue(ctx, transportKey{}, own), own.CloseIdleConnections
+// over returns a context whose calls take the given connections, and not their pool's.
+func over(ctx context.Context, c *connections) context.Context {
+	return context.WithValue(ctx, transportKey{}, c)
 }
 
 var dialer = net.Dialer{Timeout: callTimeout, KeepAlive: -1}
@@ -79,7 +79,8 @@ func (l *Load) newHTTPClient(p pool, waited func(time.Duration)) *http.Client {
 func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx := r.Context()
 	if source, ok := ctx.Value(sourceKey{}).(string); ok {
-		r = r.Clone(ctx)
+		r = r.WithContext(ctx)
+		r.Header = maps.Clone(r.Header)
 		r.Header.Set("X-Forwarded-For", source)
 	}
 	door, _ := remember(&p.doors, r.URL.Host, func() (chan struct{}, error) { return make(chan struct{}, p.eachDoor), nil })

@@ -2,9 +2,7 @@ package population
 
 import (
 	"crypto"
-	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/elliptic"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 
@@ -13,12 +11,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
-
-func (d *dice) ecdsaKey(curve elliptic.Curve) *ecdsa.PrivateKey {
-	scalar := make([]byte, curve.Params().BitSize/8)
-	d.fill(scalar[1:]) // a leading zero keeps it below the group's order
-	return must(ecdsa.ParseRawPrivateKey(curve, scalar))
-}
 
 func (d *dice) ed25519Key() ed25519.PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
@@ -47,7 +39,7 @@ func (k *SubjectKeys) Signer(s *Site) crypto.Signer {
 	d := k.dice(s)
 	switch k.types[s.keyType] {
 	case "p384":
-		return d.ecdsaKey(elliptic.P384())
+		return d.ecdsaKey(p384)
 	case "ed25519":
 		return d.ed25519Key()
 	case "rsa2048":
@@ -58,7 +50,7 @@ func (k *SubjectKeys) Signer(s *Site) crypto.Signer {
 		public, key := mldsa44.NewKeyFromSeed(&seed)
 		return keyPair{key, public}
 	}
-	return d.ecdsaKey(elliptic.P256())
+	return d.ecdsaKey(p256)
 }
 
 // A keyPair keeps a public key that its signer would compute each time.

@@ -2,7 +2,6 @@ package population
 
 import (
 	"crypto"
-	"crypto/elliptic"
 	"crypto/x509"
 	"net/netip"
 
@@ -85,7 +84,7 @@ func (p *Population) account(o Owner) *Account {
 	d, a := p.dice(accountStream, o.id()), new(Account)
 	switch o.key {
 	case p256Account:
-		a.Key = d.ecdsaKey(elliptic.P256())
+		a.Key = d.ecdsaKey(p256)
 	case rsaAccount:
 		a.Key = p.primes().accountKey(2*o.number + int(o.kind))
 	default:

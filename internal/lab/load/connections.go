@@ -1,0 +1,155 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+const (
+	maxAnswer = 1 << 20
+	maxSpare  = 2000 // connections
+)
+
+// connections are those of one ACME client. Unlike an http.Transport, they take no goroutines,
+// and buffers only during a call. They are safe for concurrent use.
+type connections struct {
+	trusted *sync.Map // by trust
+	single  bool      // each takes only one call
+
+	mu    sync.Mutex
+	spare []*connection
+}
+
+type connection struct {
+	net.Conn
+	tcp     *net.TCPConn
+	address string
+}
+
+// A trust is a server's certificate that has been verified for a host.
+type trust struct{ host, certificate string }
+
+var (
+	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+)
+
+func (all *connections) RoundTrip(r *http.Request) (*http.Response, error) {
+	ctx := r.Context()
+	c, err := all.take(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	unwatch := context.AfterFunc(ctx, func() { c.tcp.Close() })
+	resp, err := c.call(r, all.single)
+	if !unwatch() || err != nil || resp.Close || all.single || !all.keep(c) {
+		c.Close()
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return resp, nil
+}
+
+// take returns a spare connection that its server has not closed, or else a new one.
+func (all *connections) take(ctx context.Context, r *http.Request) (*connection, error) {
+	for c := all.takeSpare(r.URL.Host); c != nil; c = all.takeSpare(r.URL.Host) {
+		if c.quiet() {
+			return c, nil
+		}
+		c.tcp.Close()
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", r.URL.Host)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{conn, conn.(*net.TCPConn), r.URL.Host}
+	if r.URL.Scheme == "https" {
+		c.Conn = tls.Client(conn, all.config(r.URL.Hostname()))
+	}
+	return c, nil
+}
+
+// config has a whole handshake made each time, but the path to the root checked only once.
+func (all *connections) config(host string) *tls.Config {
+	return &tls.Config{ServerName: host, InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
+		leaf := s.PeerCertificates[0]
+		_, err := remember(all.trusted, trust{host, string(leaf.Raw)}, func() ([][]*x509.Certificate, error) {
+			return leaf.Verify(x509.VerifyOptions{DNSName: host})
+		})
+		return err
+	}}
+}
+
+func (all *connections) takeSpare(address string) *connection {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for i, c := range slices.Backward(all.spare) {
+		if c.address == address {
+			all.spare = slices.Delete(all.spare, i, i+1)
+			return c
+		}
+	}
+	return nil
+}
+
+func (all *connections) keep(c *connection) (kept bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if kept = len(all.spare) < maxSpare; kept {
+		all.spare = append(all.spare, c)
+	}
+	return kept
+}
+
+// hangUp closes the connections that have no call.
+func (all *connections) hangUp() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, c := range all.spare {
+		c.Close()
+	}
+	all.spare = nil
+}
+
+// quiet reports whether the server has sent nothing since its last answer, not even a close.
+func (c *connection) quiet() bool {
+	raw, err := c.tcp.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _, err = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) }) // If it fails, err is nil.
+	}
+	return errors.Is(err, syscall.EAGAIN)
+}
+
+// call returns an answer whose body has been read.
+func (c *connection) call(r *http.Request, last bool) (*http.Response, error) {
+	r = r.WithContext(r.Context())
+	r.Close = last
+	out := writers.Get().(*bufio.Writer)
+	out.Reset(c)
+	err := cmp.Or(r.Write(out), out.Flush())
+	if writers.Put(out); err != nil {
+		return nil, err
+	}
+	in := readers.Get().(*bufio.Reader)
+	defer readers.Put(in)
+	in.Reset(io.LimitReader(c, maxAnswer))
+	resp, err := http.ReadResponse(in, r)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(resp.Body)
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, err
+}
