@@ -33,7 +33,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -125,7 +124,7 @@ func (v *victim) termsOf(o *acmeclient.Order) order.Terms {
 	check(v.T, os.CopyFS(dir, os.DirFS(filepath.Join(v.lab.Operator(1).Data, "acme", "orders"))))
 	var id mtc.Hash
 	check(v.T, id.UnmarshalText([]byte(path.Base(o.URL))))
-	store, _, err := orderstore.Open(wal.Dir(dir))
+	store, _, err := orderstore.Open(orderstore.Options{Dir: dir, Period: v.lab.Policy.Period})
 	check(v.T, err)
 	defer store.Close()
 	return must(store.Order(id)).Terms

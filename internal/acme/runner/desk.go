@@ -57,7 +57,7 @@ func (d *Desk) Prepare(orders []*request.Request) []error {
 }
 
 func (d *Desk) hasPassed(r *request.Request) bool {
-	o := d.orders.Store.Warm(r.OrderID(d.orders.Policy))
+	o := d.orders.warm(r.OrderID(d.orders.Policy))
 	return o != nil && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Passed() }) ||
 		d.Facts(d.orders.Policy, seal.Item{Request: r}).Pass.Holds()
 }
@@ -132,7 +132,7 @@ func (d *Desk) Sync() error {
 // caseOf also reads the order, so that the machine need not while it is taken.
 func (d *Desk) caseOf(r *request.Request) *order.Case {
 	c := order.NewCase(d.orders.Policy, r)
-	d.orders.Store.Warm(c.Order)
+	d.orders.warm(c.Order)
 	return c
 }
 

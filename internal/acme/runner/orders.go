@@ -3,9 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -40,9 +37,7 @@ type Orders struct {
 	retention  retention
 	pruned     uint64 // belongs to the loop
 	out        packer // likewise
-	// doubtful has the IDs of this front door's orders that were not finalized on the disk
-	// that it started from, which may be old, with their batches.
-	doubtful sync.Map
+	life       uint64
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
 	clients calls
@@ -58,68 +53,33 @@ type Orders struct {
 	watches map[mtc.Hash][]watch
 }
 
-func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
-	store, unfinalized, err := openStore(o)
+func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
+	s = &Orders{
+		Options: o, loop: loop{wake: make(chan struct{}, 1)}, accounts: accounts, life: rand.Uint64(),
+		Concluded: func(order.Conclusion) {}, Passed: func(request.ID, policy.Set) {},
+		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
+		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
+		seeks: map[mtc.Hash]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
+	}
+	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
+		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
+		Entered: func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Orders{
-		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, accounts: accounts, Concluded: func(order.Conclusion) {},
-		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
-		machine: order.New(order.Config{
-			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
-		}),
-		durable: newPromise(), stopped: newPromise(), Passed: func(request.ID, policy.Set) {},
-		seeks: map[mtc.Hash]*search{}, places: map[mtc.Hash]*place{},
-		watches: map[mtc.Hash][]watch{},
-	}
+	s.machine = order.New(order.Config{
+		Policy: o.Policy, Self: o.Self, Life: s.life, Secret: o.Secret, Timeout: o.Validator.Timeout(),
+		Storage: s.Store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
+	})
 	s.posted.drained, s.clients.enter = s.flush, s.enter
-	for _, open := range unfinalized {
-		if len(open.Unsent) > 0 {
-			s.unsent = append(s.unsent, open)
-		} else {
-			s.doubtful.Store(open.ID, open.Batch)
-		}
-	}
 	return s, nil
 }
 
-// openStore sets damaged orders aside. That loses only those not yet finalized here.
-func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
-	dir := filepath.Join(o.Dir, ordersFolder)
-	if err := undoHalfADowngrade(dir); err != nil {
-		return nil, nil, err
-	}
-	if err := o.Disk.MakeDir(dir, 0o700); err != nil {
-		return nil, nil, err
-	}
-	setAside := func(damage error) error {
-		o.Logger.Error("setting the ACME orders aside; finalized ones are fetched again from the other operators", "folder", dir, "error", damage)
-		return errors.Join(os.RemoveAll(dir+damagedSuffix), os.Rename(dir, dir+damagedSuffix), o.Disk.MakeDir(dir, 0o700))
-	}
-	store, unfinalized, err := orderstore.Open(wal.DirOn(o.Disk, dir))
-	if errors.Is(err, wal.ErrDamaged) {
-		if err = setAside(err); err == nil {
-			return openStore(o)
-		}
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("ACME orders in %s: %w", dir, err)
-	}
-	store.SetAside = setAside
-	return store, unfinalized, nil
-}
-
-// undoHalfADowngrade puts the orders back if an earlier release's `lantern downgrade` ended between its two renames.
-func undoHalfADowngrade(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.Rename(path+".replaced", path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+// warm brings an order, or that there is none, into the cache, for a caller that is about to read it under the lock.
+func (s *Orders) warm(id mtc.Hash) *order.Order {
+	o, _ := s.Store.Order(id) // That reading meets any error again.
+	return o
 }
 
 // with calls f with the machine to itself, for a client, and asks for a step.
@@ -152,7 +112,7 @@ func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) {
 
 // gather and flush run on the queue of what is posted, which so takes the machine once for many.
 func (s *Orders) gather(id mtc.Hash, f func(*order.Machine)) {
-	s.Store.Warm(id)
+	s.warm(id)
 	if s.gathered = append(s.gathered, f); len(s.gathered) == turn {
 		s.flush()
 	}
@@ -178,7 +138,7 @@ func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) err
 }
 
 func (s *Orders) change(id mtc.Hash, f func(*order.Machine) error) (stored *promise, err error) {
-	s.Store.Warm(id)
+	s.warm(id)
 	s.with(func(m *order.Machine) {
 		if s.failing.Load() {
 			err = ErrFailing
@@ -299,14 +259,16 @@ func (s *Orders) receive(from int, messages []order.Message) {
 		switch message := message.(type) {
 		case order.Ask:
 			ask := message.Hashed(s.Policy)
-			if o := s.Store.Warm(ask.Order); o != nil {
+			if !ask.IsBrief() {
+				_, _ = s.Store.OrderIn(ask.Order, ask.Terms.Batch) // as warm
+			} else if o := s.warm(ask.Order); o != nil {
 				ask = ask.With(o.Terms)
 			}
 			messages[i] = ask
 			s.accounts.warm(ask.Thumbprint)
 		case order.Seek:
 			var err error
-			s.Store.Warm(message.Order)
+			s.warm(message.Order)
 			message.Entered, err = s.logged(message.Order)
 			message.Unsure = errors.Is(err, order.ErrUnsure)
 			messages[i] = message
@@ -322,7 +284,9 @@ func (s *Orders) receive(from int, messages []order.Message) {
 func (s *Orders) run(ctx context.Context) {
 	s.repeat(ctx, func() (int, time.Duration) {
 		ready := s.step(ctx)
-		s.prune()
+		if s.prune(); s.Store.IsShrinking() {
+			ready.Wait = min(ready.Wait, time.Second)
+		}
 		return len(ready.Orders), ready.Wait
 	})
 	s.stopped.settle(nil)
@@ -420,11 +384,6 @@ func (s *Orders) prune() {
 	s.pruned = oldest
 	if err := s.Store.Prune(oldest); err != nil {
 		s.Logger.Error("cannot clear old ACME orders", "error", err)
-	}
-	for id, batch := range s.doubtful.Range {
-		if batch.(uint64) < oldest {
-			s.doubtful.Delete(id)
-		}
 	}
 }
 

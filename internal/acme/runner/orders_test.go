@@ -10,14 +10,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	store, _, err := orderstore.Open(wal.Dir(t.TempDir()))
+	store, _, err := orderstore.Open(orderstore.Options{Dir: t.TempDir(), Period: p.Period})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +60,7 @@ func TestAPollIsWokenOnlyByItsOwnName(t *testing.T) {
 
 func TestPeersStreamDoesNotWaitForTheOrders(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	store, _, err := orderstore.Open(wal.Dir(t.TempDir()))
+	store, _, err := orderstore.Open(orderstore.Options{Dir: t.TempDir(), Period: p.Period})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -110,6 +113,14 @@ func (r *Runner) Run(ctx context.Context) error {
 
 // Damage names a file that was found damaged, until the operator has recovered.
 func (r *Runner) Damage() error { return errors.Join(r.Accounts.damaged(), r.Orders.Store.Damage()) }
+
+const ordersFolder = "orders"
+
+// Check reports damage in an operator's ACME folder, past or present. It changes
+// nothing, and works while the operator runs.
+func Check(dir string) error {
+	return errors.Join(accountstore.Check(dir), orderstore.Check(filepath.Join(dir, ordersFolder)))
+}
 
 // Submit has the validator check a native request whose proof has been verified. No yes leaves
 // for a key that may no longer act for its account. It waits for no lock of a machine and no disk.

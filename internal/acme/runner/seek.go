@@ -14,7 +14,11 @@ import (
 
 // logged returns an order that has an entry, or [order.ErrUnknown], or [order.ErrUnsure].
 func (s *Orders) logged(id mtc.Hash) (*order.Order, error) {
-	switch r, err := s.Entered(id, s.OldestKept(), math.MaxUint64); {
+	return s.loggedIn(id, s.OldestKept(), math.MaxUint64)
+}
+
+func (s *Orders) loggedIn(id mtc.Hash, from, to uint64) (*order.Order, error) {
+	switch r, err := s.Entered(id, from, to); {
 	case errors.Is(err, api.ErrUnknown):
 		return nil, order.ErrUnknown
 	case err != nil:
@@ -28,7 +32,7 @@ func (s *Orders) logged(id mtc.Hash) (*order.Order, error) {
 // The log outranks the store, which may be old.
 func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
 	o, err := s.Store.Order(id)
-	if err == nil && o.IsOwn() && !o.IsFinalized() && !s.Doubts(o) {
+	if err == nil && (o.Shrunk || o.Life == s.life) {
 		return o, nil
 	}
 	if entered, _ := s.logged(id); entered != nil && (o == nil || o.KeyHash != entered.KeyHash) {
@@ -37,11 +41,8 @@ func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
 	return o, err
 }
 
-// Doubts reports whether this front door may have forgotten that it finalized an order.
-func (s *Orders) Doubts(o *order.Order) bool {
-	_, doubtful := s.doubtful.Load(o.ID)
-	return doubtful && !o.IsFinalized() && len(o.Unsent) == 0
-}
+// Doubts is [order.Order.IsDoubtful].
+func (s *Orders) Doubts(o *order.Order) bool { return o.IsDoubtful(s.life) }
 
 // Seek asks the other operators for a finalized order. The error may be
 // [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
@@ -100,7 +101,7 @@ func (s *Orders) weighClaims(ctx context.Context, sought *search) error {
 func (s *Orders) Reassure(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	o, err := s.Seek(ctx, id)
 	if errors.Is(err, order.ErrUnknown) {
-		s.doubtful.Delete(id)
+		s.post(id, func(m *order.Machine) { m.Reassure(id) })
 		return s.Store.Order(id)
 	}
 	return o, err

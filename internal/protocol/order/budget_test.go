@@ -12,7 +12,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -42,7 +41,7 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 	)
 	for _, shape := range []struct{ names, asked int }{{1, 1}, {4, 4}, {5, 5}, {100, 1}, {100, 100}} {
 		c, dir := castWithCapacity(capacity), t.TempDir()
-		store, _, err := orderstore.Open(wal.Dir(dir))
+		store, _, err := orderstore.Open(orderstore.Options{Dir: dir, Period: c.policy.Period})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -53,6 +53,8 @@ func MayBeInOpenBatch(p *policy.Policy, newest *window.Signed, index uint64) boo
 type Config struct {
 	Policy *policy.Policy
 	Self   int
+	// Life is random, and differs at each start.
+	Life uint64
 	// Secret is known to this operator alone, and does not change when its disk is lost.
 	Secret [32]byte
 	// Timeout is the validator's. See [ChallengeTime].

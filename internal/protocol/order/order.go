@@ -72,12 +72,16 @@ type Order struct {
 	// knows. The order gets no entry after the next batch, and the operator says yes to no other stamp.
 	Stamp   uint64
 	Stamped bool
+	// Shrunk says that it was stored as a remnant, and so has an entry. See [Order.AppendRemnant].
+	Shrunk bool
 
 	// The rest is empty except at the order's front door.
 
 	Owner    string // the account's ID
 	Replaces string // the certificate that the client says it is renewing
-	Authzs   []Authz
+	// Life is that of the machine which placed it, or has since learnt that it was not finalized.
+	Life   uint64
+	Authzs []Authz
 	// Passes has what the operators gave for the Authzs that are valid. Other operators
 	// keep those of the request that they were shown.
 	Passes Passes
@@ -112,6 +116,11 @@ func (o *Order) IsOwn() bool { return len(o.Authzs) > 0 }
 
 // IsFinalized reports whether the order has become a request.
 func (o *Order) IsFinalized() bool { return o.KeyHash != mtc.Hash{} }
+
+// IsDoubtful reports whether a front door may have forgotten that it finalized an order, since any start may be from an old disk.
+func (o *Order) IsDoubtful(life uint64) bool {
+	return o.IsOwn() && o.Life != life && !o.IsFinalized() && len(o.Unsent) == 0
+}
 
 // RequestID returns the ID of the request that a finalized order became.
 func (o *Order) RequestID(p *policy.Policy) request.ID {

@@ -160,3 +160,10 @@ func (m *Machine) reviewSeeks() {
 func (s *seek) lacksOnlyAStamp(p *policy.Policy) bool {
 	return len(s.claims) > p.Faults() && (s.denied|s.saying(func(b Binding) bool { return !b.Stamped })).Len() >= p.Quorum-1
 }
+
+// Reassure ends the doubt about an order, once a search has not found it.
+func (m *Machine) Reassure(id mtc.Hash) {
+	if o, err := m.ownOrder(id); err == nil && o.IsDoubtful(m.Life) {
+		m.edit(o).Life = m.Life
+	}
+}

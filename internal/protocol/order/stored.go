@@ -29,21 +29,43 @@ const (
 	partAbandoned
 	partStamp
 	partRefusals
+	partLife
+	partRemnant // in the place of partTerms
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
 func (o *Order) Append(to []byte, old *Order) []byte {
 	w := wire.Writer(to)
-	w.U8(version)
+	if w.U8(version); old == nil {
+		w.U8(partTerms)
+		o.write(&w)
+		old = &blank
+	}
+	return o.appendChanges(w, old)
+}
+
+// AppendRemnant appends what the record of an order's entry lacks. [Order.Restore] makes it whole again.
+func (o *Order) AppendRemnant(to []byte) []byte {
+	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
+	w.U64(o.Batch)
+	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
+	return left.appendChanges(w, &blank)
+}
+
+// Restore completes a remnant with the order as the log has it. A quorum has taken that finalize, so it counts as witnessed.
+func (o *Order) Restore(entered *Order) {
+	o.Terms, o.KeyHash, o.Reserved, o.Stamp, o.Stamped = entered.Terms, entered.KeyHash, entered.KeyHash, entered.Stamp, true
+}
+
+func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 	part := func(kind int, differs bool) bool {
 		if differs {
 			w.U8(kind)
 		}
 		return differs
 	}
-	if part(partTerms, old == nil) {
-		o.write(&w)
-		old = &blank
+	if part(partLife, o.Life != old.Life) {
+		w.U64(o.Life)
 	}
 	if part(partOwner, o.IsOwn() && old == &blank) {
 		writeString(&w, o.Owner)
@@ -149,6 +171,11 @@ func (o *Order) readPart(r *wire.Reader) {
 	switch kind := r.U8(); kind {
 	case partTerms:
 		*o = *newOrder(o.ID, readTerms(r))
+	case partRemnant:
+		*o = *newOrder(o.ID, Terms{Names: make([]string, r.U8()), Batch: r.Batch()})
+		o.Shrunk = true
+	case partLife:
+		o.Life = r.U64()
 	case partOwner:
 		o.Owner, o.Replaces, o.Authzs = string(r.Bytes()), string(r.Bytes()), make([]Authz, len(o.Names))
 	case partResult:

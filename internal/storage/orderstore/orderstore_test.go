@@ -3,29 +3,52 @@ package orderstore
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
-func open(t *testing.T, fs wal.FS) (*Store, []*order.Order) {
+func open(t testing.TB, dir string) (*Store, []*order.Order) { return openOn(t, nil, dir) }
+
+func openOn(t testing.TB, d disk.Disk, dir string) (*Store, []*order.Order) {
 	t.Helper()
-	s, unfinalized, err := Open(fs)
-	if err != nil {
+	s, unsent, err := Open(Options{
+		Disk: d, Dir: dir, Period: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		Entered: func(mtc.Hash, uint64) (*order.Order, error) { return nil, order.ErrUnknown },
+	})
+	must(t, err)
+	t.Cleanup(s.Close)
+	return s, unsent
+}
+
+func must(t testing.TB, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(s.Close)
-	return s, unfinalized
+}
+
+func (s *Store) put(orders ...*order.Order) error { return s.Commit(orders) }
+
+func (s *Store) uncached(id mtc.Hash) (*order.Order, error) {
+	s.cache.forget()
+	return s.Order(id)
 }
 
 func placedIn(batch uint64) *order.Order {
@@ -35,73 +58,16 @@ func placedIn(batch uint64) *order.Order {
 	}
 }
 
-func TestFailedCommitShowsNothingAndCanBeRepeated(t *testing.T) {
-	for fails := range 8 {
-		d := simdisk.New(rand.New(rand.NewPCG(uint64(fails), 1)))
-		s, _ := open(t, d)
-		o := placedIn(1)
-		d.Fail(fails, 1)
-		for s.Commit([]*order.Order{o}) != nil {
-			if ids, _ := s.List(o.Owner, 0, 10); len(ids) > 0 {
-				t.Fatal("an order is listed that may not be on disk")
-			}
-		}
-		d.Crash()
-		s, unfinalized := open(t, d)
-		if ids, _ := s.List(o.Owner, 0, 10); len(unfinalized) != 1 || !slices.Equal(ids, []mtc.Hash{o.ID}) {
-			t.Errorf("after a failure at step %d: %d orders, listed as %v", fails, len(unfinalized), ids)
-		}
-	}
-}
-
-func TestCommittedMeansItSurvivesAPowerFailure(t *testing.T) {
-	for after := range 24 {
-		d := simdisk.New(rand.New(rand.NewPCG(2, uint64(after))))
-		s, _ := open(t, d)
-		d.Fail(after, 1)
-		var durable policy.Set
-		for o := placedIn(1); ; durable = o.Missed {
-			o = new(*o)
-			if o.Missed++; s.Commit([]*order.Order{o}) != nil {
-				break
-			}
-		}
-		d.Crash()
-		s, _ = open(t, d)
-		if o, err := s.Order(placedIn(1).ID); durable > 0 && (err != nil || o.Missed < durable) {
-			t.Errorf("failing after %d steps: version %d was durable, and now there is %+v, %v", after, durable, o, err)
-		}
-		if files, _ := d.List(); len(files) > 1 {
-			t.Errorf("one batch has the files %v", files)
-		}
-	}
-}
-
-func TestPrune(t *testing.T) {
-	fs := wal.Dir(t.TempDir())
-	s, _ := open(t, fs)
-	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2)}), s.Prune(2)); err != nil {
-		t.Fatal(err)
-	}
-	reopened, _ := open(t, fs)
-	for _, s := range []*Store{s, reopened} {
-		ids, _ := s.List("owner", 0, 10)
-		if o, err := s.Replacing("owner", "old"); err != nil || o.Batch != 2 || len(ids) != 1 {
-			t.Errorf("left are %v and %+v, %v", ids, o, err)
-		}
-	}
-}
-
 // The first release wrote testdata/release, as the front door of one account.
 func TestReleasedOrdersAreRead(t *testing.T) {
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("testdata/release")); err != nil {
 		t.Fatal(err)
 	}
-	s, unfinalized := open(t, wal.Dir(dir))
+	s, unsent := open(t, dir)
 	ids, _ := s.List("4y80ekG1mIE5BqzWeiTyv1tXoo3tqHdYSKbdf6QVupg", 0, 10)
-	if len(ids) != 4 || len(unfinalized) != 3 {
-		t.Fatalf("the account has %d orders, and %d are not finalized", len(ids), len(unfinalized))
+	if len(ids) != 4 || len(unsent) != 0 {
+		t.Fatalf("the account has %d orders, and %d are unsent", len(ids), len(unsent))
 	}
 	for i, is := range []func(*order.Order) bool{
 		func(o *order.Order) bool { return o.IsFinalized() && o.Results[1].Passed() },
@@ -112,20 +78,20 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		func(o *order.Order) bool { return o.Has(order.Processing) && o.Names[0] == "e.test" },
 	} {
 		o, err := s.Order(ids[i])
-		if err != nil || !is(o) {
+		if err != nil || !is(o) || o.IsDoubtful(1) != (i > 0) {
 			t.Fatalf("order %d is %+v, %v", i, o, err)
 		}
 		changed := new(*o)
 		changed.Abandoned = "a reason"
 		err = s.Commit([]*order.Order{changed})
-		if again, readErr := s.read(o.ID); errors.Join(err, readErr) != nil || !is(again) || again.Owner != o.Owner || again.Abandoned == "" {
+		if again, readErr := s.uncached(o.ID); errors.Join(err, readErr) != nil || !is(again) || again.Owner != o.Owner || again.Abandoned == "" {
 			t.Errorf("after a change, order %d is %+v, %v, %v", i, again, err, readErr)
 		}
 	}
 }
 
 // full has something in each field that the second release stored. That wrote it to testdata/second,
-// and the fourth to testdata/fourth, both with a receipt.
+// and the fourth to testdata/fourth, both with a receipt. testdata/fifth has it as a chain of changes.
 func full() *order.Order {
 	no := request.Refusal(request.DNS, 1, "no such name")
 	return &order.Order{
@@ -140,39 +106,24 @@ func full() *order.Order {
 	}
 }
 
-func TestLaterReleasesOrdersAreRead(t *testing.T) {
-	for release, unsent := range map[string]int{"second": 0, "fourth": 1} {
-		dir := t.TempDir()
-		if err := os.CopyFS(dir, os.DirFS("testdata/"+release)); err != nil {
-			t.Fatal(err)
-		}
-		s, left := open(t, wal.Dir(dir))
-		if o, err := s.Order(full().ID); err != nil || !reflect.DeepEqual(o, full()) {
-			t.Errorf("%s: got %+v, %v", release, o, err)
-		}
-		if len(left) != unsent || unsent > 0 && string(left[0].Unsent) != "a request" {
-			t.Errorf("%s: under way are %+v", release, left)
-		}
-	}
-}
-
 func TestEveryChangeIsStored(t *testing.T) {
-	s, _ := open(t, wal.Dir(t.TempDir()))
+	s, _ := open(t, t.TempDir())
 	want := full()
 	o := &order.Order{ID: want.ID, Terms: want.Terms, Owner: want.Owner, Replaces: want.Replaces, Results: make([]order.Result, 2), Authzs: make([]order.Authz, 2)}
 	for i, change := range []func(){
 		func() { o.Owner, o.Replaces, o.Authzs = "", "", nil },
 		func() { o.Owner, o.Replaces, o.Authzs = want.Owner, want.Replaces, []order.Authz{want.Authzs[0], {}} },
-		func() { o.Authzs = make([]order.Authz, 2) },
-		func() { o.Authzs = []order.Authz{{}, want.Authzs[1]} },
+		func() { o.Authzs = []order.Authz{{Problem: []byte{}}, {}} },
+		func() { o.Authzs = []order.Authz{o.Authzs[0], want.Authzs[1]} },
 		func() { o.Results = want.Results },
 		func() { o.Authzs = want.Authzs },
 		func() { o.Passes = want.Passes },
+		func() { o.Life = 7 },
 		func() { o.Failed = want.Failed },
 		func() { o.Missed = want.Missed },
 		func() { o.Reserved = want.Reserved },
 		func() { o.Unsent = []byte("a request") },
-		func() { o.Unsent = []byte{} },
+		func() { o.Unsent = nil },
 		func() { o.KeyHash = want.KeyHash },
 		func() { o.Stamp, o.Stamped = 4, true },
 		func() { o.Refusals = want.Authzs[1].Results },
@@ -181,35 +132,24 @@ func TestEveryChangeIsStored(t *testing.T) {
 		o = new(*o)
 		change()
 		err := s.Commit([]*order.Order{o})
-		if got, readErr := s.read(o.ID); errors.Join(err, readErr) != nil || !reflect.DeepEqual(got, o) {
+		if got, readErr := s.uncached(o.ID); errors.Join(err, readErr) != nil || !reflect.DeepEqual(got, o) {
 			t.Fatalf("after change %d: %+v, %v, %v", i, got, err, readErr)
 		}
 	}
 }
 
-func sizeOf(t *testing.T, dir string) (size int) {
+func sizeOf(t testing.TB, dir string) (size int) {
 	t.Helper()
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
 		info, err := f.Info()
-		if err != nil {
-			t.Fatal(err)
+		if errors.Is(err, os.ErrNotExist) { // It has been compacted.
+			continue
 		}
+		must(t, err)
 		size += int(info.Size())
 	}
 	return size
-}
-
-// A commit that has failed is repeated, though it may have reached the disk.
-func TestOrderThatWasPlacedTwiceOpensWithoutItsFirstEntry(t *testing.T) {
-	fs := wal.Dir(t.TempDir())
-	s, _ := open(t, fs)
-	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2), placedIn(1)}), s.Prune(2)); err != nil {
-		t.Fatal(err)
-	}
-	if _, unfinalized := open(t, fs); len(unfinalized) != 2 {
-		t.Errorf("%d are not finalized", len(unfinalized))
-	}
 }
 
 func TestChangeThatDoesNotFitItsOrderIsAnError(t *testing.T) {
@@ -224,36 +164,9 @@ func TestChangeThatDoesNotFitItsOrderIsAnError(t *testing.T) {
 	}
 }
 
-func TestOrderWhoseBeginningIsPrunedIsUnknown(t *testing.T) {
-	fs := wal.Dir(t.TempDir())
-	s, _ := open(t, fs)
-	changed := placedIn(1)
-	changed.Authzs[0].State = order.Processing
-	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2), changed}), s.Prune(2)); err != nil {
-		t.Fatal(err)
-	}
-	s, unfinalized := open(t, fs)
-	if o, err := s.Order(changed.ID); !errors.Is(err, order.ErrUnknown) || len(unfinalized) != 1 {
-		t.Errorf("got %+v, %v, and %d are not finalized", o, err, len(unfinalized))
-	}
-}
-
-// A client can have its request put on the disk as often as it likes.
-func TestOrderThatKeepsChangingIsReadInOnePiece(t *testing.T) {
-	s, _ := open(t, wal.Dir(t.TempDir()))
-	for i := range 3 {
-		o := placedIn(1)
-		o.Unsent = []byte{byte(i)}
-		err := s.Commit([]*order.Order{o})
-		if data, _ := s.log.Load().Read(o.ID); err != nil || !bytes.Equal(data, o.Append(nil, nil)) {
-			t.Errorf("it is stored as %x, %v", data, err)
-		}
-	}
-}
-
 func TestLongOrderIsWrittenOnceAndReadWhole(t *testing.T) {
 	dir := t.TempDir()
-	s, _ := open(t, wal.Dir(dir))
+	s, _ := open(t, dir)
 	o := placedIn(1)
 	o.Names, o.Results, o.Authzs = slices.Repeat([]string{strings.Repeat("a", 250)}, 100), make([]order.Result, 100), make([]order.Authz, 100)
 	err := s.Commit([]*order.Order{o})
@@ -265,80 +178,233 @@ func TestLongOrderIsWrittenOnceAndReadWhole(t *testing.T) {
 			err = errors.Join(err, s.Commit([]*order.Order{o}))
 		}
 	}
-	_, unfinalized := open(t, wal.Dir(dir))
-	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Append(nil, nil), o.Append(nil, nil)) {
-		t.Fatalf("got %+v, %v", unfinalized, err)
+	must(t, err)
+	if got, err := s.uncached(o.ID); err != nil || !bytes.Equal(got.Append(nil, nil), o.Append(nil, nil)) {
+		t.Fatalf("got %+v, %v", got, err)
 	}
 	if whole := len(o.Append(nil, nil)); sizeOf(t, dir) > 2*whole {
 		t.Errorf("an order of %d bytes took %d", whole, sizeOf(t, dir))
 	}
 }
 
-func TestWarmOrderIsReadWithoutTheDisk(t *testing.T) {
-	dir, o := t.TempDir(), placedIn(1)
-	s, _ := open(t, wal.Dir(dir))
-	err := s.Commit([]*order.Order{o})
-	s, _ = open(t, wal.Dir(dir))
-	s.Warm(o.ID)
-	if got, readErr := s.Order(o.ID); errors.Join(err, readErr) != nil {
-		t.Fatal(err, readErr)
-	} else if again, _ := s.Order(o.ID); again != got {
-		t.Error("it was read again")
-	}
-}
-
-func TestLongNamesCannotSwellTheCache(t *testing.T) {
-	s, _ := open(t, wal.Dir(t.TempDir()))
-	o := &order.Order{Terms: order.Terms{Names: slices.Repeat([]string{strings.Repeat("a", 253)}, 100)}}
-	for n := range 20_000 {
-		s.keep(mtc.Hash{byte(n), byte(n >> 8)}, stored{}, stored{Order: o})
-		if size := (len(s.recent) + len(s.older)) * 100 * 253; size > 48<<20 {
-			t.Fatalf("it has %d bytes of names", size)
+func TestLaterReleasesOrdersAreRead(t *testing.T) {
+	for release, unsent := range map[string]int{"second": 0, "fourth": 1, "fifth": 1} {
+		dir := t.TempDir()
+		for range 2 { // The second time is as after a crash before the old files were removed.
+			must(t, os.CopyFS(dir, os.DirFS("testdata/"+release)))
+			s, left := open(t, dir)
+			if o, err := s.Order(full().ID); err != nil || !reflect.DeepEqual(o, full()) {
+				t.Errorf("%s: got %+v, %v", release, o, err)
+			}
+			if len(left) != unsent || unsent > 0 && string(left[0].Unsent) != "a request" {
+				t.Errorf("%s: under way are %+v", release, left)
+			}
+			if _, err := s.Order(mtc.Hash{1, 1}); !errors.Is(err, order.ErrUnknown) {
+				t.Errorf("%s: an order whose beginning was pruned gives %v", release, err)
+			}
+			for _, o := range left {
+				o, unsent = new(*o), 0
+				o.Unsent = nil
+				must(t, s.put(o))
+			}
+			s.Close()
 		}
 	}
 }
 
-func TestAnOrderThatIsDoneWithLeavesTheCacheAndNoOlderVersionTakesItsPlace(t *testing.T) {
-	for _, names := range []int{1, 10} {
-		s, _ := open(t, wal.Dir(t.TempDir()))
-		tried := &order.Order{
-			ID: mtc.Hash{1}, Terms: order.Terms{Names: slices.Repeat([]string{"a.test"}, names)},
-			Results: slices.Repeat([]order.Result{{Tried: true}}, names),
+// onFailingDisk runs a test with a disk that fails from each of its first calls on, while the count is positive.
+func onFailingDisk(t *testing.T, test func(_ *testing.T, _ *Store, calls *atomic.Int64, cutPower func() *Store)) {
+	for after := range int64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			var calls atomic.Int64
+			calls.Store(-1 << 30)
+			root := filepath.Join(t.TempDir(), "root")
+			must(t, os.Mkdir(root, 0o700))
+			tree, err := volatile.New(root, func(volatile.Op, string) error {
+				if calls.Add(1) > 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			must(t, err)
+			s, _ := openOn(t, tree.Open, filepath.Join(root, "orders"))
+			calls.Store(-after)
+			test(t, s, &calls, func() *Store {
+				image := tree.Cut()
+				s.Close()
+				_, err := image.Restore(volatile.Outage{})
+				must(t, err)
+				s, _ = open(t, s.Dir)
+				return s
+			})
+		})
+	}
+}
+
+func TestFailedCommitShowsNothingAndCanBeRepeated(t *testing.T) {
+	onFailingDisk(t, func(t *testing.T, s *Store, calls *atomic.Int64, cutPower func() *Store) {
+		o := placedIn(1)
+		for ; s.put(o) != nil; time.Sleep(time.Second) {
+			s.cache.recent = nil
+			_, err := s.Order(o.ID)
+			if ids, _ := s.List(o.Owner, 0, 10); len(ids) > 0 || err == nil {
+				t.Fatal("an order is shown that may not be on disk")
+			}
+			calls.Store(-1 << 30)
 		}
-		finalized := new(*tried)
-		finalized.KeyHash = mtc.Hash{2}
-		abandoned := new(*finalized)
-		abandoned.Abandoned = "a reason"
-		for _, versions := range [][2]*order.Order{{tried, finalized}, {finalized, abandoned}} {
-			before, after := versions[0], versions[1]
-			err := s.Commit([]*order.Order{before})
-			seen, _ := s.cachedVersion(before.ID)
-			if err := errors.Join(err, s.Commit([]*order.Order{after})); err != nil {
-				t.Fatal(err)
+		if ids, _ := cutPower().List(o.Owner, 0, 10); !slices.Equal(ids, []mtc.Hash{o.ID}) {
+			t.Errorf("it is listed as %v", ids)
+		}
+	})
+}
+
+func TestCommittedMeansItSurvivesAPowerFailure(t *testing.T) {
+	onFailingDisk(t, func(t *testing.T, s *Store, _ *atomic.Int64, cutPower func() *Store) {
+		var durable policy.Set
+		for o := placedIn(1); durable < 100; durable = o.Missed {
+			o = new(*o)
+			if o.Missed++; s.put(o) != nil {
+				break
 			}
-			s.keep(before.ID, stored{}, stored{Order: before}) // as slow readers would
-			s.keep(before.ID, seen, stored{Order: before})
-			if cached, _ := s.cachedVersion(after.ID); cached.Order != nil {
-				t.Errorf("the cache has %+v", cached.Order)
-			}
-			if got, err := s.Order(after.ID); err != nil || !bytes.Equal(got.Append(nil, nil), after.Append(nil, nil)) {
-				t.Errorf("got %+v, %v, want %+v", got, err, after)
-			}
+		}
+		if o, err := cutPower().Order(placedIn(1).ID); durable > 0 && (err != nil || o.Missed < durable) {
+			t.Errorf("version %d was durable, and now there is %+v, %v", durable, o, err)
+		}
+	})
+}
+
+func TestPrune(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	must(t, s.put(placedIn(1)), s.put(placedIn(2)), s.Prune(2))
+	for range 2 {
+		ids, _ := s.List("owner", 0, 10)
+		if o, err := s.Replacing("owner", "old"); err != nil || o.Batch != 2 || len(ids) != 1 {
+			t.Errorf("left are %v and %+v, %v", ids, o, err)
+		}
+		s.Close()
+		s, _ = open(t, s.Dir)
+	}
+}
+
+// A client can have its request put on the disk as often as it likes.
+func TestOrderThatKeepsChangingIsReadInOnePiece(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	for i := range 3 {
+		o := placedIn(1)
+		o.Unsent = []byte{byte(i)}
+		must(t, s.put(o))
+		if data, _ := s.newest(orderKind, o.ID[:], []shelf{1}); !bytes.Equal(data[4:], o.Append(nil, nil)) {
+			t.Errorf("it is stored as %x", data)
 		}
 	}
 }
 
 // A peer can ask about one as often as it likes, and each answer is made under the orders' lock.
-func TestWarmedOrderThatIsDoneWithNeedsNoDisk(t *testing.T) {
-	dir := t.TempDir()
-	s, _ := open(t, wal.Dir(dir))
-	o := &order.Order{ID: mtc.Hash{1}, Terms: order.Terms{Names: []string{"a.test"}}, Results: []order.Result{{Tried: true}}, KeyHash: mtc.Hash{2}}
-	err := s.Commit([]*order.Order{o})
-	s.Warm(o.ID)
-	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
-		t.Fatal(err)
+func TestWarmOrderIsReadWithoutTheDisk(t *testing.T) {
+	var c cache
+	reads, o := 0, full()
+	for range 2 {
+		for range 2 {
+			_, _ = c.get(o.ID, func() (*order.Order, error) { reads++; return o, nil })
+		}
+		c.endCommit(nil, []mtc.Hash{o.ID})
 	}
-	if got, err := s.Order(o.ID); err != nil || got.KeyHash != o.KeyHash {
-		t.Errorf("got %+v, %v", got, err)
+	if reads != 2 {
+		t.Errorf("it was read %d times, before and after it shrank", reads)
+	}
+}
+
+func TestLongNamesCannotSwellTheCache(t *testing.T) {
+	var c cache
+	o := &order.Order{Terms: order.Terms{Names: slices.Repeat([]string{strings.Repeat("a", 253)}, 100)}}
+	for n := range 20_000 {
+		c.keep(mtc.Hash{byte(n), byte(n >> 8)}, cached{}, o)
+		if size := (len(c.recent) + len(c.older)) * 100 * 253; size > 48<<20 {
+			t.Fatalf("it has %d bytes of names", size)
+		}
+	}
+}
+
+func TestASlowReaderBringsBackNoOlderVersion(t *testing.T) {
+	for _, shrunk := range [][]mtc.Hash{nil, {full().ID}} {
+		var c cache
+		onDisk, newer := full(), full()
+		read := func() (was *order.Order, _ error) {
+			if was, onDisk = onDisk, newer; was != newer {
+				c.endCommit([]*order.Order{newer}, shrunk)
+			}
+			return was, nil
+		}
+		if got, _ := c.get(newer.ID, read); got != newer {
+			t.Errorf("with %d shrunk, it has the older one", len(shrunk))
+		}
+	}
+}
+
+func TestAnOrderShrinksOnlyOnceTheLogHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := open(t, t.TempDir())
+		o, absent := full(), s.Entered
+		o.Stamp, o.Stamped = 3, true
+		entered := &order.Order{Terms: o.Terms, KeyHash: mtc.Hash{9}, Stamp: 3}
+		later := func() (*order.Order, error) {
+			time.Sleep(shrinkAfter)
+			must(t, s.put())
+			return s.uncached(o.ID)
+		}
+		must(t, s.put(o))
+		for _, log := range []string{"no entry", "another key"} {
+			if got, err := later(); err != nil || !reflect.DeepEqual(got, o) {
+				t.Fatalf("with %s it is %+v, %v", log, got, err)
+			}
+			s.Entered = func(mtc.Hash, uint64) (*order.Order, error) { return entered, nil }
+		}
+		must(t, s.put(o))
+		want := *o
+		entered.KeyHash, want.Passes, want.Shrunk = o.KeyHash, nil, true
+		if got, err := later(); err != nil || !reflect.DeepEqual(got, &want) || s.IsShrinking() {
+			t.Fatalf("with its entry it is %+v, %v", got, err)
+		}
+		s.Entered = absent
+		if _, err := later(); !errors.Is(err, order.ErrUnsure) {
+			t.Errorf("with a log that is behind: %v", err)
+		}
+	})
+}
+
+func TestADamagedOrderIsAsOnALostDisk(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "orders")
+	for range 2 { // An opening writes a table.
+		s, _ := open(t, dir)
+		must(t, s.put(placedIn(1)), Check(dir))
+		s.Close()
+	}
+	s, _ := open(t, dir)
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	s.Close()
+	for _, table := range tables {
+		if data, err := os.ReadFile(table); err == nil {
+			data[20] ^= 1
+			must(t, os.WriteFile(table, data, 0o600))
+		}
+	}
+	db, err := kv.Open(nil, dir) // as if the store had stayed open, with nothing cached
+	must(t, err)
+	s.db.Store(db)
+	if _, err := s.uncached(placedIn(1).ID); !errors.Is(err, order.ErrUnknown) || s.Damage() == nil || Check(dir) == nil {
+		t.Fatalf("it says %v, and reports %v", err, s.Damage())
+	}
+	must(t, s.put(placedIn(1)))
+	if _, err := s.uncached(placedIn(1).ID); err != nil || Check(dir) == nil {
+		t.Errorf("stored again it gives %v, and a check %v", err, Check(dir))
+	}
+}
+
+func TestAStartUndoesHalfADowngrade(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "orders")
+	must(t, os.CopyFS(dir+".replaced", os.DirFS("testdata/second")))
+	s, _ := open(t, dir)
+	if _, err := s.Order(full().ID); err != nil {
+		t.Errorf("it started with no orders: %v", err)
 	}
 }

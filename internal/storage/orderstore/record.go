@@ -1,90 +1,154 @@
 package orderstore
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// An entry under an order's ID is one of these. No order's encoding begins with a mark.
-//
-//	order                      all of it
-//	changeMark link order      what has changed since the linked entry
-//	receiptMark hash order     all of it, from a release that had receipts
-//
-// The hash is the key of an entry that begins with holdsMark, and is not read.
+// A key is shelf(8) kind(1) name, but for placedKey, which follows them all.
+const placedKey = "\xffplaced"
+
+// A kind of key. The numbers are stored.
+type kind uint8
+
 const (
-	holdsMark   = 0
-	changeMark  = 0xff
-	receiptMark = 0xfe
+	orderKind    kind = iota // ID: the whole order and then each change, all after their lengths
+	unsentKind               // ID: the same ID, while the order has an unsent request
+	listKind                 // digest of an account, and a count: an ID
+	replacesKind             // digest of an account and a certificate: an ID
 )
 
-// A draft is the entries of a commit. Its memory serves the next.
-type draft struct {
-	entries []wal.Entry
-	data    wire.Writer
+// A shelf has the orders of one batch, or of shelfTime if that is longer. It is named by its first batch.
+// New keys so fall among few others, and old ones are dropped at once.
+type shelf uint64
+
+const shelfTime = 2 * time.Minute
+
+func (s *Store) shelfOf(batch uint64) shelf {
+	return shelf(batch - batch%uint64(max(1, shelfTime/s.Period)))
 }
 
-// add appends the entry that makes o of old, which is nil if the log lacks it.
+func (sh shelf) key(k kind, name []byte) []byte {
+	key := binary.BigEndian.AppendUint64(make([]byte, 0, 8+1+mtc.HashSize), uint64(sh))
+	return append(append(key, byte(k)), name...)
+}
+
+func digest(text string) []byte {
+	sum := sha256.Sum256([]byte(text))
+	return sum[:16]
+}
+
+func (s *Store) findShelves() (err error) {
+	var found []shelf
+	for next, more := shelf(0), true; more && err == nil; {
+		more = false
+		err = s.db.Load().Scan(next.key(0, nil), []byte(placedKey[:1]), func(key, _ []byte) bool {
+			sh := shelf(binary.BigEndian.Uint64(key))
+			found, next, more = append(found, sh), sh+1, true
+			return false
+		})
+	}
+	s.shelves.Store(&found)
+	return err
+}
+
+// A draft is the changes of a commit.
+type draft struct {
+	*Store
+	batch  kv.Batch
+	placed uint64
+	value  []byte // its memory serves the next
+}
+
+// add makes o of old, which is nil if the store lacks it.
 //
-// An order with a request is written whole, so a client that repeats its finalize cannot make the chain of changes longer.
-func (d *draft) add(log *wal.Log, old, o *order.Order) {
-	e, start := wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o)}, len(d.data)
-	var base *order.Order
-	if old != nil && old.IsOwn() == o.IsOwn() && len(o.Unsent) == 0 && e.Tag != placed {
-		if linked, ok := log.AppendLink(append(d.data, changeMark), o.ID); ok {
-			d.data, base = linked, old
+// An order whose request changes is written whole, so a client that repeats its finalize cannot make it longer.
+func (d *draft) add(old, o *order.Order) {
+	sh, shelves := d.shelfOf(o.Batch), *d.shelves.Load()
+	if i, found := slices.BinarySearch(shelves, sh); !found {
+		d.shelves.Store(new(slices.Insert(slices.Clone(shelves), i, sh)))
+	}
+	if old != nil && old.IsOwn() == o.IsOwn() && bytes.Equal(old.Unsent, o.Unsent) {
+		d.batch.Append(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), old)))
+		return
+	}
+	d.batch.Set(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), nil)))
+	if len(o.Unsent) > 0 {
+		d.batch.Set(sh.key(unsentKind, o.ID[:]), o.ID[:])
+	} else if old != nil && len(old.Unsent) > 0 {
+		d.batch.Delete(sh.key(unsentKind, o.ID[:]))
+	}
+	if o.IsOwn() && old == nil {
+		d.placed++
+		d.batch.Set(binary.BigEndian.AppendUint64(sh.key(listKind, digest(o.Owner)), d.placed), o.ID[:])
+		if o.Replaces != "" {
+			d.batch.Set(sh.key(replacesKind, digest(o.Owner+" "+o.Replaces)), o.ID[:])
 		}
 	}
-	d.data = o.Append(d.data, base)
-	e.Data = d.data[start:]
-	d.entries = append(d.entries, e)
 }
 
-func (d *draft) reset() {
-	const mostKept = 8 << 20
-	clear(d.entries)
-	if d.entries, d.data = d.entries[:0], d.data[:0]; cap(d.data) > mostKept {
-		d.entries, d.data = nil, nil
-	}
+// frame returns room for a length, and framed fills that in.
+func (d *draft) frame() []byte { return append(d.value[:0], 0, 0, 0, 0) }
+
+func (d *draft) framed(value []byte) []byte {
+	binary.BigEndian.PutUint32(value, uint32(len(value)-4))
+	d.value = value
+	return value
 }
 
-// read returns an order from the disk. If its first entry has been pruned, the error is [wal.ErrNotFound].
-// So it is if one is damaged: the order is then as on a lost disk, and peers and its passes bring it back.
-func (s *Store) read(id mtc.Hash) (*order.Order, error) {
-	o, err := s.readVersions(id)
-	if errors.Is(err, wal.ErrDamaged) {
-		s.damage.Store(&damage{err, time.Now()})
-		return nil, wal.ErrNotFound
+func (d *draft) write() error {
+	if d.placed != d.Store.placed {
+		d.batch.Set([]byte(placedKey), binary.BigEndian.AppendUint64(nil, d.placed))
 	}
-	return o, err
+	err := d.db.Load().Commit(&d.batch)
+	if err == nil {
+		d.Store.placed, d.batch = d.placed, kv.Batch{}
+	}
+	return err
 }
 
-func (s *Store) readVersions(id mtc.Hash) (*order.Order, error) {
-	log, versions := s.log.Load(), make([][]byte, 0, 8)
-	data, err := log.Read(id)
-	for err == nil && data[0] == changeMark {
-		var change []byte
-		data, change, err = log.Follow(data[1:], id)
-		versions = append(versions, change)
+// newest returns the value of a key on the newest of some shelves that has it, or nil. Damage is as a lost disk:
+// the log, the peers and an order's passes bring it back.
+func (s *Store) newest(k kind, name []byte, shelves []shelf) ([]byte, error) {
+	for _, sh := range slices.Backward(shelves) {
+		value, err := s.db.Load().Get(sh.key(k, name))
+		if errors.Is(err, wal.ErrDamaged) {
+			s.damage.Store(&damage{err, time.Now()})
+		} else if value != nil || err != nil {
+			return value, err
+		}
 	}
-	if err != nil {
+	return nil, nil
+}
+
+// read returns an order from the disk, or nil.
+func (s *Store) read(id mtc.Hash, shelves []shelf) (*order.Order, error) {
+	value, err := s.newest(orderKind, id[:], shelves)
+	if value == nil {
 		return nil, err
 	}
-	switch data[0] {
-	case holdsMark:
-		return nil, wal.ErrNotFound
-	case receiptMark:
-		r := wire.NewReader(data[1:])
-		r.Hash()
-		data = r.Raw(r.Len())
+	var versions [][]byte
+	for r := wire.NewReader(value); r.More(); {
+		versions = append(versions, r.Bytes())
 	}
-	versions = append(versions, data)
-	slices.Reverse(versions)
-	return order.Unmarshal(id, versions...)
+	o, err := order.Unmarshal(id, versions...)
+	if err != nil || !o.Shrunk {
+		return o, err
+	}
+	entered, err := s.Entered(id, o.Batch)
+	if err != nil { // The log had it, and so is behind.
+		return nil, order.ErrUnsure
+	}
+	o.Restore(entered)
+	return o, nil
 }

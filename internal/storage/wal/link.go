@@ -12,18 +12,6 @@ import (
 //
 //	link  segment offset size, each a uvarint
 
-// AppendLink appends the link of the entry that Read would return. There is none if that was staged.
-func (l *Log) AppendLink(to []byte, key mtc.Hash) (_ []byte, ok bool) {
-	f, x := l.find(key)
-	if f == nil || !f.isSegment() {
-		return to, false
-	}
-	for _, n := range [...]uint64{f.segment, uint64(x.offset), uint64(x.size)} {
-		to = binary.AppendUvarint(to, n)
-	}
-	return to, true
-}
-
 // Follow takes a link from the front of b, and returns the data of its entry, which must have
 // the given key, and the rest of b. If the entry has been pruned, the error is [ErrNotFound].
 func (l *Log) Follow(b []byte, key mtc.Hash) (data, rest []byte, _ error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -30,7 +29,7 @@ type operator struct {
 type process struct {
 	life      uint64
 	started   time.Duration
-	store     *orderstore.Store
+	store     *store
 	orders    *order.Machine
 	keeper    *account.Machine
 	recovered bool
@@ -39,8 +38,6 @@ type process struct {
 	stored   []func() // after the next step
 	tickets  map[account.Ticket]func(confirmed bool)
 	seeks    map[mtc.Hash][]func(error)
-	// doubtful are the orders that were not finalized on the disk that it started from.
-	doubtful map[mtc.Hash]bool
 	asked    map[string]bool // by key and signer: whether a quorum has answered
 	pursued  map[request.ID]bool
 	doubted  policy.Set
@@ -82,7 +79,7 @@ func (o *operator) start() {
 	if o.process != nil {
 		return
 	}
-	store, unfinalized, err := orderstore.Open(o.disk)
+	store, err := openStore(o.disk)
 	if err != nil { // the power was cut again
 		o.require(!errors.Is(err, wal.ErrDamaged), "restart", "operator %d: %v", o.number, err)
 		o.crash()
@@ -94,15 +91,15 @@ func (o *operator) start() {
 	o.process = &process{
 		life: life, started: o.now, store: store,
 		orders: order.New(order.Config{
-			Policy: o.policy, Self: o.number, Secret: [32]byte{byte(o.number)}, Storage: store, Log: &o.log, Accounts: o,
+			Policy: o.policy, Self: o.number, Life: life, Secret: [32]byte{byte(o.number)}, Storage: store, Log: &o.log, Accounts: o,
 			Timeout: period / 2, Up: o.up, Doubted: func() policy.Set { return o.doubted }, Busy: func() bool { return life%2 == 0 },
 		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
-		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){}, doubtful: map[mtc.Hash]bool{},
+		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){},
 		asked: map[string]bool{}, pursued: map[request.ID]bool{},
 	}
-	for _, open := range unfinalized {
-		if o.doubtful[open.ID] = len(open.Unsent) == 0; len(open.Unsent) > 0 {
+	for _, id := range store.ids {
+		if open := store.Orders[id]; len(open.Unsent) > 0 {
 			o.pursue(o.requests[open.RequestID(o.policy)])
 		}
 	}
@@ -164,7 +161,7 @@ func (o *operator) step() {
 	orders, accounts, stored := o.orders.Ready(), o.keeper.Ready(), o.stored
 	o.nextStep, o.stored = 0, nil
 	o.stepBy(o.now + max(time.Millisecond, min(orders.Wait, accounts.Wait)))
-	if o.store.Commit(orders.Orders) != nil { // the power was cut in the middle
+	if o.store.commit(orders.Orders) != nil { // the power was cut in the middle
 		o.count("power cuts in a write")
 		o.crash()
 		o.after(o.between(0, 3*time.Second), o.start)

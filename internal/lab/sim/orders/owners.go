@@ -229,8 +229,13 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 		w.validAt = w.now
 		w.answerChallenges(o)
 	}
-	if !o.IsFinalized() && door.doubtful[o.ID] {
-		door.seek(o.ID, func(err error) { door.doubtful[o.ID] = errors.Is(err, order.ErrUnsure) })
+	if o.IsDoubtful(door.life) {
+		door.seek(o.ID, func(err error) {
+			if errors.Is(err, order.ErrUnknown) {
+				door.wake()
+				door.orders.Reassure(o.ID)
+			}
+		})
 		return
 	}
 	if len(o.Unsent) > 0 && len(w.made) > 0 && w.made[0].signer == w.key() {

@@ -1,0 +1,73 @@
+package orderstore
+
+import (
+	"crypto/rand"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func random(size int) []byte {
+	b := make([]byte, size)
+	rand.Read(b)
+	return b
+}
+
+// versionsOf returns those that an order of one name goes through, at its front door or at another operator.
+func versionsOf(serial int, own bool) (versions []*order.Order) {
+	o := order.Order{ID: mtc.Hash(random(32)), Results: make([]order.Result, 1)}
+	o.Terms = order.Terms{Account: random(91), Salt: random(58), Names: []string{fmt.Sprintf("www.site%d.test", serial)}}
+	save := func() { versions = append(versions, new(o)) }
+	if own {
+		for o.Owner = rand.Text(); len(versions) <= int(order.Valid); save() {
+			o.Authzs = []order.Authz{{State: order.State(len(versions)), At: time.Now().Unix()}}
+		}
+		o.Unsent = random(1200)
+	}
+	o.Results = []order.Result{{Tried: true, Verdict: request.Verdict{Checked: time.Now().Unix()}}}
+	save()
+	o.KeyHash, o.Passes, o.Stamped = o.ID, random(112), true
+	if save(); own {
+		o.Unsent = nil
+		save()
+	}
+	return versions
+}
+
+// BenchmarkOrders is an operator that is the front door of three orders in ten, all in one batch.
+// Run it with -benchtime 5400000x for an hour at 1,500 a second.
+func BenchmarkOrders(b *testing.B) {
+	const together, unshrunk = 200, 7500
+	s, _ := open(b, b.TempDir())
+	s.Entered = func(id mtc.Hash, _ uint64) (*order.Order, error) { return &order.Order{KeyHash: id}, nil }
+	for first := 0; first < b.N; first += together {
+		var steps [6][]*order.Order
+		for n := first; n < first+together; n++ {
+			for i, o := range versionsOf(n, n%10 < 3) {
+				steps[i] = append(steps[i], o)
+			}
+		}
+		for _, r := range s.shrinker.queue[:max(0, len(s.shrinker.queue)-unshrunk)] {
+			r.due = time.Time{}
+		}
+		s.cache.began = time.Time{}
+		for _, orders := range steps {
+			must(b, s.Commit(orders))
+		}
+	}
+	b.StopTimer()
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	s.Close()
+	began := time.Now()
+	open(b, s.Dir)
+	b.ReportMetric(time.Since(began).Seconds(), "s/start")
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB-of-heap")
+	b.ReportMetric(float64(sizeOf(b, s.Dir)/b.N), "disk-B/op")
+}

@@ -1,0 +1,126 @@
+package orderstore
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// An order leaves the cache once it has not changed for a generation. That lasts for some
+// names and for some time, so that orders under way stay in it at any rate.
+const (
+	generation     = 1 << 15 // names
+	generationTime = 10 * time.Second
+	maxGeneration  = 1 << 19
+	usualName      = 48 // bytes
+)
+
+// A cache has the orders that were lately read or written, and those found absent. It is safe for concurrent use.
+type cache struct {
+	mu            sync.RWMutex
+	recent, older map[mtc.Hash]cached
+	names         int       // in recent
+	began         time.Time // when recent was
+	commits       uint64
+	// before has the orders of the commit in progress as they were, since the map may show what is not on disk yet.
+	before map[mtc.Hash]*order.Order
+}
+
+// cached has no Order if there is none, or if it has shrunk.
+type cached struct {
+	*order.Order
+	// shrunkIn takes the place of such an order, so that no older version can. It is the number of the commit.
+	shrunkIn uint64
+}
+
+// get returns nil for an order that is absent, as read does.
+func (c *cache) get(id mtc.Hash, read func() (*order.Order, error)) (*order.Order, error) {
+	c.mu.RLock()
+	seen, ok := c.find(id)
+	c.mu.RUnlock()
+	for !ok || seen.shrunkIn != 0 {
+		o, err := read()
+		if err != nil {
+			return nil, err
+		}
+		seen, ok = c.keep(id, seen, o), true
+	}
+	return seen.Order, nil
+}
+
+// keep caches an order that has been read, unless it has changed since the cache had what was seen. It returns the newer.
+func (c *cache) keep(id mtc.Hash, seen cached, o *order.Order) cached {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now, ok := c.find(id); ok && (now.shrunkIn == 0 || now != seen) {
+		return now
+	}
+	c.put(id, cached{Order: o})
+	return cached{Order: o}
+}
+
+// find needs mu, as put does.
+func (c *cache) find(id mtc.Hash) (cached, bool) {
+	if o, ok := c.before[id]; ok {
+		return cached{Order: o}, true
+	}
+	o, ok := c.recent[id]
+	if !ok {
+		o, ok = c.older[id]
+	}
+	return o, ok
+}
+
+func (c *cache) put(id mtc.Hash, o cached) {
+	if c.recent == nil || c.names >= maxGeneration || c.names >= generation && time.Since(c.began) >= generationTime {
+		c.older, c.recent, c.names, c.began = c.recent, make(map[mtc.Hash]cached, len(c.recent)), 0, time.Now()
+	}
+	delete(c.older, id)
+	if was, ok := c.recent[id]; o.Order != nil && was.Order == nil {
+		c.names += weight(o.Order)
+	} else if !ok {
+		c.names++
+	}
+	c.recent[id] = o
+}
+
+// weight counts an order's names, and a long one as several, since clients choose them.
+func weight(o *order.Order) (names int) {
+	for _, name := range o.Names {
+		names += 1 + len(name)/usualName
+	}
+	return names
+}
+
+func (c *cache) beginCommit(before map[mtc.Hash]*order.Order) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.before = before
+}
+
+func (c *cache) endCommit(orders []*order.Order, shrunk []mtc.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.before, c.commits = nil, c.commits+1
+	for _, o := range orders {
+		c.put(o.ID, cached{Order: o})
+	}
+	for _, id := range shrunk {
+		c.put(id, cached{shrunkIn: c.commits})
+	}
+}
+
+func (c *cache) isBeingPlaced(id mtc.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	o, ok := c.before[id]
+	return ok && o == nil
+}
+
+func (c *cache) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent, c.older, c.before = nil, nil, nil
+}
