@@ -61,7 +61,8 @@ type Policy struct {
 	// Patience has no effect, but is part of every policy's hash. The
 	// default is two minutes or half a period, whichever is less.
 	Patience time.Duration
-	// Capacity is the number of entries that a batch may have. The default is 1,000,000.
+	// Capacity is the number of entries that a batch may have. Zero stands for 1,000,000, as
+	// it always has in a policy's file. A new consortium is given [DefaultCapacity].
 	Capacity uint64
 	// TestSuffixes are non-public suffixes, such as "test", that may be certified.
 	TestSuffixes []string
@@ -82,6 +83,9 @@ type Policy struct {
 	members Set
 	link    link
 }
+
+// DefaultCapacity lets an hour's batch take 6,400 certificates a second, of which one front door has half.
+const DefaultCapacity = 48_000_000
 
 // New returns a founding policy: a copy of p with defaults in place of zero values.
 // An error names the first value that is not allowed.

@@ -70,7 +70,7 @@ operator should check its own keys in the file, and compare the hash that
 	flags.Uint64Var(&draft.Lifetime, "lifetime", 0, "batches for which a request counts (default: three hours' worth)")
 	flags.BoolVar(&draft.Instant, "instant", true, "give certificates within seconds; with =false, only at their batch's close")
 	flags.Uint8Var((*uint8)(&draft.MTCDraft), "draft", 0, "the `number` of the draft that certificates follow, 5 or 9 (default 5)")
-	flags.Uint64Var(&draft.Capacity, "capacity", 0, "entries that one batch may have (default 1000000)")
+	flags.Uint64Var(&draft.Capacity, "capacity", policy.DefaultCapacity, "entries that one batch may have")
 	flags.StringSliceVar(&draft.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; may be repeated")
 	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
 	for _, required := range []string{"ca-id", "start"} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,7 +31,7 @@ const (
 // the ration, and leaves the rest to the desk of the request's kind.
 type endorser struct {
 	*Operator
-	cores  *semaphore.Weighted // of which the task has one
+	cores  *semaphore.Weighted // for proofs
 	desks  [kinds]slicedriver.Desk
 	used   [kinds]bool
 	proofs map[*request.Request]error
@@ -47,16 +48,26 @@ func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slic
 	return e
 }
 
-// proveAll checks a parcel's proofs together, which lets a worker do it.
+// proveAll checks a parcel's proofs together, which lets a worker do it, and the parcels side by side.
 func (e *endorser) proveAll(t *slicer.Examine) {
 	e.proofs = map[*request.Request]error{}
-	for _, parcel := range t.Parcels {
+	var proving sync.WaitGroup
+	errs := make([][]error, len(t.Parcels))
+	for n, parcel := range t.Parcels {
 		requests, ids := make([]*request.Request, len(parcel.Items)), make([]request.ID, len(parcel.Items))
 		for i, it := range parcel.Items {
 			requests[i], ids[i] = it.Request, it.ID
 		}
-		for i, err := range e.prove(t.Policy, requests, ids, e.cores) {
-			e.proofs[requests[i]] = err
+		_ = e.cores.Acquire(context.Background(), 1) // It fails only if its context ends.
+		proving.Go(func() {
+			defer e.cores.Release(1)
+			errs[n] = e.prove(t.Policy, requests, ids, e.cores)
+		})
+	}
+	proving.Wait()
+	for n, parcel := range t.Parcels {
+		for i, it := range parcel.Items {
+			e.proofs[it.Request] = errs[n][i]
 		}
 	}
 }
@@ -126,16 +137,18 @@ func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) reque
 
 var rationSpent = request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"}
 
-// Sync lends out the task's core while it waits for the disk.
-func (e *endorser) Sync() (err error) {
-	lend(e.cores, func() {
-		for k, desk := range e.desks {
-			if e.used[k] {
-				err = errors.Join(err, desk.Sync())
-			}
+func (e *endorser) Sync() (unwritten error) {
+	for k, desk := range e.desks {
+		if !e.used[k] {
+			continue
 		}
-	})
-	return err
+		if err := desk.Sync(); errors.Is(err, verdict.ErrUnwritten) {
+			unwritten = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return unwritten
 }
 
 // lend lets another have the caller's one of cores during a wait.

@@ -47,7 +47,6 @@ func TestAnEndorserChecksTheProofTheRulesAndTheRation(t *testing.T) {
 	good, forged, suffix := item("a.test"), item("b.test"), item("co.uk")
 	forged.Request.Proof = good.Request.Proof
 	parcel, cores := &seal.Parcel{Ref: seal.Ref{Door: 2}, Items: []seal.Item{good, forged, suffix}}, semaphore.NewWeighted(1)
-	cores.TryAcquire(1)
 	e := o.newEndorser(&slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}}, cores).(*endorser)
 	var native, orders passingDesk
 	e.desks[nativeKind], e.desks[orderKind] = &native, &orders

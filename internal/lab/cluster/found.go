@@ -140,7 +140,7 @@ func (c *Cluster) writePolicy() (err error) {
 		Period:       table.Period.Duration,
 		WindowLength: table.Window,
 		Lifetime:     table.Lifetime,
-		Capacity:     table.Capacity,
+		Capacity:     cmp.Or(table.Capacity, policy.DefaultCapacity),
 		TestSuffixes: []string{"test"},
 	}
 	if table.History == 0 {

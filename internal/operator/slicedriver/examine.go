@@ -30,7 +30,11 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 	if !orders {
 		return nil
 	}
-	return with.Desk.Sync()
+	err = with.Desk.Sync()
+	if t.Unstamped = errors.Is(err, verdict.ErrUnwritten); t.Unstamped {
+		return nil
+	}
+	return err
 }
 
 // held gives a request that was not held the stamp of the batch.
@@ -67,7 +71,17 @@ func (with Tools) examine(t *slicer.Examine) error {
 	if !granted {
 		return nil
 	}
-	return with.Desk.Sync()
+	if err := with.Desk.Sync(); !errors.Is(err, verdict.ErrUnwritten) {
+		return err
+	}
+	for i, parcel := range t.Parcels {
+		for j, it := range parcel.Items {
+			if it.IsOrder() && t.Verdicts[i][j].Yes() {
+				t.Verdicts[i][j] = request.Verdict{Problem: request.ServerInternal, Detail: verdict.ErrUnwritten.Error()}
+			}
+		}
+	}
+	return nil
 }
 
 func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) {

@@ -39,6 +39,7 @@ func (x *index) RequestOf(uint64) (request.ID, bool, error) {
 type desk struct {
 	slicedriver.Desk
 	proof request.Verdict
+	disk  error
 }
 
 func (d desk) Facts(*policy.Policy, seal.Item) verdict.Facts {
@@ -47,7 +48,8 @@ func (d desk) Facts(*policy.Policy, seal.Item) verdict.Facts {
 }
 
 func (desk) Grant(seal.Ref, seal.Item, verdict.Order) request.Verdict { return request.Verdict{} }
-func (desk) Sync() error                                              { return nil }
+func (d desk) Sync() error                                            { return d.disk }
+func (desk) Stamp(_ *request.Request, batch uint64) uint64            { return batch }
 
 func examine(t *testing.T, p *policy.Policy, x *index, d desk, it seal.Item) request.Verdict {
 	t.Helper()
@@ -98,5 +100,21 @@ func TestADoorIsToldOfAGapInARequestsLifetime(t *testing.T) {
 		if err := (slicedriver.Tools{Origins: &index{whole: whole}}).Perform(task); err != nil || task.Items[0].Partial != want {
 			t.Errorf("whole from batch %d: got %+v, %v", whole, task.Items[0], err)
 		}
+	}
+}
+
+func TestOnlyOrdersWaitForTheirDisk(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	failing, it := desk{disk: verdict.ErrUnwritten}, sealtest.Item(p, 0, 0)
+	if v := examine(t, p, &index{}, failing, it); !v.Yes() {
+		t.Errorf("a native request gets %+v", v)
+	}
+	it.Request.Method = request.ACME
+	if v := examine(t, p, &index{}, failing, it); v.Yes() || v.Final {
+		t.Errorf("an order gets %+v", v)
+	}
+	task := &slicer.Prepare{Items: []slicer.Preparing{{Request: it.Request}}}
+	if err := (slicedriver.Tools{Origins: &index{}, Desk: failing}).Perform(task); err != nil || !task.Unstamped {
+		t.Errorf("its door gets %+v, %v", task, err)
 	}
 }

@@ -100,5 +100,6 @@ type Desk interface {
 	// Grant is the last word on a yes. It charges the ration, keeps the evidence, and binds an ACME
 	// order. It says no if the order is no longer as Facts had it, or the ration is spent.
 	Grant(_ seal.Ref, _ seal.Item, was verdict.Order) request.Verdict
+	// Sync returns [verdict.ErrUnwritten] if all is on disk but what concerns ACME orders.
 	Sync() error
 }

@@ -42,7 +42,7 @@ type Config struct {
 	Self  int
 	Keys  message.Keyring
 
-	// Desk returns that for one task. It may lend the task's one of cores.
+	// Desk returns that for one task. It takes one of cores for each long computation.
 	Desk    func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
 	Network Network
 	// Stepped follows each step of the core, with the news of submitted requests. It must not block.
@@ -91,7 +91,7 @@ type Host struct {
 	calls        calls
 	complaints   [policy.MaxOperator + 1]rate.Sometimes // by peer: limits the log lines
 	jobs         sync.WaitGroup
-	cores        *semaphore.Weighted // for the tasks that are not urgent
+	cores        *semaphore.Weighted // all but the one that agreement and signing need
 }
 
 // ErrReopen ends a Run that has made the origins whole again. Nothing has failed.

@@ -141,22 +141,22 @@ func (w world) SendStored(to int, name mtc.Hash) {
 	})
 }
 
-// Start leaves a core free for the urgent tasks. One that waits for peers takes none.
+// Start leaves a core free for the urgent tasks. One that mostly waits takes none, or
+// each door's parcels would wait for all that the other doors' are waiting for.
 func (w world) Start(task slicer.Task) {
 	w.jobs.Go(func() {
 		if _, serves := task.(*slicer.Recall); !serves && !w.awaitMending() {
 			return
 		}
-		if _, waits := task.(*slicer.Follow); !waits && !task.Urgent() {
-			if w.cores.Acquire(w.ctx, 1) != nil {
-				return
-			}
-			defer w.cores.Release(1)
-		}
 		tools := w.tools
 		switch task.(type) {
 		case *slicer.Prepare, *slicer.Examine:
 			tools.Desk = w.config.Desk(task, w.cores)
+		case *slicer.Recall, *slicer.Backfill, *slicer.Prune:
+			if w.cores.Acquire(w.ctx, 1) != nil {
+				return
+			}
+			defer w.cores.Release(1)
 		}
 		err := tools.Perform(task)
 		w.post(w.urgent, func() { w.core.Done(task, err) })

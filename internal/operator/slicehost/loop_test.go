@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
@@ -73,6 +74,25 @@ func TestSigningDoesNotWaitForTheCoresThatClientsUse(t *testing.T) {
 		world{h}.Start(&slicer.Sign{})
 		if synctest.Wait(); !signed.Load() || pruned.Load() {
 			t.Errorf("with every shared core taken it has signed: %t, and pruned: %t", signed.Load(), pruned.Load())
+		}
+	})
+}
+
+// An RSA key's test waits for others to join it, and a yes for the disk.
+func TestDoorsDoNotWaitForEachOthersWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{ctx: t.Context(), urgent: make(chan func(), 3), cores: semaphore.NewWeighted(1), mended: make(chan struct{})}
+		close(h.mended)
+		h.config.Desk = func(slicer.Task, *semaphore.Weighted) slicedriver.Desk {
+			time.Sleep(time.Second)
+			return nil
+		}
+		began := time.Now()
+		for range cap(h.urgent) {
+			world{h}.Start(&slicer.Examine{})
+		}
+		if h.jobs.Wait(); time.Since(began) != time.Second {
+			t.Errorf("three waits of a second took %v", time.Since(began))
 		}
 	})
 }

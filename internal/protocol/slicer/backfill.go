@@ -83,7 +83,7 @@ type Fillable interface {
 
 // Backfill is a call of Run. No two run at once.
 type Backfill struct {
-	relaxed
+	task
 	policy *policy.Policy
 	page   *apply.Page // nil if it only looks
 	gap    apply.Gap   // the result

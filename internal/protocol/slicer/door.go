@@ -155,6 +155,10 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 		if t.ended {
 			continue
 		}
+		if task.Unstamped && t.isOrder() {
+			d.release(t)
+			continue
+		}
 		d.learn(t, task.Items[i], task.Slice)
 		if task.epoch != d.epoch {
 			d.release(t)

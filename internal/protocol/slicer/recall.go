@@ -29,7 +29,7 @@ type Archive interface {
 
 // Recall is a call of Run, for a peer that is catching up.
 type Recall struct {
-	relaxed
+	task
 	policy *policy.Policy
 	peer   int
 	asked  message.Recall

@@ -17,6 +17,8 @@ const (
 	firstWait = time.Second
 	// patientWait is that wait where a validator that is left out may cost the request an entry, or a batch.
 	patientWait = 5 * time.Second
+	// busyWait is that wait while too few have answered for any seal.
+	busyWait = 20 * time.Second
 	// resendEvery is how often a door sends again the parcels that have no answer, since either may have been lost.
 	resendEvery = 2 * time.Second
 	// doubtFor is how long an operator's yes hastens no seal, once it has left an entry short.
@@ -243,7 +245,11 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 			gained++
 		}
 	}
-	if gained == 0 && awaited != 0 && !s.mayChangeTheirMinds(k) && !s.due(k.sentAt.Add(4*k.wait)) {
+	longest := 4 * k.wait
+	if awaited.Len() > s.newest.Faults() { // An honest one is among them. More parcels would only slow it further.
+		longest = max(longest, busyWait)
+	}
+	if gained == 0 && awaited != 0 && !s.mayChangeTheirMinds(k) && !s.due(k.sentAt.Add(longest)) {
 		return false // Those who are slow would be as slow with the next parcel.
 	}
 	s.noteReneging(k)

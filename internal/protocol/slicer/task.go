@@ -13,10 +13,11 @@ import (
 
 // A Task is slow work, done beside the core. What it writes must be synced before it goes
 // to [Core.Done]. No two Appends run at once, nor two Publishes, nor a Follow beside either.
-type Task interface {
-	// Urgent tasks stand between a slice's decision and its publication.
-	Urgent() bool
-}
+type Task interface{ isTask() }
+
+type task struct{}
+
+func (task) isTask() {}
 
 // IsEarly reports whether a task rests on none of its Ready's Writes. On a slow disk, each
 // that waited for them would delay a certificate by a sync.
@@ -30,22 +31,16 @@ func IsEarly(t Task) bool {
 	return false
 }
 
-type (
-	urgent  struct{}
-	relaxed struct{}
-)
-
-func (urgent) Urgent() bool  { return true }
-func (relaxed) Urgent() bool { return false }
-
 // Prepare comes before each packing. It stamps orders, and looks requests up in all that has been appended.
 type Prepare struct {
-	relaxed
+	task
 	Batch uint64 // the open one
 	Items []Preparing
 	// Slice is a result: the last that the index had once all were looked up. After a start
 	// that can be ahead of the core.
 	Slice uint64
+	// Unstamped is a result: the orders' stamps could not be written, so none of them may be packed.
+	Unstamped bool
 
 	tickets []*ticket
 	epoch   int
@@ -72,7 +67,7 @@ type Preparing struct {
 // Examine decides each request of some parcels of one door, with [verdict.Decide]. For each
 // yes the host binds the order, charges the ration and syncs its evidence.
 type Examine struct {
-	relaxed
+	task
 	Policy *policy.Policy
 	Clock  time.Time
 	// Slice has been appended. The facts must have all that the log had by then.
@@ -96,7 +91,7 @@ func (t *Examine) Entries(entries []Entry) (facts []verdict.Entry) {
 // Append puts decided slices in the log and in the index of requests. It skips what they
 // have already, since a start repeats the last slices.
 type Append struct {
-	urgent
+	task
 	// Steps are consecutive, and only the last can close a batch.
 	Steps []Step
 	// Horizon is the oldest batch whose heads, changes and opening the [Archive] must keep.
@@ -114,7 +109,7 @@ func (s Step) Closes() bool { return s.After.Batch() > s.Before.Batch() }
 
 // Sign is a call of [window.SignSlice]. It starts after the head's decision, which has its entries, is synced.
 type Sign struct {
-	urgent
+	task
 	Policy    *policy.Policy
 	Head      *window.Slice
 	At        time.Time
@@ -127,7 +122,7 @@ type Sign struct {
 // again when it has more signers, and after a start. Nothing is appended after a close
 // until its window has been published.
 type Publish struct {
-	urgent
+	task
 	Heads []Head        // ascending; each has a quorum's signatures
 	Chain *window.Chain // the amendments behind them, as far as the core can prove them
 }
@@ -142,7 +137,7 @@ type Head struct {
 // the peers' public logs. The open batch is given up, and the next [Append] begins after the window.
 // It leaves a gap in the index of requests, for [Backfill].
 type Follow struct {
-	relaxed
+	task
 	Signed  *window.Signed
 	Opening []byte // for the [Archive]
 	Chain   *window.Chain
@@ -152,12 +147,12 @@ type Follow struct {
 
 // Prune drops from the write-ahead log what has an Until of less than Below.
 type Prune struct {
-	relaxed
+	task
 	Below uint64
 }
 
 // Accuse keeps two messages that contradict each other.
 type Accuse struct {
-	relaxed
+	task
 	First, Second []byte
 }

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"crypto/sha256"
+	"errors"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -9,6 +10,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
+
+// ErrUnwritten says that ACME orders cannot be written just now. Nothing that rests on them may leave.
+var ErrUnwritten = errors.New("the ACME orders cannot be written")
 
 // Facts are what one operator knows of a request. With the zero value it says no.
 type Facts struct {
