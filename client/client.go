@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -79,13 +80,11 @@ type Client struct {
 
 // A door is the way to one operator.
 type door struct {
+	choose.Standing
 	number int
 	url    string
 	api    *Operator
 	viewMu sync.Mutex // held while its view is fetched
-	// shunnedUntil, in Unix nanoseconds, sends later work elsewhere first, so
-	// that one call pays for finding out that an operator is dead.
-	shunnedUntil atomic.Int64
 	// linedAt is when it last said that a request was in its line.
 	linedAt atomic.Int64
 	// slow is set once its log has not been read in time.

@@ -2,11 +2,11 @@ package client
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/choose"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 	maxRest  = 5 * time.Minute // whatever its Retry-After says
 )
 
-func (d *door) shun() { d.shunnedUntil.Store(time.Now().Add(shunTime).UnixNano()) }
+func (d *door) shun() { d.Shun(shunTime) }
 
 // A rota decides, for one job, which operator to call next and when.
 type rota struct {
@@ -29,23 +29,13 @@ type turn struct {
 	notBefore time.Time
 }
 
-// newRota starts with the operator numbered first, if any, and goes on at
-// random, so that a dead operator's load spreads over the rest. Operators that
-// failed lately come last.
+// newRota starts with the operator numbered first, if any, unless that has failed lately.
 func (c *Client) newRota(first int) *rota {
-	now := time.Now().UnixNano()
-	var ranks [3][]turn
-	doors := c.doors()
-	for _, i := range rand.Perm(len(doors)) {
-		d, rank := doors[i], 1
-		if d.shunnedUntil.Load() > now {
-			rank = 2
-		} else if d.number == first {
-			rank = 0
-		}
-		ranks[rank] = append(ranks[rank], turn{door: d})
+	r := &rota{doors: c.doors, known: c.doors()}
+	for _, d := range choose.Order(r.known, choose.Prefer(func(d *door) bool { return d.number == first })) {
+		r.queue = append(r.queue, turn{door: d})
 	}
-	return &rota{queue: slices.Concat(ranks[:]...), doors: c.doors, known: doors}
+	return r
 }
 
 // ready returns when the next operator may be called. The queue must not be empty.

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -28,43 +26,26 @@ const (
 	grudgePeriods = 24
 )
 
-// A sourceList orders sources by how they have behaved.
+// A sourceList shuns the sources that were lately of no help.
 type sourceList struct {
 	all    *logclient.Sources
 	grudge time.Duration
-
-	mu      sync.Mutex
-	setBack map[*logclient.Client]time.Time // when each was last of no help
 }
 
 func newSourceList(p *policy.Policy, options Options) (*sourceList, error) {
 	all, err := logclient.NewSources(options.Sources, p, options.HTTP)
-	return &sourceList{all: all, grudge: grudgePeriods * p.Period, setBack: make(map[*logclient.Client]time.Time)}, err
+	return &sourceList{all, grudgePeriods * p.Period}, err
 }
 
-// order returns the sources at random, but for those that were lately of no
-// help. They come last, the latest at the end.
 func (l *sourceList) order(held window.View) []*logclient.Client {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for source, when := range l.setBack {
-		if time.Since(when) > l.grudge {
-			delete(l.setBack, source)
-		}
-	}
-	order := l.all.For(held)
-	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	slices.SortStableFunc(order, func(a, b *logclient.Client) int { return l.setBack[a].Compare(l.setBack[b]) })
-	return order
+	return choose.Order(l.all.For(held), nil)
 }
 
 func (l *sourceList) note(source *logclient.Client, helped bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if helped {
-		delete(l.setBack, source)
+		source.Shun(0)
 	} else {
-		l.setBack[source] = time.Now()
+		source.Shun(l.grudge)
 	}
 }
 

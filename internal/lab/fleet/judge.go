@@ -37,6 +37,7 @@ type Report struct {
 // Mirror is what one mirror consumed.
 type Mirror struct {
 	Name       string  `json:"name"`
+	URL        string  `json:"-"`
 	Lives      int     `json:"lives"`
 	CPU        float64 `json:"cpu_s"`
 	PeakRSSMiB int64   `json:"peak_rss_mib"`
@@ -54,7 +55,7 @@ func (f *Fleet) Report() *Report {
 	r := &Report{Spreads: f.clock.spreads(f.Policy)}
 	for _, m := range f.mirrors {
 		used, lives := m.usage()
-		r.Mirrors = append(r.Mirrors, Mirror{m.name, lives, used.CPU.Round(time.Millisecond).Seconds(), used.PeakRSS >> 20})
+		r.Mirrors = append(r.Mirrors, Mirror{m.name, m.url(), lives, used.CPU.Round(time.Millisecond).Seconds(), used.PeakRSS >> 20})
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -23,8 +23,8 @@ import (
 )
 
 var (
-	mirrors = flag.Int("mirrors", 300, "the mirror processes of BenchmarkSpread")
-	entries = flag.Int("entries", 250_000, "the size of its batches")
+	mirrors = flag.Int("mirrors", 300, "the mirror processes that are timed")
+	entries = flag.Int("entries", 250_000, "the size of BenchmarkSpread's batches")
 )
 
 // BenchmarkSpread times a batch from its publication until the last of many real
@@ -35,32 +35,36 @@ func BenchmarkSpread(b *testing.B) {
 	b.Run("no-rush", func(b *testing.B) { spread(b, 7, logserver.Limits{MiBPerSecond: 128}) })
 }
 
-// spread has so many operators' read interfaces, over one store, feed the mirrors.
-func spread(b *testing.B, up int, limits logserver.Limits) {
-	template := policy.Policy{Start: time.Now().Truncate(time.Second)}
+// start has so many operators' read interfaces, over one store, feed the mirrors.
+func start(b *testing.B, format window.Format, up int, limits logserver.Limits, others ...scenario.MirrorGroup) (*logtest.Log, *fleet.Fleet) {
+	template := policy.Policy{Start: time.Now().Truncate(time.Second), Instant: format == window.Format3}
 	muxes := make([]*http.ServeMux, 7)
 	for i := range muxes {
 		muxes[i] = http.NewServeMux()
 		template.Operators = append(template.Operators, policy.Operator{URL: logtest.Serve(b, apart(muxes[i]))})
 	}
 	p, keys := policytest.New(template, len(muxes))
-	log := &logtest.Log{Copy: logtest.NewCopy(b, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
+	log := &logtest.Log{Copy: logtest.NewCopy(b, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: format}}
 	for _, mux := range muxes[:up] {
 		mux.Handle("/", logserver.New(log.Store, limits, logtest.Logger(b)))
 	}
 
 	o := fleet.Options{Policy: p, Dir: b.TempDir(), PolicyPath: filepath.Join(b.TempDir(), "policy.toml")}
-	o.Groups = []scenario.MirrorGroup{{Kind: scenario.MirrorCurrent, Count: *mirrors}}
+	o.Groups = append(others, scenario.MirrorGroup{Kind: scenario.MirrorCurrent, Count: *mirrors})
 	logtest.Must(b, os.WriteFile(o.PolicyPath, p.Marshal(), 0o644))
 	var err error
 	o.Lantern, err = process.Find(b.Context(), "lantern", b.TempDir())
 	logtest.Must(b, err)
 	f, err := fleet.Start(o)
 	logtest.Must(b, err)
-	defer f.Close()
+	b.Cleanup(f.Close)
+	return log, f
+}
 
+func spread(b *testing.B, up int, limits logserver.Limits) {
+	log, f := start(b, window.Format2, up, limits)
 	publish := func(size int) (newest fleet.Spread) {
-		n := log.Append(size, p.Members()).Number
+		n := log.Append(size, logtest.Everyone).Number
 		logtest.Eventually(b, "all mirrors have the batch", func() bool {
 			time.Sleep(time.Second)
 			spreads := f.Report().Spreads

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -48,6 +49,8 @@ func (e *WrongError) Unwrap() error { return e.Err }
 // A Client reads from one source. It is safe for concurrent use. It has no
 // timeouts of its own: the caller's context sets them.
 type Client struct {
+	choose.Standing // is for its reader to change
+
 	url    string
 	policy *policy.Policy
 	http   *http.Client

@@ -5,19 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// sliceTimeout is how long one source has to show its newest slice.
-const sliceTimeout = 5 * time.Second
+// One source has sliceTimeout to show its newest slice. After sliceHeadStart the next is asked too.
+const sliceHeadStart, sliceTimeout = time.Second, 5 * time.Second
 
 // Open is the open batch as of a slice that a quorum has signed.
 type Open struct {
@@ -26,27 +27,40 @@ type Open struct {
 	Before mtc.Edge
 }
 
-// NewestSlice returns a verified slice of a batch with which the log has more than size entries, or nil. It
-// takes the newest that more sources show than operators may lie, and fails only if none answers. p must
-// have the amendments of the window before the batch.
-func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64) (newest *window.SignedSlice, _ error) {
+// NewestSlice returns a verified slice of a batch with which the log has more than size entries, and the source
+// that has it, or nil. It asks in order, takes the newest that more sources show than operators may lie,
+// and fails only if none answers. p must have the amendments of the window before the batch.
+func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64) (newest *window.SignedSlice, at *Client, _ error) {
+	type answer struct {
+		*window.SignedSlice
+		err error
+	}
+	var known atomic.Uint64
+	known.Store(size)
+	ask := func(ctx context.Context, c *Client) (a answer) {
+		a.SignedSlice, a.err = c.slice(ctx, p, known.Load())
+		return a
+	}
 	var failures []error
-	for asked, i := range rand.Perm(len(sources)) {
-		if asked-len(failures) > p.Faults() {
+	heard := 0
+	for source, a := range pace.Hedge(ctx, sources, sliceHeadStart, ask) {
+		switch {
+		case errors.Is(a.err, errNotFound), errors.Is(a.err, ErrForbidden):
+		case a.err != nil:
+			failures = append(failures, fmt.Errorf("%s: %w", source.url, a.err))
+			continue
+		case a.Batch == batch && a.Size > known.Load() && !a.Closes():
+			newest, at = a.SignedSlice, source
+			known.Store(a.Size)
+		}
+		if heard++; heard > p.Faults() {
 			break
 		}
-		switch s, err := sources[i].slice(ctx, p, size); {
-		case errors.Is(err, errNotFound), errors.Is(err, ErrForbidden):
-		case err != nil:
-			failures = append(failures, fmt.Errorf("%s: %w", sources[i].url, err))
-		case s.Batch == batch && s.Size > size && !s.Closes():
-			newest, size = s, s.Size
-		}
 	}
-	if len(failures) == len(sources) {
-		return nil, errors.Join(failures...)
+	if heard == 0 {
+		return nil, nil, errors.Join(failures...)
 	}
-	return newest, nil
+	return newest, at, nil
 }
 
 func (c *Client) slice(ctx context.Context, p *policy.Policy, size uint64) (*window.SignedSlice, error) {

@@ -3,6 +3,7 @@ package logclient_test
 import (
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -17,7 +18,7 @@ func TestTheNewestSliceHasAQuorumAndTwoSourcesCannotHideIt(t *testing.T) {
 	sources, err := logclient.NewAll([]string{hiding.URL, late.URL, forging.URL, l.URL}, l.Policy(), nil)
 	logtest.Must(t, err)
 	for range 50 { // It asks in a random order.
-		got, err := logclient.NewestSlice(t.Context(), sources, l.Policy(), 1, 0)
+		got, _, err := logclient.NewestSlice(t.Context(), choose.Order(sources, nil), l.Policy(), 1, 0)
 		if err != nil || got == nil || got.Hash() != want.Hash() {
 			t.Fatalf("it has another slice, or none: %v", err)
 		}

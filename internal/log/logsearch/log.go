@@ -11,16 +11,16 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
@@ -31,6 +31,7 @@ import (
 
 const (
 	callTimeout = 30 * time.Second
+	shunTime    = time.Hour
 	runLength   = 128 // bundles in one bulk read
 )
 
@@ -39,7 +40,7 @@ type Log struct {
 	policy  *policy.Policy
 	heads   *mtctls.Updater
 	sources *logclient.Sources
-	failed  sync.Map // by client: whether its last call did, so that others are asked first
+	ahead   atomic.Pointer[logclient.Client] // while the open batch is read, the source that showed its slice
 	// patience is how often a watch tries a pruned batch while some source gives no answer
 	// about it: for an hour, with hourly batches. The live batches wait meanwhile.
 	patience int
@@ -74,14 +75,15 @@ func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error 
 	limit := context.WithTimeout
 	for round := 0; ; round++ {
 		var failures []error
-		for _, s := range l.shuffled() {
+		for _, s := range l.ordered() {
 			limited, cancel := limit(ctx, callTimeout)
 			err := call(limited, s)
 			cancel()
-			l.failed.Store(s, err != nil)
 			if err == nil || ctx.Err() != nil {
+				s.Shun(0)
 				return ctx.Err()
 			}
+			s.Shun(shunTime)
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
 		}
 		if round == rounds-1 || !slices.ContainsFunc(failures, again) || !pace.For(ctx, min(time.Second, l.policy.Period/50)<<round) {
@@ -98,17 +100,8 @@ func mayPass(err error) bool {
 	return !isPruned(err) && !errors.Is(err, logclient.ErrForbidden) && !errors.As(err, new(*logclient.WrongError))
 }
 
-func (l *Log) shuffled() []*logclient.Client {
-	var good, bad []*logclient.Client
-	all := l.sources.For(l.heads.Verifier().View())
-	for _, i := range rand.Perm(len(all)) {
-		if failed, _ := l.failed.Load(all[i]); failed == true {
-			bad = append(bad, all[i])
-		} else {
-			good = append(good, all[i])
-		}
-	}
-	return append(good, bad...)
+func (l *Log) ordered() []*logclient.Client {
+	return choose.Order(l.sources.For(l.heads.Verifier().View()), choose.Prefer(func(c *logclient.Client) bool { return c == l.ahead.Load() }))
 }
 
 // A finder returns what it wants of bundle i. It is called from many goroutines.

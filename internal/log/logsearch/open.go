@@ -62,8 +62,10 @@ func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, from ui
 	}
 	batch, before := logclient.Before(latest)
 	from = max(from, mtc.DenseStart(before.End))
-	slice, err := logclient.NewestSlice(ctx, l.shuffled(), latest.Newest(l.policy), batch, from)
+	slice, source, err := logclient.NewestSlice(ctx, l.ordered(), latest.Newest(l.policy), batch, from)
 	if slice != nil {
+		l.ahead.Store(source)
+		defer l.ahead.Store(nil)
 		err = l.ask(ctx, mayPass, func(ctx context.Context, c *logclient.Client) (err error) {
 			open, err = c.Open(ctx, slice, before, nil)
 			return err

@@ -169,7 +169,7 @@ func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []ap
 	if name == "" {
 		return nil
 	}
-	for _, s := range l.shuffled() {
+	for _, s := range l.ordered() {
 		var hint api.Hint
 		call, cancel := context.WithTimeout(ctx, hintTimeout)
 		_, err := s.Raw(call, api.PathNames+"/"+url.PathEscape(name), api.MaxHintSize, func(data []byte) error { return json.Unmarshal(data, &hint) })

@@ -24,22 +24,46 @@ func NewDense(t testing.TB, draft mtc.Draft, sizes ...int) *Log {
 // of those that Append gives it.
 func (l *Log) Grow(size int, signers policy.Set) *window.SignedSlice {
 	l.t.Helper()
+	return l.Plan(size).Grow(size, signers)
+}
+
+// A Plan is the next batch, made up ahead, so that a slice costs only its own entries.
+type Plan struct {
+	log     *Log
+	author  history.Author
+	bundles []bundle.Bundle
+	after   mtc.Frontier
+}
+
+// Plan makes up the next batch, and publishes nothing.
+func (l *Log) Plan(size int) *Plan {
+	l.t.Helper()
 	if l.open == nil {
 		open, err := l.OpenLog()
 		Must(l.t, err)
 		l.t.Cleanup(func() { _ = open.Release() })
 		l.open = open
 	}
-	author, p, batch := *l.Author, l.Author.Policy, l.Count()
-	var entries [][]byte
-	var leaves []mtc.Hash
-	for _, b := range author.Next(size) {
-		c, err := new(bundle.Decoder).Decode(b.Data)
+	plan := &Plan{log: l, author: *l.Author}
+	plan.bundles = plan.author.Next(size)
+	plan.after = plan.author.Before.Open()
+	return plan
+}
+
+// Grow publishes a slice with which the batch has so many entries.
+func (plan *Plan) Grow(size int, signers policy.Set) *window.SignedSlice {
+	l, p, batch := plan.log, plan.log.Author.Policy, plan.log.Count()
+	l.t.Helper()
+	var decoder bundle.Decoder
+	for has := int(plan.after.Size() - plan.after.Start()); has < size; {
+		c, err := decoder.Decode(plan.bundles[has/bundle.Width].Data)
 		Must(l.t, err)
-		entries, leaves = append(entries, c.Entries...), append(leaves, c.Leaves...)
+		first := has % bundle.Width
+		end := min(first+size-has, bundle.Width)
+		has, plan.after = has+end-first, plan.after.Append(c.Leaves[first:end]...)
+		Must(l.t, l.open.Append(batch, plan.after, c.Entries[first:end]))
 	}
-	after := author.Before.Open().Append(leaves...)
-	s := &window.SignedSlice{Slice: window.NextSlice(p, l.Author.Window, nil, after, window.Contents{Time: p.Opening(batch).UnixMilli()})}
+	s := &window.SignedSlice{Slice: window.NextSlice(p, l.Author.Window, nil, plan.after, window.Contents{Time: p.Opening(batch).UnixMilli()})}
 	l.slices++
 	s.Number += l.slices
 	for number := range (signers & s.Under(p).Members()).All() {
@@ -47,8 +71,16 @@ func (l *Log) Grow(size int, signers policy.Set) *window.SignedSlice {
 		Must(l.t, err)
 		s.Signatures = append(s.Signatures, signature)
 	}
-	Must(l.t, errors.Join(l.open.Append(batch, after, entries), l.PublishSlice(s)))
+	Must(l.t, l.PublishSlice(s))
 	return s
+}
+
+// Close publishes the batch as an operator does, once it has all its entries.
+func (plan *Plan) Close(signers policy.Set) {
+	l, w := plan.log, plan.author.Window
+	signed, err := plan.author.Sign(w, signers)
+	Must(l.t, errors.Join(err, l.open.Close(w, plan.author.Before), l.Publish(signed)))
+	*l.Author = plan.author
 }
 
 // Instant returns the standalone certificate of entry i of the open batch.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -64,7 +65,7 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 	} else {
 		c.known = nil
 	}
-	slice, err := logclient.NewestSlice(ctx, c.clients(), c.store.Policy(), batch, size)
+	slice, _, err := logclient.NewestSlice(ctx, choose.Order(c.clients(), nil), c.store.Policy(), batch, size)
 	if slice == nil {
 		return err
 	}

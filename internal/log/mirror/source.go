@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 )
 
@@ -30,16 +31,16 @@ var errNoSource = errors.New("no source can serve it now")
 
 // A source is what a follower has learned of one. The set's lock guards it.
 type source struct {
-	client *logclient.Client
+	choose.Standing // While it is shunned, it rests: it is not asked at all.
+	client          *logclient.Client
 
 	tip      *api.Tip // nil until it answers
 	busy     int      // calls in progress
 	pace     time.Duration
 	measured time.Time // when pace, the time for one bundle, was last taken
 
-	failures  int       // in a row
-	restUntil time.Time // it is not asked for data before this
-	dropped   bool      // it rests for serving something wrong
+	failures  int  // in a row
+	dropped   bool // it rests for serving something wrong
 	lastError error
 
 	bytes, wrong, failed uint64
@@ -52,7 +53,7 @@ type need struct {
 	open    bool // it is of the open batch, which a tip does not tell of
 }
 
-func (s *source) offers(n need, now time.Time) bool { return s.claims(n) && !now.Before(s.restUntil) }
+func (s *source) offers(n need) bool { return s.claims(n) && s.Shunned() == 0 }
 
 func (s *source) claims(n need) bool {
 	return n.open || s.tip != nil && len(s.tip.Windows) > 0 && s.tip.Windows[0].Number >= n.number &&
@@ -61,8 +62,8 @@ func (s *source) claims(n need) bool {
 
 // cost estimates how long one more call would take. A source of unknown speed
 // gets one call to measure it, ahead of all others.
-func (s *source) cost(now time.Time) time.Duration {
-	if now.Sub(s.measured) > paceMemory {
+func (s *source) cost() time.Duration {
+	if time.Since(s.measured) > paceMemory {
 		return time.Duration(s.busy) * time.Second
 	}
 	return time.Duration(s.busy+1) * s.pace
@@ -101,21 +102,17 @@ func (set *sourceSet) ask(ctx context.Context, n need, call func(context.Context
 	return ctx.Err()
 }
 
-// take returns the best source not tried yet, and counts it as busy. Ties fall
-// at random, which spreads a crowd of mirrors over the operators.
-func (set *sourceSet) take(n need, tried map[*source]bool) (best *source) {
+// take returns the best source not tried yet, or nil, and counts it as busy.
+func (set *sourceSet) take(n need, tried map[*source]bool) *source {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	now := time.Now()
-	for _, i := range rand.Perm(len(set.all)) {
-		if s := set.all[i]; !tried[s] && s.offers(n, now) && (best == nil || s.cost(now) < best.cost(now)) {
-			best = s
+	for _, s := range choose.Order(set.all, (*source).cost) {
+		if !tried[s] && s.offers(n) {
+			s.busy++
+			return s
 		}
 	}
-	if best != nil {
-		best.busy++
-	}
-	return best
+	return nil
 }
 
 // A localError is a failure here, for which no source is to blame.
@@ -152,25 +149,25 @@ func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, c
 
 // judge needs mu.
 func (set *sourceSet) judge(s *source, err error) {
-	now := time.Now()
 	_, wrong := errors.AsType[*logclient.WrongError](err)
 	switch {
-	case s.dropped && now.Before(s.restUntil):
+	case s.dropped && s.Shunned() > 0:
 	case err == nil:
 		s.failures, s.dropped, s.lastError = 0, false, nil
 	case errors.Is(err, logclient.ErrMissing), errors.Is(err, logclient.ErrPruned):
 	case wrong:
 		set.log.Error("dropping a source that served something wrong", "source", s.client.URL(), "for", dropFor, "error", err)
 		s.wrong++
-		s.dropped, s.restUntil, s.lastError = true, now.Add(dropFor), errors.New(err.Error()) // without what it served
-	case now.Before(s.restUntil): // calls in parallel fail together
+		s.Shun(dropFor)
+		s.dropped, s.lastError = true, errors.New(err.Error()) // without what it served
+	case s.Shunned() > 0: // calls in parallel fail together
 	default:
 		if s.failures == 0 {
 			set.log.Warn("source failed", "source", s.client.URL(), "error", err)
 		}
 		s.failed++
-		s.restUntil, s.lastError = now.Add(pause(s.failures)), err
-		s.failures++
+		s.Shun(pause(s.failures))
+		s.failures, s.lastError = s.failures+1, err
 	}
 }
 
@@ -184,13 +181,6 @@ func (set *sourceSet) update(change func()) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	change()
-}
-
-// rest returns how long s is still to be left alone.
-func (set *sourceSet) rest(s *source) time.Duration {
-	set.mu.Lock()
-	defer set.mu.Unlock()
-	return time.Until(s.restUntil)
 }
 
 // runLength returns how many bundles to ask of s: as many as it should send in
@@ -220,6 +210,5 @@ func (set *sourceSet) measure(s *source, start time.Time, bundles, bytes int) {
 func (set *sourceSet) offers(n need) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	now := time.Now()
-	return slices.ContainsFunc(set.all, func(s *source) bool { return s.offers(n, now) })
+	return slices.ContainsFunc(set.all, func(s *source) bool { return s.offers(n) })
 }

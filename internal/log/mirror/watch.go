@@ -48,7 +48,7 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 			f.cannotStore("a window", err)
 			next = time.Now().Add(idle)
 		}
-		pace.For(ctx, max(time.Until(next), f.sources.rest(s)))
+		pace.For(ctx, max(time.Until(next), s.Shunned()))
 	}
 }
 
