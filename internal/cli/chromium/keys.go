@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
@@ -37,14 +38,25 @@ func checksum(head mtc.Subtree, data []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(head.Hash[:]), crc32.IEEETable, data)
 }
 
-func digestsOf(head mtc.Subtree, keys []mtc.Hash) []byte {
-	data := make([]byte, saltSize, saltSize+len(keys)*digestSize+crc32.Size)
-	rand.Read(data)
-	for _, key := range keys {
-		d := digest(data[:saltSize], key)
-		data = append(data, d[:]...)
+// A digests is a batch's file in the making.
+type digests []byte
+
+func newDigests(head mtc.Subtree) digests {
+	size := saltSize + int(head.Size())*digestSize
+	d := make(digests, size, size+crc32.Size)
+	rand.Read(d[:saltSize])
+	return d
+}
+
+// set takes the keys of the entries from a place on. Calls for different entries may run at once.
+func (d digests) set(first int, keys []mtc.Hash) {
+	for i, key := range keys {
+		*(*[digestSize]byte)(d[saltSize+(first+i)*digestSize:]) = digest(d[:saltSize], key)
 	}
-	return binary.BigEndian.AppendUint32(data, checksum(head, data))
+}
+
+func (d digests) finish(head mtc.Subtree) []byte {
+	return binary.BigEndian.AppendUint32(d, checksum(head, d))
 }
 
 // match returns the entries of a batch that have one of the keys, or false if data is
@@ -88,9 +100,15 @@ func (p *Profile) compromised(ctx context.Context, view window.View) (found []re
 	case p.Log == nil:
 		return nil, fmt.Errorf("a key is listed as compromised, so the entries of batch %d must be read, and there is no source to ask", unread[0])
 	}
-	err := p.Log.Keys(ctx, view, unread, func(n uint64, all []mtc.Hash) error {
+	making := make(map[uint64]*func() digests, len(unread))
+	for _, n := range unread {
 		head, _ := w.Batch(n)
-		data := digestsOf(head, all)
+		making[n] = new(sync.OnceValue(func() digests { return newDigests(head) }))
+	}
+	err := p.Log.Keys(ctx, view, unread, func(n uint64, first int, all []mtc.Hash) { (*making[n])().set(first, all) }, func(n uint64) error {
+		head, _ := w.Batch(n)
+		data := (*making[n])().finish(head)
+		*making[n] = nil // or every batch would stay in memory
 		more, _ := match(head, data, keys)
 		found = append(found, more...)
 		p.Progress(slices.Index(unread, n)+1, len(unread))

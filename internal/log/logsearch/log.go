@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -33,6 +34,8 @@ const (
 	callTimeout = 30 * time.Second
 	shunTime    = time.Hour
 	runLength   = 128 // bundles in one bulk read
+	// A batch of more than largeBatch entries is shared among readers, and few such are read at once.
+	largeBatch = 1 << 20
 )
 
 // A Log is the log as several sources serve it.
@@ -127,17 +130,21 @@ func scan[T any](ctx context.Context, l *Log, latest *window.Signed, places iter
 ) error {
 	outer := ctx
 	batches, ctx := errgroup.WithContext(ctx)
-	batches.SetLimit(parallel)
+	room := semaphore.NewWeighted(int64(parallel))
 	turn := make(chan struct{})
 	close(turn)
 	for place := range places {
-		n := place.Batch
-		if ctx.Err() != nil {
+		n, weight := place.Batch, int64(1)
+		if head, _ := latest.Batch(n); head.Size() > largeBatch {
+			weight = int64(parallel+1) / 2
+		}
+		if room.Acquire(ctx, weight) != nil {
 			break
 		}
 		mine, next := turn, make(chan struct{})
 		turn = next
 		batches.Go(func() error {
+			defer room.Release(weight)
 			found, err := search(ctx, l, latest, place, mayPass, find)
 			select {
 			case <-mine:
@@ -170,20 +177,28 @@ func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api
 	if err != nil {
 		return nil, err
 	}
+	if len(place.Bundles) == 0 && b.Head.Size() > largeBatch {
+		return searchInParts(ctx, l, b, 0, again, find)
+	}
 	return searchBundles(ctx, l, b, 0, bundle.Count(b.Head), place, again, find)
 }
 
 // searchBundles reads those of bundles first to limit-1 that a place has.
 func searchBundles[T any](ctx context.Context, l *Log, b *logclient.Batch, first, limit int, place api.Stretch, again func(error) bool, find finder[T]) (found []T, err error) {
 	var reader logclient.Reader
+	wanted := slices.Sorted(slices.Values(place.Bundles))
 	for next := first; err == nil && next < limit; {
 		end := min(next+runLength, limit)
-		if len(place.Bundles) > 0 {
-			if !slices.Contains(place.Bundles, next) {
+		if len(wanted) > 0 {
+			i, found := slices.BinarySearch(wanted, next)
+			if !found {
 				next++
 				continue
 			}
-			end = next + 1
+			most := end
+			for end = next; end < most && i < len(wanted) && wanted[i] == end; i++ {
+				end++
+			}
 		}
 		from := next
 		err = l.ask(ctx, func(err error) bool { return next == from && again(err) }, func(ctx context.Context, c *logclient.Client) error {

@@ -19,8 +19,8 @@ import (
 const (
 	// openPause is the longest that a watch which follows leaves the open batch alone.
 	openPause = 10 * time.Second
-	// openReaders share the open batch, since each of its bundles takes a call.
-	openReaders = 8
+	// partReaders share a batch, if each then has a whole run.
+	partReaders = 8
 )
 
 // hasOpen reports whether readers see the batch after a window. That may be nil, until the first is due.
@@ -40,7 +40,7 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) e
 	if !l.readsOpen(w, latest) {
 		return nil
 	}
-	open, found, err := scanOpen(ctx, l, latest, w.OpenEnd, w.matcher.find)
+	open, found, err := scanOpen(ctx, l, latest, w.open, w.OpenEnd, w.matcher.find)
 	if open == nil {
 		return err
 	}
@@ -50,29 +50,32 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) e
 	if err := w.ReportOpen(open.Number, w.sift(latest, open.Number, found)); err != nil {
 		return reportError{err}
 	}
-	w.OpenBatch, w.OpenEnd = open.Number, open.Head.End
+	w.open, w.OpenBatch, w.OpenEnd = open, open.Number, open.Head.End
 	return nil
 }
 
 // scanOpen searches the bundles of the batch after latest that have entries from an index on. It
-// returns nil if readers see none.
-func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, from uint64, find finder[T]) (open *logclient.Open, found []T, _ error) {
+// returns nil if readers see none. known is nil, or an earlier result.
+func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, known *logclient.Open, from uint64, find finder[T]) (open *logclient.Open, found []T, _ error) {
 	if !l.hasOpen(latest) {
 		return nil, nil, nil
 	}
 	batch, before := logclient.Before(latest)
+	if known != nil && known.Number != batch {
+		known = nil
+	}
 	from = max(from, mtc.DenseStart(before.End))
 	slice, source, err := logclient.NewestSlice(ctx, l.ordered(), latest.Newest(l.policy), batch, from)
 	if slice != nil {
 		l.ahead.Store(source)
 		defer l.ahead.Store(nil)
 		err = l.ask(ctx, mayPass, func(ctx context.Context, c *logclient.Client) (err error) {
-			open, err = c.Open(ctx, slice, before, nil)
+			open, err = c.Open(ctx, slice, before, known)
 			return err
 		})
 	}
 	if slice != nil && err == nil {
-		found, err = searchInParts(ctx, l, open.Batch, int((from-open.Head.Start)/bundle.Width), find)
+		found, err = searchInParts(ctx, l, open.Batch, int((from-open.Head.Start)/bundle.Width), mayPass, find)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the open batch, %d: %w", batch, err)
@@ -81,12 +84,13 @@ func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, from ui
 }
 
 // searchInParts searches a batch from one bundle on.
-func searchInParts[T any](ctx context.Context, l *Log, b *logclient.Batch, first int, find finder[T]) ([]T, error) {
-	count, found := bundle.Count(b.Head)-first, make([][]T, openReaders)
+func searchInParts[T any](ctx context.Context, l *Log, b *logclient.Batch, first int, again func(error) bool, find finder[T]) ([]T, error) {
+	count := bundle.Count(b.Head) - first
+	found := make([][]T, min(count/runLength+1, partReaders))
 	readers, ctx := errgroup.WithContext(ctx)
 	for i := range found {
 		readers.Go(func() (err error) {
-			found[i], err = searchBundles(ctx, l, b, first+count*i/openReaders, first+count*(i+1)/openReaders, api.Stretch{}, mayPass, find)
+			found[i], err = searchBundles(ctx, l, b, first+count*i/len(found), first+count*(i+1)/len(found), api.Stretch{}, again, find)
 			return err
 		})
 	}

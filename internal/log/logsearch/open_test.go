@@ -92,6 +92,6 @@ func TestAWatchThatFollowsReportsEachEntryOnce(t *testing.T) {
 	})
 	await(3, l.Grow(3, logtest.Everyone).Size)
 	await(300, l.Grow(300, logtest.Everyone).Size)
-	await(310, l.Append(310, logtest.Everyone).Size)
-	await(312, l.Grow(2, logtest.Everyone).Size)
+	await(900, l.Append(900, logtest.Everyone).Size)
+	await(902, l.Grow(2, logtest.Everyone).Size)
 }

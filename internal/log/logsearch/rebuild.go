@@ -58,7 +58,7 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 	if batch, _ := logclient.Before(latest); q.Batch != nil && *q.Batch != batch {
 		return nil, nil
 	}
-	open, found, refusal := scanOpen(ctx, l, latest, 0, q.find)
+	open, found, refusal := scanOpen(ctx, l, latest, nil, 0, q.find)
 	for _, m := range slices.Backward(found) {
 		der, err := l.standalone(latest, open, m)
 		if (policy.Set(m.Validators) & open.Slice.Signers()).Len() < l.policy.Quorum {
@@ -151,7 +151,7 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	}
 	var unread error
 	latest, stale := l.openThenLatest(ctx, func(latest *window.Signed) {
-		open, matches, err := scanOpen(ctx, l, latest, 0, find)
+		open, matches, err := scanOpen(ctx, l, latest, nil, 0, find)
 		unread = cmp.Or(err, keep(matches, func(m match) ([]byte, error) { return l.standalone(latest, open, m) }))
 	})
 	if latest == nil {

@@ -16,7 +16,7 @@ func TestBatchesAreReadFromTheOperatorsOfTheViewGiven(t *testing.T) {
 	moved := logtest.Serve(t, l.Handler)
 	l.Amend(func(p *policy.Policy) { p.Operators[0].URL = moved }, policytest.Rotate(1))
 	l.Append(1, logtest.Everyone)
-	logtest.Must(t, log.Keys(t.Context(), l.View(), []uint64{0}, func(uint64, []mtc.Hash) error { return nil }))
+	logtest.Must(t, log.Keys(t.Context(), l.View(), []uint64{0}, func(uint64, int, []mtc.Hash) {}, func(uint64) error { return nil }))
 	for _, source := range log.ordered() {
 		if source.URL() == moved {
 			return

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -65,6 +67,7 @@ type Watch struct {
 	whole map[mtc.Hash][]byte // each whole key that has been given, and its negated point
 
 	matcher *matcher
+	open    *logclient.Open // as it was last searched, or nil
 	uses    map[use]bool
 	keysFor uint64    // how many windows there were when Keys last answered
 	triedAt time.Time // when skipped batches were last tried
@@ -171,7 +174,7 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, wait
 		return w.matcher.find(b, i, c)
 	}
 	// One more than the cores, since each also waits for its source.
-	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, find, func(n uint64, found []Sighting) error {
+	return scan(ctx, l, latest, w.unsearched(latest), min(runtime.GOMAXPROCS(0), 7)+1, find, func(n uint64, found []Sighting) error {
 		if err := w.report(latest, n, found); err != nil {
 			return err
 		}
@@ -181,6 +184,23 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, wait
 		w.From = new(n + 1)
 		return w.move(false)
 	})
+}
+
+// unsearched yields the batches from the place to latest, less the bundles that were searched while one was open.
+func (w *Watch) unsearched(latest *window.Signed) iter.Seq[api.Stretch] {
+	at := w.Place
+	return func(yield func(api.Stretch) bool) {
+		for s := range between(*at.From, latest.Number) {
+			if head, live := latest.Batch(s.Batch); live && s.Batch == at.OpenBatch && head.Start < at.OpenEnd && at.OpenEnd <= head.End {
+				for i := int((at.OpenEnd - 1 - head.Start) / bundle.Width); i < bundle.Count(head); i++ {
+					s.Bundles = append(s.Bundles, i)
+				}
+			}
+			if !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 func (w *Watch) move(level bool) error {
