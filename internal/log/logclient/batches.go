@@ -19,7 +19,7 @@ type Batch struct {
 	Head    mtc.Subtree // from a verified window or slice
 	Outline bundle.Outline
 
-	open bool // so only tiles have its bundles
+	open bool // so only a tile has a partial last bundle
 }
 
 // Batch fetches the outline of batch n, and checks it against head.
@@ -68,8 +68,11 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 		return nil
 	}
 	run := run{r, ctx, c, b, visit}
-	if b.open {
-		return run.fromTiles(first, end)
+	if full := len(b.Outline.Full); b.open && end > full {
+		if err := r.Bundles(ctx, c, b, first, full, visit); err != nil {
+			return err
+		}
+		return run.fromTiles(full, end)
 	}
 	resp, err := c.open(ctx, runPath(b.Number, first, end), "")
 	if errors.Is(err, errNotFound) || errors.Is(err, ErrForbidden) {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -19,6 +21,9 @@ import (
 
 // One source has sliceTimeout to show its newest slice. After sliceHeadStart the next is asked too.
 const sliceHeadStart, sliceTimeout = time.Second, 5 * time.Second
+
+// parallelTiles are read at once. The outline of five million entries takes 77.
+const parallelTiles = 8
 
 // Open is the open batch as of a slice that a quorum has signed.
 type Open struct {
@@ -130,26 +135,28 @@ func Peaks(hashes []mtc.Hash) (roots []mtc.Hash) {
 }
 
 // hashes returns those of one level of tiles from first to end-1, unchecked.
-func (c *Client) hashes(ctx context.Context, level int, first, end uint64) (all []mtc.Hash, _ error) {
-	for first < end {
-		start := first &^ (bundle.Width - 1)
-		tile := api.Tile{Level: level, Index: start / bundle.Width, Width: int(min(end-start, bundle.Width))}
-		size := tile.Width * mtc.HashSize
-		data, err := c.Raw(ctx, tile.Path(), size, func(data []byte) error {
-			if len(data) < size {
-				return fmt.Errorf("%d bytes, want %d", len(data), size)
-			}
-			return nil
+func (c *Client) hashes(ctx context.Context, level int, first, end uint64) ([]mtc.Hash, error) {
+	all := make([]mtc.Hash, max(first, end)-first)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelTiles)
+	for next := first; next < end; next = next&^(bundle.Width-1) + bundle.Width {
+		start, into := next&^(bundle.Width-1), all[next-first:]
+		tile, skip := api.Tile{Level: level, Index: start / bundle.Width, Width: int(min(end-start, bundle.Width))}, int(next-start)
+		calls.Go(func() error {
+			size := tile.Width * mtc.HashSize
+			_, err := c.Raw(ctx, tile.Path(), size, func(data []byte) error {
+				if len(data) < size {
+					return fmt.Errorf("%d bytes, want %d", len(data), size)
+				}
+				for i := range tile.Width - skip {
+					into[i] = mtc.Hash(data[(skip+i)*mtc.HashSize:])
+				}
+				return nil
+			})
+			return err
 		})
-		if err != nil {
-			return nil, err
-		}
-		for hash := range slices.Chunk(data[(first-start)*mtc.HashSize:], mtc.HashSize) {
-			all = append(all, mtc.Hash(hash))
-		}
-		first = start + bundle.Width
 	}
-	return all, nil
+	return all, calls.Wait()
 }
 
 // Before returns the number of the batch after a window, which may be nil, and the log before that batch.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -34,6 +35,9 @@ func (s *Server) serveEdge(w http.ResponseWriter, r *http.Request) error {
 
 // serveBundles is the bulk read. It sends bundles as they are stored.
 func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
+	if open := s.store.Shown(); open != nil && r.PathValue("n") == strconv.FormatUint(open.Batch, 10) {
+		return s.serveOpenBundles(w, r, open)
+	}
 	n, from, err := s.number(r)
 	if err != nil {
 		return err
@@ -64,6 +68,41 @@ func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Location", "bundles"+api.RunQuery(first, end))
 	if immutable(nil).writeHeader(w, r, size) && sendBundles(rd, batch, first, end, make([]byte, 0, buffer)) != nil {
 		panic(http.ErrAbortHandler) // so that no cache keeps the part that was sent
+	}
+	return nil
+}
+
+// serveOpenBundles sends only a run of full bundles, so its answer is the same after the close.
+func (s *Server) serveOpenBundles(w http.ResponseWriter, r *http.Request, open *logstore.Shown) error {
+	first, end, err := parseRun(r, math.MaxInt32)
+	if err != nil {
+		return err
+	} else if full := (open.Size - open.Start) / bundle.Width; uint64(end) > full || first == end {
+		return fmt.Errorf("%w: batch %d is open, and has %d full bundles here", errNotFound, open.Batch, full)
+	}
+	rd, err := s.fresh.admit(w, r, requestCost)
+	if err != nil {
+		return err
+	}
+	defer rd.leave()
+	for i, held := first, 0; i < end; i++ {
+		data, err := s.store.EntryTile(open.Start/bundle.Width+uint64(i), bundle.Width)
+		if err == nil && len(data) > held {
+			held, err = len(data), rd.hold(2*(len(data)-held))
+		}
+		if i == first && err != nil {
+			return err
+		} else if i == first {
+			if w.Header().Set("Content-Location", "bundles"+api.RunQuery(first, end)); !immutable(nil).writeHeader(w, r, -1) {
+				return nil
+			}
+		}
+		if err == nil {
+			_, err = rd.Write(append(bundle.AppendFrameHeader(nil, len(data)), data...))
+		}
+		if err != nil {
+			panic(http.ErrAbortHandler) // as in serveBundles
+		}
 	}
 	return nil
 }

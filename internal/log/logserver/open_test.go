@@ -55,11 +55,11 @@ func TestWithoutInstantReadersSeeNothingOfTheOpenBatch(t *testing.T) {
 	l := logtest.New(t, 3)
 	l.Author.Format = window.Format3
 	before := get(t, l.URL+api.PathCheckpoint).body
-	s := l.Grow(5, logtest.Everyone)
+	s := l.Grow(261, logtest.Everyone)
 	if !bytes.Equal(get(t, l.URL+api.PathCheckpoint).body, before) {
 		t.Error("the checkpoint has moved")
 	}
-	for _, path := range []string{api.SlicePath(0), api.Tile{Level: api.EntryLevel, Index: s.Size / bundle.Width, Width: 5}.Path()} {
+	for _, path := range []string{api.SlicePath(0), api.BundlesPath(1) + api.RunQuery(0, 1), api.Tile{Level: api.EntryLevel, Index: s.Size / bundle.Width, Width: 5}.Path()} {
 		if status := get(t, l.URL+path).status; status != http.StatusNotFound {
 			t.Errorf("%s has status %d", path, status)
 		}
@@ -78,6 +78,23 @@ func TestASliceEndsALongPollOfTheCheckpoint(t *testing.T) {
 		logtest.Must(t, err)
 		if answer.Body.Close(); answer.StatusCode != http.StatusOK {
 			t.Errorf("status %d", answer.StatusCode)
+		}
+	})
+}
+
+func TestABulkReadOfTheOpenBatchNeverChanges(t *testing.T) {
+	logtest.EachDense(t, []int{3}, func(t *testing.T, l *logtest.Log) {
+		l.Grow(600, logtest.Everyone)
+		bundles := l.URL + api.BundlesPath(l.Count())
+		for _, query := range []string{"", "?from=1", api.RunQuery(1, 3), api.RunQuery(9, 10)} {
+			if status := get(t, bundles+query).status; status != http.StatusNotFound {
+				t.Errorf("%q has status %d", query, status)
+			}
+		}
+		was := get(t, bundles+api.RunQuery(0, 2))
+		l.Append(700, logtest.Everyone)
+		if was.status != http.StatusOK || !bytes.Equal(was.body, get(t, bundles+api.RunQuery(0, 2)).body) {
+			t.Errorf("it had status %d, or changed at the close", was.status)
 		}
 	})
 }

@@ -179,7 +179,7 @@ func serve(w http.ResponseWriter, r *http.Request, from *share, cost int, build 
 	return nil
 }
 
-// writeHeader sends the header, and reports whether a body must follow.
+// writeHeader sends the header, and reports whether a body must follow. size is -1 if that is not known.
 func (d *document) writeHeader(w http.ResponseWriter, r *http.Request, size int) bool {
 	h := w.Header()
 	h.Set("Cache-Control", d.cacheControl)
@@ -194,7 +194,9 @@ func (d *document) writeHeader(w http.ResponseWriter, r *http.Request, size int)
 		h.Set("Content-Encoding", d.encoding)
 	}
 	h.Set("Content-Type", d.contentType)
-	h.Set("Content-Length", strconv.Itoa(size))
+	if size >= 0 {
+		h.Set("Content-Length", strconv.Itoa(size))
+	}
 	w.WriteHeader(http.StatusOK)
 	return r.Method != http.MethodHead
 }

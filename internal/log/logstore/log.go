@@ -72,9 +72,20 @@ func (l *Log) Prove(index, size uint64) (entry []byte, proof []mtc.Hash, err err
 // that it has, and all of a batch that is closed here. A later batch takes the place of the open one.
 // It stores nothing unless the log then has the frontier's root.
 func (l *Log) Append(batch uint64, after mtc.Frontier, entries [][]byte) error {
+	return l.add(batch, after, nil, entries)
+}
+
+// AppendBundles is Append for full bundles, which the caller has checked against their hashes.
+// The first must start where the batch ends here.
+func (l *Log) AppendBundles(batch uint64, after mtc.Frontier, bundles []bundle.Bundle) error {
+	return l.add(batch, after, bundles, nil)
+}
+
+func (l *Log) add(batch uint64, after mtc.Frontier, bundles []bundle.Bundle, entries [][]byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.stopped != nil || len(entries) == 0 || l.isPast(batch) {
+	count := uint64(len(bundles)*bundle.Width + len(entries))
+	if l.stopped != nil || count == 0 || l.isPast(batch) {
 		return l.stopped
 	}
 	b := l.store.growing.Load()
@@ -82,18 +93,20 @@ func (l *Log) Append(batch uint64, after mtc.Frontier, entries [][]byte) error {
 	if fresh {
 		b = newOpenBatch(batch, after.Before(), newPages(), nil)
 	}
-	first := after.Size() - uint64(len(entries))
+	first := after.Size() - count
 	switch {
-	case uint64(len(entries)) > after.Size()-after.Start():
-		return fmt.Errorf("batch %d has %d entries, and was given %d", batch, after.Size()-after.Start(), len(entries))
+	case count > after.Size()-after.Start():
+		return fmt.Errorf("batch %d has %d entries, and was given %d", batch, after.Size()-after.Start(), count)
 	case slices.ContainsFunc(entries, func(e []byte) bool { return len(e) > mtc.MaxEntrySize }):
 		return fmt.Errorf("an entry of batch %d is larger than %d bytes", batch, mtc.MaxEntrySize)
 	case first > b.size():
 		return fmt.Errorf("%w: batch %d ends at %d here, and they start at %d", ErrBehind, batch, b.size(), first)
 	case after.Size() <= b.size():
 		return l.checkRoot(after)
+	case len(bundles) > 0 && (first != b.size() || first != b.tailStart()):
+		return fmt.Errorf("batch %d ends at %d here, and its next bundles start at %d", batch, b.size(), first)
 	}
-	if err := l.extend(b, fresh, after, entries[b.size()-first:]); err != nil {
+	if err := l.extend(b, fresh, after, bundles, entries[b.size()-first:]); err != nil {
 		l.stopped = fmt.Errorf("adding to batch %d: %w", batch, err)
 	}
 	return l.stopped
@@ -117,18 +130,20 @@ func (l *Log) checkRoot(f mtc.Frontier) error {
 	return err
 }
 
-func (l *Log) extend(old *openBatch, fresh bool, after mtc.Frontier, entries [][]byte) (err error) {
+func (l *Log) extend(old *openBatch, fresh bool, after mtc.Frontier, bundles []bundle.Bundle, entries [][]byte) (err error) {
 	if fresh {
 		l.closeFile()
 	}
 	b := *old
-	for len(b.tail.entries)+len(entries) >= bundle.Width {
-		room := bundle.Width - len(b.tail.entries)
-		full := l.builder.Encode(slices.Concat(b.tail.entries, entries[:room]))
+	for tail := b.tail.entries; len(tail)+len(entries) >= bundle.Width; tail = nil {
+		room := bundle.Width - len(tail)
+		bundles, entries = append(bundles, l.builder.Encode(slices.Concat(tail, entries[:room]))), entries[room:]
+	}
+	for _, full := range bundles {
 		if b.pages, err = l.write(&b, full); err != nil {
 			return err
 		}
-		b.part, entries = b.part.Append(full.Hash), entries[room:]
+		b.part = b.part.Append(full.Hash)
 		b.clearTail()
 	}
 	b.extendTail(entries)

@@ -42,6 +42,9 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 		}
 		return f.store.KeepOutline(g, batch.Outline)
 	}
+	if f.open.Load().finish(ctx, batch) {
+		return nil
+	}
 	err = f.copyEntries(ctx, g, batch)
 	// An outline alone may be served as pruned, and one fault can fail all the copies under way.
 	if expired && err == nil {
@@ -97,15 +100,20 @@ func (t *transfer) run(ctx context.Context, s *source) error {
 		return nil
 	}
 	defer t.release(first, end)
-	r := t.readers.Get().(*logclient.Reader)
-	defer t.readers.Put(r)
+	return t.read(ctx, s, t.batch, first, end, func(i int, data []byte, _ *bundle.Contents) error { return local(t.copy.Add(i, data)) })
+}
+
+// read visits a run of bundles from s, and measures it.
+func (f *Follower) read(ctx context.Context, s *source, b *logclient.Batch, first, end int, visit logclient.Visit) error {
+	r := f.readers.Get().(*logclient.Reader)
+	defer f.readers.Put(r)
 	start, bundles, bytes := time.Now(), 0, 0
-	err := r.Bundles(ctx, s.client, t.batch, first, end, func(i int, data []byte, _ *bundle.Contents) error {
+	err := r.Bundles(ctx, s.client, b, first, end, func(i int, data []byte, c *bundle.Contents) error {
 		bundles, bytes = bundles+1, bytes+len(data)
-		return local(t.copy.Add(i, data))
+		return visit(i, data, c)
 	})
 	if bundles > 0 {
-		t.sources.measure(s, start, bundles, bytes)
+		f.sources.measure(s, start, bundles, bytes)
 	}
 	// A source that a crowd has slowed since the run was sized has not failed.
 	if errors.Is(err, context.DeadlineExceeded) && bundles >= probeLength {

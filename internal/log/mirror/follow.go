@@ -55,8 +55,9 @@ type Follower struct {
 	options Options
 	log     *slog.Logger
 
-	turn    chan struct{} // holds a token while some source's news is fetched
-	readers sync.Pool     // of *logclient.Reader
+	turn    chan struct{}            // holds a token while some source's news is fetched
+	open    atomic.Pointer[openCopy] // nil unless the open batch is being copied
+	readers sync.Pool                // of *logclient.Reader
 
 	refusals atomic.Int64            // of expired batches' entries, since some last came
 	withheld atomic.Bool             // those have been more than one fault explains

@@ -2,11 +2,11 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/choose"
@@ -20,11 +20,15 @@ import (
 // a thousand entries, so a mirror takes few of them.
 const openPause = 15 * time.Second
 
+// syncBytes is how much of the open batch may share one sync.
+const syncBytes = 1 << 20
+
 // An openCopy is the open batch, as far as the store has it.
 type openCopy struct {
 	*Follower
-	into  *logstore.Log
-	known *logclient.Open // the last that was published
+	writing sync.Mutex // held while into is extended or closed
+	into    *logstore.Log
+	known   *logclient.Open // the last that was published
 }
 
 // followOpen copies the open batch whenever that is instant.
@@ -44,6 +48,8 @@ func (f *Follower) copyOpen(ctx context.Context, pause time.Duration) error {
 		return err
 	}
 	c := &openCopy{Follower: f, into: into}
+	f.open.Store(c)
+	defer f.open.Store(nil)
 	for ; ctx.Err() == nil; pace.For(ctx, pause) {
 		if err := c.catchUp(ctx); isLocal(err) {
 			return errors.Join(err, into.Release())
@@ -75,7 +81,9 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		err = c.extend(ctx, open)
+		c.writing.Lock()
+		err = c.extend(ctx, open.Batch, open.Before, need{open: true})
+		c.writing.Unlock()
 	}
 	if err != nil {
 		return err
@@ -84,50 +92,77 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 	return local(c.store.PublishSlice(slice))
 }
 
-// extend stores the bundles that the store lacks, in order.
-func (c *openCopy) extend(ctx context.Context, open *logclient.Open) error {
-	var next int
-	if batch, log, ok := c.into.Head(); ok && batch == open.Number {
-		next = int((min(log.End, open.Head.End) - open.Head.Start) / bundle.Width)
+// held returns how many of a batch's entries the open batch has.
+func (c *openCopy) held(b *logclient.Batch) uint64 {
+	if batch, log, ok := c.into.Head(); ok && batch == b.Number {
+		return min(log.End, b.Head.End) - b.Head.Start
 	}
-	var decoder bundle.Decoder
-	after := open.Before.Open().AppendBundles(open.Outline.Full[:next]...)
-	for count := bundle.Count(open.Head); next < count; next += parallelRuns {
-		fetched, err := c.fetch(ctx, open.Batch, next, min(next+parallelRuns, count))
-		if err != nil {
-			return err
-		}
-		for _, data := range fetched {
-			contents, err := decoder.Decode(data)
-			if err == nil {
-				after = after.Append(contents.Leaves...)
-				err = c.into.Append(open.Number, after, contents.Entries)
-			}
-			if err != nil {
-				return local(err)
-			}
-		}
-	}
-	return nil
+	return 0
 }
 
-// fetch gets bundles first to end-1 at once, checked.
-func (c *openCopy) fetch(ctx context.Context, b *logclient.Batch, first, end int) ([][]byte, error) {
-	fetched := make([][]byte, end-first)
-	var calls errgroup.Group
-	for i := range fetched {
-		calls.Go(func() error {
-			r := c.readers.Get().(*logclient.Reader)
-			defer c.readers.Put(r)
-			return c.sources.ask(ctx, need{open: true}, func(ctx context.Context, s *source) error {
-				start := time.Now()
-				return r.Bundles(ctx, s.client, b, first+i, first+i+1, func(_ int, data []byte, _ *bundle.Contents) error {
-					fetched[i] = bytes.Clone(data)
-					c.sources.measure(s, start, 1, len(data))
-					return nil
-				})
-			})
-		})
+// finish closes a batch in place, if most of it came while it was open, and reports whether it has. Otherwise
+// the batch must be copied into a new file. c may be nil.
+func (c *openCopy) finish(ctx context.Context, b *logclient.Batch) bool {
+	if c == nil || c.held(b) <= b.Head.Size()/2 || !c.writing.TryLock() { // A source that stalls may be holding that.
+		return false
 	}
-	return fetched, calls.Wait()
+	defer c.writing.Unlock()
+	w, unheld := c.store.AwaitingWindow(b.Number)
+	before, err := c.store.Edge(b.Number)
+	if unheld != nil || err != nil || c.extend(ctx, b, before, need{number: b.Number, entries: true}) != nil || c.into.Close(w.Window, before) != nil {
+		return false
+	}
+	g, _ := c.store.Gap(b.Number)
+	return !g.Entries && !g.Outline
+}
+
+// extend stores the bundles that the store lacks, in order.
+func (c *openCopy) extend(ctx context.Context, b *logclient.Batch, before mtc.Edge, n need) (err error) {
+	held := c.held(b)
+	a := &appender{openCopy: c, batch: b, next: int(held / bundle.Width), begun: held%bundle.Width > 0}
+	a.after = before.Open().AppendBundles(b.Outline.Full[:a.next]...)
+	for err == nil && a.next < bundle.Count(b.Head) {
+		err = c.sources.ask(ctx, n, a.run)
+	}
+	return err
+}
+
+// An appender adds the bundles of a batch to the open one.
+type appender struct {
+	*openCopy
+	batch   *logclient.Batch
+	next    int          // bundle
+	begun   bool         // the store has some of its entries
+	after   mtc.Frontier // with those before it
+	waiting []bundle.Bundle
+	bytes   int // of those that wait
+}
+
+// run stores the next run of bundles from s, or what comes of it.
+func (a *appender) run(ctx context.Context, s *source) error {
+	err := a.read(ctx, s, a.batch, a.next, min(a.next+a.sources.runLength(s), bundle.Count(a.batch.Head)), a.add)
+	return cmp.Or(a.flush(), err)
+}
+
+// add gives the store only entries that it must join to others, since it compresses those again.
+func (a *appender) add(i int, data []byte, c *bundle.Contents) error {
+	if a.next++; a.begun || len(c.Entries) < bundle.Width {
+		if err := a.flush(); err != nil {
+			return err
+		}
+		a.begun, a.after = false, a.after.Append(c.Leaves...)
+		return local(a.into.Append(a.batch.Number, a.after, c.Entries))
+	}
+	root := a.batch.Outline.Full[i]
+	a.after, a.waiting = a.after.AppendBundles(root), append(a.waiting, bundle.Bundle{Count: bundle.Width, Hash: root, Data: bytes.Clone(data)})
+	if a.bytes += len(data); a.bytes < syncBytes {
+		return nil
+	}
+	return a.flush()
+}
+
+func (a *appender) flush() error {
+	bundles := a.waiting
+	a.waiting, a.bytes = nil, 0
+	return local(a.into.AppendBundles(a.batch.Number, a.after, bundles))
 }

@@ -3,6 +3,8 @@ package mirror_test
 import (
 	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,5 +101,64 @@ func TestTwoSourcesCannotHideOrChangeTheOpenBatch(t *testing.T) {
 		t.Fatal("it serves a slice without its entries")
 	}
 	follow(t, c, withOpen, behind.URL, lying, l.URL)
+	grow(t, l, 600, c)
+}
+
+func TestABatchThatCameWhileOpenIsClosedInPlace(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		l := instantLog(t)
+		var tiles atomic.Int64
+		source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if tile, ok := api.ParseTile(r.URL.Path); ok && tile.Level == api.EntryLevel && tile.Width == 256 {
+				tiles.Add(1)
+			}
+			l.Handler.ServeHTTP(w, r)
+		}))
+		c := emptyCopy(t, l)
+		follow(t, c, withOpen, source)
+		grow(t, l, 300, c)
+		grow(t, l, 6000, c)
+		growing, _ := filepath.Glob(filepath.Join(c.Dir, "open", "batch-*"))
+		was, err := os.Open(growing[0]) // which keeps its number from being used again
+		logtest.Must(t, err)
+		defer was.Close()
+		if damaged {
+			logtest.FlipBit(t, growing[0], 50_000)
+		}
+		l.Append(6700, logtest.Everyone)
+		awaitWhole(t, c, l)
+		before, _ := was.Stat()
+		if after, err := os.Stat(c.BatchFile(0)); err != nil || !damaged && !os.SameFile(before, after) || tiles.Load() > 0 {
+			t.Errorf("the batch was copied again, or %d full bundles came as tiles: %v", tiles.Load(), err)
+		}
+	}
+}
+
+func TestASourceThatChangesAnOpenBundleIsDropped(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	fork := l.Fork()
+	fork.Grow(600, logtest.Everyone)
+	l.Grow(600, logtest.Everyone)
+	lying := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.BundlesPath(0) {
+			fork.Handler.ServeHTTP(w, r)
+		} else {
+			l.Handler.ServeHTTP(w, r)
+		}
+	}))
+	c := emptyCopy(t, l)
+	f, stop := follow(t, c, withOpen, lying)
+	logtest.Eventually(t, "the liar is dropped", func() bool { return f.Sources()[0].State == "dropped" })
+	stop()
+	onlyTiles := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.BundlesPath(0) {
+			http.NotFound(w, r)
+		} else {
+			l.Handler.ServeHTTP(w, r)
+		}
+	}))
+	follow(t, c, withOpen, onlyTiles)
 	grow(t, l, 600, c)
 }
