@@ -31,6 +31,9 @@ So `Watch` now returns after 250 ms, and a handshake during the first look tries
 | Both ends of a handshake: a plain server; one site | 844 µs; 842 µs |
 | With names by Zipf's law; with all 20,000 alike, so that 95% are read from the disk's cache | 1,477 µs; 2,215 µs |
 
+Each file was decoded twice, for its key and for its certificates. Doing that once, in d57258aa, cut what a site that is not in memory adds from 1.6 plain handshakes to 1.0.
+At that commit `lantern proxy` itself, in three runs on the same two cores, served its first site after 0.29 to 0.30 s, had read all after 2.5 to 2.8 s, and peaked at 174 to 176 MiB over 8,000 different sites.
+
 **The cost.** A site that is not in memory has no earlier copy of a file that is damaged. Its other files still serve.
 
 ## Wrong guesses
