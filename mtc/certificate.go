@@ -81,6 +81,9 @@ func (c *Certificate) WithPath(to Subtree, path []Hash) (*Certificate, error) {
 func (c *Certificate) marshal() ([]byte, error) {
 	const framing = 96 // more than the tags, lengths and fixed fields take
 	size := len(c.identity) + len(c.PublicKey) + len(c.extensions) + len(c.Proof)*HashSize + framing
+	for _, s := range c.Signatures {
+		size += 3 + len(s.Cosigner) + len(s.Signature)
+	}
 	b := cryptobyte.NewBuilder(make([]byte, 0, size))
 	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {

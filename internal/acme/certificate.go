@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509/pkix"
 	"encoding/asn1"
-	"encoding/pem"
+	"encoding/base64"
 	"net/http"
 	"slices"
 	"time"
@@ -142,15 +142,20 @@ func (s *Server) chainOf(der []byte) chain {
 	if c, err := mtc.ParseCertificate(der); err == nil {
 		draft = c.Draft
 	}
-	return append(encodePEM(der), s.issuers[draft]...)
+	return chain{der, s.issuers[draft]}
 }
 
 func issuerCertificates(p *policy.Policy) map[mtc.Draft][]byte {
 	return map[mtc.Draft][]byte{mtc.Draft5: issuerCertificate(p, mtc.Draft5), mtc.Draft9: issuerCertificate(p, mtc.Draft9)}
 }
 
-func encodePEM(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+// appendPEM is pem.Encode without its three copies of a certificate's 13 kB.
+func appendPEM(b, der []byte) []byte {
+	b = append(b, "-----BEGIN CERTIFICATE-----\n"...)
+	for line := range slices.Chunk(der, 48) {
+		b = append(base64.StdEncoding.AppendEncode(b, line), '\n')
+	}
+	return append(b, "-----END CERTIFICATE-----\n"...)
 }
 
 // issuerCertificate returns the second certificate of every chain, which some
@@ -200,7 +205,7 @@ func issuerCertificate(p *policy.Policy, draft mtc.Draft) []byte {
 	if err != nil {
 		panic(err) // nothing in it comes from outside but a checked policy
 	}
-	return encodePEM(der)
+	return appendPEM(nil, der)
 }
 
 // ownerlessPoint returns an uncompressed P-256 point whose x is a hash of the

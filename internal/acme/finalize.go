@@ -1,10 +1,12 @@
 package acme
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"net/http"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
@@ -75,7 +77,10 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 			changed = s.Issuer.Changed()
 		}
 		var known outcome
-		if u == nil || stage >= slicer.Included || !inTime || leaving {
+		switch instant := !o.Wishes().Compact && s.newest().At(s.published()).Instant; {
+		case instant && stage == slicer.Complete && u.standalone: // The log would build the certificate, which only its download needs.
+			known = outcome{issued: new(api.Status), acknowledged: true}
+		case u == nil, stage.Final(), stage == slicer.Included && !instant, !inTime, leaving:
 			known = s.outcome(c.Context(), o)
 		}
 		switch {
@@ -132,6 +137,9 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 	}
 	if err := r.Check(); err != nil {
 		return nil, badRequest(typeBadCSR, "%v", err)
+	}
+	if s.Proven != nil && bytes.Equal(c.account.Key, r.Account) {
+		s.Proven(r)
 	}
 	return r, s.checkNoAccount(c, r.Key)
 }

@@ -47,7 +47,7 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bo
 		s.metrics.held.Dec()
 		s.held.Release(1)
 	}
-	parked := serve.Park(until, w, r, func(w http.ResponseWriter, end error) context.Context {
+	wake := func(w http.ResponseWriter, end error) context.Context {
 		cancel()
 		out, err := poll.look()
 		if out.held != nil && end == nil && time.Now().Before(poll.deadline) {
@@ -59,7 +59,11 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bo
 		}
 		s.answer(w, pattern, true, out, s.asProblem(context.Background(), pattern, err))
 		return nil
-	})
+	}
+	if !poll.optional && serve.Await(until, r) && wake(w, nil) == nil {
+		return true
+	}
+	parked := serve.Park(until, w, r, wake)
 	if !parked {
 		leave()
 	}

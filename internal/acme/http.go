@@ -43,8 +43,8 @@ type response struct {
 	untilClose bool
 }
 
-// A chain is certificates in PEM.
-type chain []byte
+// A chain is sent in PEM, as its issuer is already.
+type chain struct{ leaf, issuer []byte }
 
 // A handler's error is sent if it is a *problem, and otherwise logged.
 type handler func(*http.Request) (response, error)
@@ -187,14 +187,15 @@ func (out response) write(w http.ResponseWriter) {
 	}
 
 	var body []byte
+	buffer := buffers.Get().(*text)
+	defer buffers.Put(buffer)
 	switch value := out.body.(type) {
 	case nil:
 	case chain:
-		body = value
+		*buffer = append(appendPEM((*buffer)[:0], value.leaf), value.issuer...)
+		body = *buffer
 		header.Set("Content-Type", "application/pem-certificate-chain")
 	case object:
-		buffer := buffers.Get().(*text)
-		defer buffers.Put(buffer)
 		*buffer = value.write((*buffer)[:0])
 		body = *buffer
 		header.Set("Content-Type", "application/json")

@@ -80,6 +80,8 @@ type Options struct {
 	Disk disk.Disk // may be nil
 	// Checked, which may be nil, returns what a checking worker gets from [VerifyFinalize], or nil.
 	Checked func(body, key []byte, names []string) (subject []byte)
+	// Proven, which may be nil, hears of requests that are known to pass [order.VerifyProof].
+	Proven func(*request.Request)
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders

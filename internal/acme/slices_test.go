@@ -44,7 +44,7 @@ func TestAChainNamesTheIssuerAsItsLeafDoes(t *testing.T) {
 		ca := policytest.NewCA(policy.Policy{Instant: true, MTCDraft: draft})
 		ca.Format = window.Format3
 		leaf := ca.Slice(policytest.Subject{Key: spki(newKey()), Names: []string{"a.test"}, Validators: ca.Policy.Members()})[0]
-		_, rest := pem.Decode((&Server{issuers: issuerCertificates(ca.Policy)}).chainOf(leaf))
+		rest := (&Server{issuers: issuerCertificates(ca.Policy)}).chainOf(leaf).issuer
 		if issuer, _ := pem.Decode(rest); strings.Count(string(issuer.Bytes), string(draft.IssuerName(ca.Policy.CAID))) != 2 {
 			t.Errorf("at draft %d the second certificate has another name", draft)
 		}

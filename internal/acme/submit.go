@@ -35,6 +35,8 @@ type submission struct {
 	stage   slicer.Stage
 	reasons []order.OperatorResult
 	news    chan struct{}
+	// standalone says that the core has what makes that form. It does not change once the stage is final.
+	standalone bool
 	// lagging makes an order that is slow to be sealed take room in the line, so that fewer follow it.
 	lagging *time.Timer
 }
@@ -142,6 +144,7 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 	for _, no := range a.Reasons {
 		u.reasons = append(u.reasons, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})
 	}
+	u.standalone = a.Signed != nil && a.Entry != nil && s.newest().At(a.Entry.Batch).Instant
 	close(u.news)
 	if u.stage, u.news = a.Stage, make(chan struct{}); !a.Stage.Final() {
 		return

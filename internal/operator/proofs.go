@@ -31,7 +31,7 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 		if r == nil {
 			continue
 		}
-		name := sha256.Sum256(r.Append(nil)) // The ID leaves out the proof.
+		name := nameWithProof(r)
 		if _, proven := o.proven.Get(name); !proven {
 			places, names, fresh, freshIDs = append(places, i), append(names, name), append(fresh, r), append(freshIDs, ids[i])
 		}
@@ -44,6 +44,11 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 	}
 	return errs
 }
+
+// nameWithProof tells apart two requests with one ID.
+func nameWithProof(r *request.Request) mtc.Hash { return sha256.Sum256(r.Append(nil)) }
+
+func (o *Operator) noteProven(r *request.Request) { o.proven.Keep(nameWithProof(r), struct{}{}) }
 
 // checkProofs has a checking worker do the work if there is one, but not for revocations, which depend on
 // the newest amendment. Another has the core meanwhile, or the way to a worker and back would set the pace.

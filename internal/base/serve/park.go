@@ -71,6 +71,25 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 	return true
 }
 
+// brief is about as long as a challenge takes.
+const brief = 3 * time.Second
+
+// Await reports whether until ends soon, for which it waits only while there is ample room.
+// To park a call saves memory, and costs the CPU of two more goroutines and their buffers.
+func Await(until context.Context, r *http.Request) bool {
+	if RoomFor(r.Context()) < Ample {
+		return false
+	}
+	select {
+	case <-until.Done():
+		return true
+	case <-time.After(brief):
+	case <-Stopping(r.Context()):
+	case <-r.Context().Done():
+	}
+	return false
+}
+
 // Keep says that a call's waker will keep n bytes of it, which are then paid for while it is parked.
 func Keep(r *http.Request, n int) {
 	if c, ok := r.Context().Value(connKey{}).(*conn); ok {

@@ -1,0 +1,30 @@
+package acme
+
+import (
+	"bytes"
+	"encoding/pem"
+	"testing"
+)
+
+func TestPEMIsTheStandardLibrarys(t *testing.T) {
+	for size := range 200 {
+		der := bytes.Repeat([]byte{0xfb}, size)
+		if got := appendPEM(nil, der); !bytes.Equal(got, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})) {
+			t.Fatalf("%d bytes give %q", size, got)
+		}
+	}
+}
+
+func BenchmarkPEM(b *testing.B) {
+	der := make([]byte, 13_000)
+	b.Run("own", func(b *testing.B) {
+		for buffer := []byte(nil); b.Loop(); {
+			buffer = appendPEM(buffer[:0], der)
+		}
+	})
+	b.Run("standard", func(b *testing.B) {
+		for b.Loop() {
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+		}
+	})
+}
