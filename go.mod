@@ -25,6 +25,7 @@ require (
 
 require (
 	connectrpc.com/connect v1.21.1
+	filippo.io/nistec v0.0.4
 	github.com/cockroachdb/datadriven v1.0.3
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/coreos/go-systemd/v22 v22.7.0

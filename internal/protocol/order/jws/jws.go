@@ -22,6 +22,8 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
+
+	"github.com/lantern-trust/lantern/internal/base/p256"
 )
 
 // MaxSize is the largest message that Parse accepts. A finalize message must fit
@@ -239,16 +241,9 @@ func (m *Message) signedBy(key crypto.PublicKey) bool {
 	case *ecdsa.PublicKey:
 		if m.algorithm == "ES384" {
 			digest := sha512.Sum384(signed)
-			return verifyECDSA(key, digest[:], m.signature)
+			return ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(m.signature[:len(digest)]), new(big.Int).SetBytes(m.signature[len(digest):]))
 		}
-		digest := sha256.Sum256(signed)
-		return verifyECDSA(key, digest[:], m.signature)
+		return p256.Verify(key, sha256.Sum256(signed), [64]byte(m.signature))
 	}
 	return false
-}
-
-// verifyECDSA takes r and s side by side. On both curves each is as long as the digest.
-func verifyECDSA(key *ecdsa.PublicKey, digest, signature []byte) bool {
-	n := len(digest)
-	return ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:n]), new(big.Int).SetBytes(signature[n:]))
 }
