@@ -63,6 +63,7 @@ type conn struct {
 	source   source.Source
 	called   bool       // it has carried a call
 	posts    bool       // it has carried a POST, or a HEAD, by which an ACME client prepares one
+	forwards bool       // it has carried a call that named another sender
 	reserved bool       // see keep
 	line     *list.List // of the budget's, in which it waits
 	cost     int64
@@ -167,7 +168,7 @@ func (c *conn) beginCall(r *http.Request) {
 	}
 	c.kept = 0
 	c.budget.mu.Lock()
-	c.called = true
+	c.called, c.forwards = true, c.forwards || r.Header["X-Forwarded-For"] != nil
 	c.posts = c.posts || r.Method == http.MethodPost || r.Method == http.MethodHead
 	c.budget.unreserve(c)
 	c.budget.mu.Unlock()

@@ -9,7 +9,7 @@ import (
 
 // To close an idle connection races with its client's next call, and clients do not repeat a POST. So
 // once a connection has carried one, each answer either ends it, or reserves its place until the next call.
-// Only an ACME client's own connection can do with neither: see farewell.go.
+// Only an ACME client's own TLS connection does with neither: see farewell.go. A proxy's may carry a client that repeats nothing.
 
 // reservedHead is how much of the next call's header a reserved place covers.
 const reservedHead = 8 << 10
@@ -32,7 +32,7 @@ func (c *conn) keep() bool {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c) || !c.proxied && c.nonce.Load() != nil
+	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c) || b.secure && !c.proxied && !c.forwards && c.nonce.Load() != nil
 }
 
 // spare reserves a place for a connection that may be in a proxy's pool, where the next call can take

@@ -3,11 +3,13 @@ package serve
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -173,14 +175,24 @@ func parkBriefly(w http.ResponseWriter, r *http.Request) {
 
 // A provider has more connections than there are places for it, and would need a handshake for each call.
 func TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom(t *testing.T) {
-	f := start(t, Server{}, func(w http.ResponseWriter, r *http.Request) {
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	f := start(t, Server{Certificate: path, Key: path}, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(headerNonce, "next")
 		sayOK(w, r)
 	})
+	var kept []net.Conn
 	fit := int(f.budget.size / f.budget.connCost)
-	kept := f.keptAfter(t, fit/2, post(0, 0, ""))
-	if len(kept) != fit/2 {
-		t.Fatalf("%d of %d connections were kept", len(kept), fit/2)
+	for i := range fit {
+		c, header := tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true}), []string{"", "X-Forwarded-For: 192.0.2.1\r\n"}[i%2]
+		_, _ = io.WriteString(c, post(0, 0, header))
+		resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+		must(t, err)
+		if must(t, resp.Body.Close()); resp.Close != (header != "") {
+			t.Fatalf("with %q, connection %d is closed: %v", header, i, resp.Close)
+		} else if !resp.Close {
+			kept = append(kept, c)
+		}
 	}
 	for range fit {
 		f.send(t, "")

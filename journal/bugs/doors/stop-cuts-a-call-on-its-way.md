@@ -29,8 +29,9 @@ A client whose call is on its way reads that as the call's answer, and sends the
 | **Send `badNonce`** | The one answer on which RFC 8555 has every client repeat a POST. The call was not read, so to repeat it is safe |
 
 The same answer goes ahead of an eviction and of the idle time-out. So an ACME connection no longer needs a reserved place to be kept, where a provider's connections beyond the first 146 each paid a handshake for every call.
+At first that went for any connection, and `ci/waiting-crowd` lost an owner: dehydrated does not heed `badNonce`, and there shares a pool of connections. It now goes only for TLS connections that no proxy has used.
 
 **Tests.** `TestAStopHasACallThatIsOnItsWaySentAgain`, `TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom`, and real certbot in `TestADoorChangesItsLimitsRestartsAndDies`.
 
-**What is left.** A connection that has carried only GETs is closed after 750 ms with no answer. If the call on its way is a GET or a HEAD, it gets the 400, where Go's client would have repeated it by itself.
+**What is left.** dehydrated, which keeps no connection of its own, can still meet a stop on a proxy's. A connection that has carried only GETs is closed after 750 ms with no answer. If the call on its way is a GET or a HEAD, it gets the 400, where Go's client would have repeated it by itself.
 Go's client also logs a line about the answer that it did not ask for.
