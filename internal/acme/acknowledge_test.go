@@ -3,6 +3,7 @@ package acme
 import (
 	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -197,5 +199,19 @@ func TestCertificateOfTheOpenBatchCanBeRenewedAndRevoked(t *testing.T) {
 		w.refused(replace("b.test"), 400, typeMalformed, "none of this order's names")
 		w.ok(replace("a.test"))
 		must(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(der)}, nil))
+	})
+}
+
+func TestAnEndorsementDoesNotWaitForADiskThatFailsUnderIt(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		_, r := w.finalizedWithout(w.owner(), 5)
+		time.Sleep(time.Second)
+		w.full.Store(true)
+		time.AfterFunc(time.Minute, func() { w.full.Store(false) })
+		desk := w.operator(5).Desk
+		desk.Grant(seal.Ref{Door: 1, Batch: r.Batch}, seal.Item{Request: r, Stamp: r.Batch}, verdict.Order{})
+		if err := desk.Sync(); !errors.Is(err, verdict.ErrUnwritten) {
+			t.Errorf("its sync gives %v", err)
+		}
 	})
 }

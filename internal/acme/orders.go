@@ -72,10 +72,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err := s.payForOrder(c, names); err != nil {
 		return response{}, err
 	}
-	err = s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error {
-		m.Place(o)
-		return nil
-	})
+	err = s.Orders.Place(c.Context(), o)
 	out := s.showOrder(c.Context(), c.base, o)
 	out.status = http.StatusCreated
 	return c.paced(out), err

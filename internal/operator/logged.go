@@ -39,6 +39,15 @@ func (o *Operator) entered(order mtc.Hash, from, to uint64) (apply.Record, error
 	return record, o.explain(err)
 }
 
+func (o *Operator) hasEntry(id request.ID) bool {
+	index := o.origins.Load()
+	if index == nil {
+		return false
+	}
+	found, err := index.Find(id)
+	return err == nil && len(found.Entries) > 0
+}
+
 func (o *Operator) reading() (_ slicehost.Reading, ok bool) {
 	index := o.origins.Load()
 	if index == nil {

@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +47,9 @@ func (d *Desk) Prepare(orders []*request.Request) []error {
 	running.SetLimit(mostPrepared)
 	unfit := make([]error, len(orders))
 	for i, r := range orders {
+		if !rules.IsRSA(r.Key) && !rules.IsRSA(r.Account) {
+			continue
+		}
 		running.Go(func() error {
 			if d.hasPassed(r) { // Junk must cost nothing.
 				unfit[i] = d.testKeys(r)
@@ -57,7 +62,7 @@ func (d *Desk) Prepare(orders []*request.Request) []error {
 }
 
 func (d *Desk) hasPassed(r *request.Request) bool {
-	o := d.orders.warm(r.OrderID(d.orders.Policy))
+	o := d.orders.warmIn(r.OrderID(d.orders.Policy), r.Batch)
 	return o != nil && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Passed() }) ||
 		d.Facts(d.orders.Policy, seal.Item{Request: r}).Pass.Holds()
 }
@@ -102,26 +107,35 @@ func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Ver
 	return request.Verdict{}
 }
 
-// testKeys has the slow test that the rules leave out.
-func (d *Desk) testKeys(r *request.Request) (err error) {
-	for _, key := range [][]byte{r.Key, r.Account} {
-		if err == nil && rules.IsRSA(key) {
-			err = d.orders.Validator.CheckKey(key)
+// testKeys has the slow test that the rules leave out. Each waits for others to join it, so the two run at once.
+func (d *Desk) testKeys(r *request.Request) error {
+	var (
+		testing sync.WaitGroup
+		unfit   [2]error
+	)
+	for i, key := range [][]byte{r.Key, r.Account} {
+		if rules.IsRSA(key) {
+			testing.Go(func() { unfit[i] = d.orders.Validator.CheckKey(key) })
 		}
 	}
-	return err
+	testing.Wait()
+	return cmp.Or(unfit[:]...)
 }
 
-// Sync returns once all that Stamp and Grant have done is on disk. It outwaits a failing
-// disk, so that the operator goes on signing, and fails only when the runner has stopped.
+// Sync returns once all that Stamp and Grant have done is on disk. If that fails, its error is [verdict.ErrUnwritten].
 func (d *Desk) Sync() error {
 	d.mu.Lock()
 	d.owed = slices.DeleteFunc(d.owed, (*promise).isSettled)
 	owed := slices.Clone(d.owed)
 	d.mu.Unlock()
-	for _, write := range owed {
+	for look := time.Tick(mostGap); len(owed) > 0; {
 		select {
-		case <-write.done:
+		case <-owed[0].done:
+			owed = owed[1:]
+		case <-look:
+			if d.orders.DiskFails() {
+				return verdict.ErrUnwritten
+			}
 		case <-d.orders.stopped.done:
 			return errStopped
 		}
@@ -132,7 +146,7 @@ func (d *Desk) Sync() error {
 // caseOf also reads the order, so that the machine need not while it is taken.
 func (d *Desk) caseOf(r *request.Request) *order.Case {
 	c := order.NewCase(d.orders.Policy, r)
-	d.orders.warm(c.Order)
+	d.orders.warmIn(c.Order, r.Batch)
 	return c
 }
 

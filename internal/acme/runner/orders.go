@@ -63,7 +63,8 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	}
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
 		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
-		Entered: func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
+		Entered:  func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
+		HasEntry: func(batch uint64, id, key mtc.Hash) bool { return o.HasEntry(request.NewID(o.Policy, batch, id, key)) },
 	})
 	if err != nil {
 		return nil, err
@@ -79,6 +80,11 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 // warm brings an order, or that there is none, into the cache, for a caller that is about to read it under the lock.
 func (s *Orders) warm(id mtc.Hash) *order.Order {
 	o, _ := s.Store.Order(id) // That reading meets any error again.
+	return o
+}
+
+func (s *Orders) warmIn(id mtc.Hash, batch uint64) *order.Order {
+	o, _ := s.Store.OrderIn(id, batch) // as in warm
 	return o
 }
 
@@ -147,6 +153,15 @@ func (s *Orders) change(id mtc.Hash, f func(*order.Machine) error) (stored *prom
 		}
 	})
 	return stored, err
+}
+
+// Place is [order.Machine.Place], and returns once the order is on disk.
+func (s *Orders) Place(ctx context.Context, draft *order.Order) error {
+	s.Store.Expect(draft.ID)
+	return s.Do(ctx, draft.ID, func(m *order.Machine) error {
+		m.Place(draft)
+		return nil
+	})
 }
 
 // TakeUnsent returns, once, the orders whose requests the last run left in the core.
@@ -260,7 +275,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 		case order.Ask:
 			ask := message.Hashed(s.Policy)
 			if !ask.IsBrief() {
-				_, _ = s.Store.OrderIn(ask.Order, ask.Terms.Batch) // as warm
+				s.warmIn(ask.Order, ask.Terms.Batch)
 			} else if o := s.warm(ask.Order); o != nil {
 				ask = ask.With(o.Terms)
 			}
@@ -274,11 +289,18 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			messages[i] = message
 		}
 	}
-	s.ahead(func(m *order.Machine) {
+	var checks []order.Check
+	s.enter(func(m *order.Machine) {
 		for _, message := range messages {
 			m.Receive(from, message)
 		}
+		if checks = m.TakeChecks(); m.HasNews() {
+			s.poke()
+		}
 	})
+	for _, check := range checks {
+		s.check(check)
+	}
 }
 
 func (s *Orders) run(ctx context.Context) {

@@ -70,6 +70,8 @@ type Options struct {
 	// Entered returns the record of an entry of an order that was made in a batch between two, both included.
 	// Its error is api.ErrUnknown only if it can tell that there is none.
 	Entered func(order mtc.Hash, from, to uint64) (apply.Record, error)
+	// HasEntry reports whether a recent request is known to have one. It is far cheaper than the two before.
+	HasEntry func(request.ID) bool
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
 	Send   func(to int, packet []byte)
 	Now    func() time.Time

@@ -216,9 +216,21 @@ func (m *Machine) Ready() Ready {
 	if len(m.door.inquiries)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
-	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks)}
+	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send)}
 	m.writing, m.changed = m.changed, make(map[mtc.Hash]revision, len(m.changed))
 	return out
+}
+
+// TakeChecks returns those of the next Ready at once, since they need no disk.
+func (m *Machine) TakeChecks() (checks []Check) {
+	checks, m.out.Checks = m.out.Checks, nil
+	return checks
+}
+
+// HasNews reports whether the messages since the last Ready call for another before its Wait is over.
+func (m *Machine) HasNews() bool {
+	return len(m.out.Orders)+len(m.out.Send)+len(m.out.Sought) > 0 ||
+		slices.ContainsFunc(m.door.outboxes[:], func(b outbox) bool { return len(b.held) > 0 })
 }
 
 // IsStored reports whether the last Ready but one, or an earlier one, had the newest version of an order.

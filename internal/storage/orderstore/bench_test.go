@@ -44,7 +44,7 @@ func versionsOf(serial int, own bool) (versions []*order.Order) {
 func BenchmarkOrders(b *testing.B) {
 	const together, unshrunk = 200, 7500
 	s, _ := open(b, b.TempDir())
-	s.Entered = func(id mtc.Hash, _ uint64) (*order.Order, error) { return &order.Order{KeyHash: id}, nil }
+	s.HasEntry = func(uint64, mtc.Hash, mtc.Hash) bool { return true }
 	for first := 0; first < b.N; first += together {
 		var steps [6][]*order.Order
 		for n := first; n < first+together; n++ {

@@ -34,7 +34,9 @@ type Options struct {
 	Period time.Duration // of the policy
 	// Entered returns an order of a batch as the log has it, or [order.ErrUnknown], or [order.ErrUnsure].
 	Entered func(id mtc.Hash, batch uint64) (*order.Order, error)
-	Logger  *slog.Logger
+	// HasEntry reports whether Entered would find an order with the hash of that key.
+	HasEntry func(batch uint64, id, key mtc.Hash) bool
+	Logger   *slog.Logger
 }
 
 // A Store shows only what is on disk. One goroutine may write to it while any number read.
@@ -141,6 +143,9 @@ func (s *Store) Order(id mtc.Hash) (*order.Order, error) { return s.load(id, *s.
 func (s *Store) OrderIn(id mtc.Hash, batch uint64) (*order.Order, error) {
 	return s.load(id, []shelf{s.shelfOf(batch)})
 }
+
+// Expect takes the ID of an order that has just been made up, so that nobody looks for it on the disk.
+func (s *Store) Expect(id mtc.Hash) { s.cache.keep(id, cached{}, nil) }
 
 func (s *Store) load(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 	o, err := s.cache.get(id, func() (*order.Order, error) { return s.read(id, shelves) })

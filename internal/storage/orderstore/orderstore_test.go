@@ -30,7 +30,8 @@ func openOn(t testing.TB, d disk.Disk, dir string) (*Store, []*order.Order) {
 	t.Helper()
 	s, unsent, err := Open(Options{
 		Disk: d, Dir: dir, Period: time.Hour, Logger: slog.New(slog.DiscardHandler),
-		Entered: func(mtc.Hash, uint64) (*order.Order, error) { return nil, order.ErrUnknown },
+		Entered:  func(mtc.Hash, uint64) (*order.Order, error) { return nil, order.ErrUnknown },
+		HasEntry: func(uint64, mtc.Hash, mtc.Hash) bool { return false },
 	})
 	must(t, err)
 	t.Cleanup(s.Close)
@@ -358,6 +359,7 @@ func TestAnOrderShrinksOnlyOnceTheLogHasIt(t *testing.T) {
 				t.Fatalf("with %s it is %+v, %v", log, got, err)
 			}
 			s.Entered = func(mtc.Hash, uint64) (*order.Order, error) { return entered, nil }
+			s.HasEntry = func(_ uint64, _, key mtc.Hash) bool { return key == entered.KeyHash }
 		}
 		must(t, s.put(o))
 		want := *o

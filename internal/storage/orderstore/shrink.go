@@ -60,9 +60,9 @@ func (d *draft) shrink() (shrunk []mtc.Hash) {
 			continue
 		}
 		delete(k.newest, r.id)
-		if entered, err := d.Entered(r.id, r.batch); err != nil {
+		if !d.HasEntry(r.batch, r.id, r.keyHash) {
 			k.await(r)
-		} else if entered.KeyHash == r.keyHash {
+		} else {
 			d.batch.Set(d.shelfOf(r.batch).key(orderKind, r.id[:]), d.framed(append(d.frame(), r.data...)))
 			shrunk = append(shrunk, r.id)
 		}
