@@ -16,6 +16,8 @@ import (
 const (
 	// bytesPerRequest, times the policy's capacity, is a door's allowance for a period.
 	bytesPerRequest = 512
+	// mostRequests caps that capacity. It allows one door about 2,000 usual orders a second.
+	mostRequests = 8_000_000
 	// periodsOfCredit is how much of it may be spent at once. An order can be tried for two
 	// periods after it is placed.
 	periodsOfCredit = 3
@@ -35,7 +37,7 @@ func maxTrying(p *policy.Policy) int {
 type budget time.Duration
 
 func (b *budget) spend(p *policy.Policy, now time.Duration, bytes int) {
-	periods := float64(bytes) / (bytesPerRequest * float64(p.Capacity))
+	periods := float64(bytes) / (bytesPerRequest * float64(min(p.Capacity, mostRequests)))
 	*b = budget(max(time.Duration(*b), now) + time.Duration(periods*float64(p.Period)))
 }
 

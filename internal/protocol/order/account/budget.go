@@ -24,9 +24,10 @@ const (
 
 const (
 	// A front door may offer budgetUnit bytes for each request of the policy's capacity,
-	// and for at least leastBudget. No change costs less than budgetUnit.
+	// within leastBudget and mostBudget. No change costs less than budgetUnit.
 	budgetUnit  = 256
 	leastBudget = 100_000
+	mostBudget  = 4_000_000
 	// crampedShare is what the budgets are divided by while the disk is short.
 	crampedShare = 100
 	// maxForgeries is how many a peer may send before its statements go unread.
@@ -47,7 +48,7 @@ type budget struct {
 }
 
 func (m *Machine) allowance(of int, p purse) uint64 {
-	whole := budgetUnit * max(m.Policy.Capacity, leastBudget)
+	whole := budgetUnit * min(max(m.Policy.Capacity, leastBudget), mostBudget)
 	if m.Cramped {
 		whole /= crampedShare
 	}
