@@ -245,3 +245,25 @@ func TestDoorOnAnOldDiskDoesNotCheckAnIssuedOrderAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAShrunkOrderKeepsItsAuthorizationsAndItsOneKey(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, other := w.owner(), newKey()
+		o := w.finalized(a, "a.test")
+		r := *w.requests[o.Request]
+		time.Sleep(time.Minute)
+		for _, n := range []int{1, 2} {
+			if w.restartFrom(n, w.dirs[n]); !must(w.operator(n).Orders.Store.Order(idOf(o))).Shrunk {
+				t.Fatalf("it is whole at operator %d", n)
+			}
+		}
+		var authz struct{ Status string }
+		if must(a.Post(w.ctx, o.Authorizations[0], nil, &authz)); authz.Status != statusValid {
+			t.Errorf("its authorization is %s", authz.Status)
+		}
+		r.Key, r.Proof = spki(other), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(other, "a.test"))))
+		if v := w.verdictOf(2, &r); !strings.Contains(v.Detail, "another key") {
+			t.Errorf("to a second key, an endorser says %+v", v)
+		}
+	})
+}
