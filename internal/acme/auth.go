@@ -322,7 +322,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err != nil {
 			return response{}, err
 		}
-		o, err := s.findOrder(r)
+		o, err := s.findOrder(c)
 		if err != nil {
 			return response{}, err
 		}
@@ -367,12 +367,15 @@ func (s *Server) mayStandIn(o *order.Order, claimIsFalse bool) bool {
 }
 
 // findOrder returns the order in the path, if it was made here or is finalized.
-func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
-	var id mtc.Hash
+func (s *Server) findOrder(c *call) (*order.Order, error) {
+	r, id := c.Request, mtc.Hash{}
 	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
 		return nil, notFound("that is not an order's URL")
 	}
 	o, err := s.Orders.Find(id)
+	for errors.Is(err, order.ErrUnsure) && c.pause() {
+		o, err = s.Orders.Find(id)
+	}
 	switch {
 	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
 		if err := s.limits.seek(r); err != nil {

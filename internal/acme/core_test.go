@@ -2,6 +2,7 @@ package acme
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -106,7 +107,11 @@ func (w *world) endorse(n int, ref seal.Ref, it seal.Item) (_ request.Verdict, a
 	if v.Yes() {
 		v = o.Desk.Grant(ref, it, f.Order)
 	}
-	return v, o.Desk.Sync() == nil
+	err := o.Desk.Sync()
+	if errors.Is(err, verdict.ErrUnwritten) && v.Yes() {
+		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}, true
+	}
+	return v, err == nil
 }
 
 // enter is a slice with one entry.
@@ -172,7 +177,7 @@ func (w *world) Logged(_ context.Context, id request.ID) (*api.Status, error) {
 }
 
 func (w *world) entered(order mtc.Hash, from, to uint64) (apply.Record, error) {
-	if err := w.unreadable.Load(); err != nil {
+	if err := w.unindexed.Load(); err != nil {
 		return apply.Record{}, *err
 	}
 	stored, _ := w.records.Load(order)

@@ -144,6 +144,7 @@ func TestPollOfAnUnknownOrderIsAnsweredWhileTheDiskFails(t *testing.T) {
 func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
+		w.unindexed.Store(&api.ErrUnknown) // as an entry of format 2 is
 		o := w.finalized(a, "a.test")
 		for n := 1; n <= 6; n++ {
 			w.restartFrom(n, t.TempDir())

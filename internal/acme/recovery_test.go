@@ -226,7 +226,7 @@ func TestNobodyDeniesAnOrderWhileTheLogCannotTell(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.loseOrders()
-		w.unreadable.Store(new(error(&api.RetryError{Reason: "it is catching up"})))
+		w.unindexed.Store(new(error(&api.RetryError{Reason: "it is catching up"})))
 		w.refused(a.Poll(w.ctx, o), 503, typeServerInternal, "cannot tell")
 	})
 }

@@ -58,6 +58,7 @@ type world struct {
 	lost      atomic.Pointer[string] // packets that have it do not arrive
 
 	unreadable                        atomic.Pointer[error] // if it is set, every status is that
+	unindexed                         atomic.Pointer[error] // and every look-up by order
 	full                              atomic.Bool           // every disk, for orders
 	evidenceTime, sealTime, sliceTime atomic.Int64
 	doubted                           atomic.Uint64 // a policy.Set
@@ -156,7 +157,7 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil }, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {
