@@ -129,10 +129,11 @@ func (h *Host) openStores() (err error) {
 	if err = h.openOrigins(); err != nil {
 		return h.discardIfDamaged(err)
 	}
-	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier}, Boot: rand.Uint64() | 1, Log: c.Logger}
+	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
 	if h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now()); err != nil {
 		return err
 	}
+	h.wal.LeastSegment = 1 << 20 // Each segment costs three syncs, and there may be ten slices a second.
 	return h.standInIfBehind(config)
 }
 

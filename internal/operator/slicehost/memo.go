@@ -33,8 +33,12 @@ func (m *memo) once(check func() bool, name ...[]byte) bool {
 }
 
 func (m *memo) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {
-	o, digest := p.Operator(operator), sha256.Sum256(signed)
-	return o != nil && m.once(func() bool { return m.SliceVerifier.Signed(p, operator, signed, signature) }, []byte{0}, o.PeerKey, digest[:], signature)
+	return m.signed(p.Operator(operator), signed, signature, func() bool { return m.SliceVerifier.Signed(p, operator, signed, signature) })
+}
+
+func (m *memo) signed(by *policy.Operator, signed, signature []byte, check func() bool) bool {
+	digest := sha256.Sum256(signed)
+	return by != nil && m.once(check, []byte{0}, by.PeerKey, digest[:], signature)
 }
 
 func (m *memo) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool {
@@ -46,6 +50,16 @@ func (m *memo) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Sign
 type memoKeys struct {
 	message.Keyring
 	memo *memo
+	self int
+}
+
+// Sign notes the signature as good, since it comes back in seals and quorums.
+func (k memoKeys) Sign(p *policy.Policy, signed []byte) ([]byte, error) {
+	signature, err := k.Keyring.Sign(p, signed)
+	if err == nil {
+		k.memo.signed(p.Operator(k.self), signed, signature, func() bool { return true })
+	}
+	return signature, err
 }
 
 func (k memoKeys) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {

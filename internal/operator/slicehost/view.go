@@ -62,7 +62,7 @@ func (h *Host) summarize() slicer.Summary {
 // Closed returns an *api.RetryError while the core can get nothing issued.
 func (v *View) Closed() error {
 	switch {
-	case v.Recovering:
+	case v.Recovering, v.Behind:
 		return ErrCatchingUp()
 	case !v.Serves:
 		return &api.RetryError{Reason: "the policy in force does not list this operator's keys", After: time.Second}

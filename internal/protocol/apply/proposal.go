@@ -14,7 +14,7 @@ import (
 
 // What one proposal may list of each door, so that no door can crowd out another.
 const (
-	MaxDoorBytes = 8 << 20
+	MaxDoorBytes = 24 << 20
 	MaxDoorSeals = 64
 )
 

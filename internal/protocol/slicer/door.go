@@ -14,9 +14,6 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// packEvery is the least time between two packings, unless a parcel is full.
-const packEvery = 100 * time.Millisecond
-
 // A door takes the requests that are submitted here to their answers. A ticket is in one place at
 // a time: idle, in a [Prepare], or in a parcel. One that the log has is also watched for signatures.
 type door struct {
@@ -105,13 +102,18 @@ func (d *door) isClosing() bool {
 	return !d.clock.Before(closes) && d.peers.where(func(s *message.Pulse) bool { return !s.Clock.Before(closes) }).Len() > d.newest.Faults()
 }
 
+// packEvery is the least time between two packings, unless a parcel is full. However small, a
+// parcel costs each operator nine signatures and three syncs.
+func (e *env) packEvery() time.Duration { return max(e.tick/4, 100*time.Millisecond) }
+
 // prepare looks up the idle requests that are to be packed, as many bytes of them as there is room
 // for, and those that have not been looked up in this batch. Revocations have a reserve.
 func (d *door) prepare(room int) {
-	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isOverdue() || d.fresh < seal.MaxItems && !d.due(d.lookAt) {
+	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isOverdue() || d.peers.isFarBehind() ||
+		d.fresh < seal.MaxItems && !d.due(d.lookAt) {
 		return
 	}
-	d.fresh, d.lookAt = 0, d.now.Add(packEvery)
+	d.fresh, d.lookAt = 0, d.now.Add(d.packEvery())
 	d.due(d.lookAt)
 	task, reachable := &Prepare{Batch: d.state.Batch(), epoch: d.epoch}, d.peers.reachable()
 	closing := d.isClosing()

@@ -127,7 +127,7 @@ func TestAnOrderEndsExactlyWhenTheBatchAfterItsStampCloses(t *testing.T) {
 		t.Errorf("the reasons are %+v", answer.Reasons)
 	}
 	c.expect(order, c.founding.Close(1).Sub(c.clock)-time.Millisecond, 0)
-	if answer := c.expect(order, packEvery+time.Millisecond, Rejected); len(answer.Reasons) != 3 || answer.Stamp != 0 {
+	if answer := c.expect(order, c.op(1).core.packEvery()+time.Millisecond, Rejected); len(answer.Reasons) != 3 || answer.Stamp != 0 {
 		t.Errorf("got %+v", answer)
 	}
 }
@@ -256,7 +256,7 @@ func TestAParcelOrReplyThatIsLostIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestADoorMakesTenParcelsASecondUnlessTheyAreFull(t *testing.T) {
+func TestADoorMakesFourParcelsASecondUnlessTheyAreFull(t *testing.T) {
 	c := newCast(t, instant, 4)
 	var sizes []int
 	c.lose = func(from, to int, m *message.Message) bool {
@@ -269,7 +269,7 @@ func TestADoorMakesTenParcelsASecondUnlessTheyAreFull(t *testing.T) {
 		c.op(1).submit(c.request())
 		c.wait(10 * time.Millisecond)
 	}
-	if len(sizes) > 11 {
+	if len(sizes) > 5 {
 		t.Errorf("a second had parcels of %v", sizes)
 	}
 	sizes = nil

@@ -37,7 +37,7 @@ func (e *endorser) receive(from int, c *seal.Parcel) {
 		e.relay(only(from), h.reply)
 		return
 	}
-	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
+	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && !e.peers.isFarBehind() && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
 	if offered {
 		if h = e.pool.hold(c.Ref, Budget); h == nil {
 			e.reply(c, slices.Repeat([]request.Verdict{notYet("too many of this front door's requests are unsettled")}, c.Count), nil)

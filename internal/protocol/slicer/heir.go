@@ -12,7 +12,7 @@ import (
 
 const (
 	// wardBytes is how much of one door's settled parcels an heir keeps. The oldest go first.
-	wardBytes = Budget / 2
+	wardBytes = Budget / 4
 	// neglect is how many times [env.shortWait] a door that is up has to mend an entry. It may have lost its disk.
 	neglect = 10
 	// heirTries is how often an heir packs an order. It cannot know whether any other operator has passed it.

@@ -160,7 +160,7 @@ func TestOneWantCannotHaveAParcelCopiedHundredsOfTimes(t *testing.T) {
 	for _, l := range c.mail {
 		sent += len(l.raw)
 	}
-	if sent < parcel.Size || sent > Budget/2 {
+	if sent < parcel.Size || sent > 16<<20 {
 		t.Errorf("one step has made %d MiB of answers", sent>>20)
 	}
 }

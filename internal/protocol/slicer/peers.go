@@ -15,6 +15,8 @@ const (
 	silence = 2 * time.Second
 	// maxEarly is how many of a peer's latest messages are kept for slices to come.
 	maxEarly = 32
+	// farBehind is how many slices an operator lacks when nobody waits for it any more, as after a long partition.
+	farBehind = 16
 )
 
 // peers knows who is up, and whether this operator has recovered.
@@ -93,9 +95,15 @@ func (ps *peers) where(test func(*message.Pulse) bool) (set policy.Set) {
 	return set
 }
 
-// reachable returns the operators in force that are up and have recovered, and this one.
+// reachable returns the operators in force that are up, have recovered and keep up, and this one.
 func (ps *peers) reachable() policy.Set {
-	return (ps.where(func(s *message.Pulse) bool { return !s.Recovering }) | only(ps.Self)) & ps.inForce().Members()
+	return (ps.where(func(s *message.Pulse) bool { return !s.Recovering && s.Next+farBehind > ps.next() }) | only(ps.Self)) & ps.inForce().Members()
+}
+
+// isFarBehind reports whether an honest peer has left this operator behind.
+func (ps *peers) isFarBehind() bool {
+	ahead := ps.where(func(s *message.Pulse) bool { return s.Next >= ps.next()+farBehind })
+	return (ahead & ps.inForce().Members() & ps.newest.Members()).Len() > ps.newest.Faults()
 }
 
 // acts reports whether this operator takes part in the open batch.

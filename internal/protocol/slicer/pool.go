@@ -15,11 +15,11 @@ import (
 const (
 	// Budget is how many bytes of one door's unsettled parcels an operator takes in for endorsing.
 	// With those that others have sealed it holds twice as many.
-	Budget = 32 << 20
-	// unfolded is how many of those it keeps decoded. An honest door seldom has more.
+	Budget = 64 << 20
+	// unfolded is how many of those it keeps decoded.
 	unfolded = 4 << 20
 	// leastCost is what the smallest parcel counts for, which bounds their number.
-	leastCost = 16 << 10
+	leastCost = 32 << 10
 )
 
 func cost(ref seal.Ref) int { return max(ref.Size, leastCost) }
@@ -45,10 +45,12 @@ type held struct {
 
 	since    time.Time
 	sealedAt time.Time
-	until    uint64 // the last slice that is known to need it
-	written  uint64 // the Until of its copy on disk
-	offered  bool   // its door has sent it
-	reply    []byte // that endorsed it
+	listedAt time.Time  // in a proposal
+	until    uint64     // the last slice that is known to need it
+	written  uint64     // the Until of its copy on disk
+	untold   policy.Set // the peers that may lack its seal
+	offered  bool       // its door has sent it
+	reply    []byte     // that endorsed it
 }
 
 // hold makes room for a parcel, if its door then has at most limit bytes here.
@@ -88,14 +90,26 @@ func (p *pool) keep(h *held, until uint64) {
 	}
 }
 
-// receiveSeal forwards a new seal, so that a door cannot show it to only some.
-func (p *pool) receiveSeal(from int, s *seal.Seal, raw []byte) {
+// receiveSeal forwards a new seal, so that a door cannot show it to only some. While slices follow one another,
+// the next will mostly list it anyway, so at first only those get it who have to fetch its parcel.
+func (p *pool) receiveSeal(from int, s *seal.Seal) {
 	if !p.isCurrent(s.Parcel) || !p.isLive(s) {
 		return
 	}
 	if h := p.hold(s.Parcel, 2*Budget); h != nil && h.seal == nil {
-		h.seal, h.sealedAt = s, p.now
-		p.relay(p.others()&^only(from)&^only(s.Parcel.Door), raw)
+		h.seal, h.sealedAt, h.untold = s, p.now, p.others()&^only(from)&^only(h.Door)
+		if from == h.Door && from != p.Self && p.state.Number() > 0 && p.now.Sub(p.enteredAt) < 2*p.tick {
+			p.forward(h, p.peers.reachable()&^s.Endorsers())
+		} else {
+			p.forward(h, h.untold)
+		}
+	}
+}
+
+func (p *pool) forward(h *held, to policy.Set) {
+	if to &= h.untold; to != 0 {
+		h.untold &^= to
+		p.relay(to, frame(message.SliceSeal, h.seal))
 	}
 }
 
@@ -123,6 +137,7 @@ func (p *pool) spentBytes(seals []*seal.Seal) (size int) {
 // parcelOf returns the parcel of a seal that a proposal lists, or sets out to fetch it.
 func (p *pool) parcelOf(s *seal.Seal) *held {
 	h := p.pin(s.Parcel)
+	h.listedAt = p.now
 	if h.until = max(h.until, p.next()); h.parcel == nil {
 		p.fetch(s, p.others()) // After an outage, only those that precommitted may have it.
 	}
@@ -139,8 +154,14 @@ func (p *pool) fetch(s *seal.Seal, also policy.Set) {
 
 func (p *pool) repair() {
 	for _, h := range p.all {
-		if h.parcel == nil && h.seal != nil {
+		if h.seal == nil {
+			continue
+		}
+		if h.parcel == nil {
 			p.fetch(h.seal, 0)
+		}
+		if h.untold != 0 && p.due(h.sealedAt.Add(p.tick*5/4)) && p.due(h.listedAt.Add(p.tick)) {
+			p.forward(h, h.untold)
 		}
 	}
 }

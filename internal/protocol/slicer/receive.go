@@ -29,7 +29,7 @@ func (c *Core) Receive(from int, m *message.Message) {
 	case *message.Reply:
 		c.sealer.receiveReply(from, b)
 	case *seal.Seal:
-		c.pool.receiveSeal(from, b, m.Raw)
+		c.pool.receiveSeal(from, b)
 	case *apply.Proposal:
 		c.voter.receiveBody(p, b)
 	case *agree.Proposal, agree.Votes:

@@ -90,6 +90,9 @@ func (c *Core) restore(writes []Write) error {
 		if kind, _, _ := message.Split(w.Raw); w.Until < c.next() && isOfOneSlice(kind) || w.Until <= c.snapshot && kind == message.SliceSigned {
 			continue
 		}
+		if _, settled := c.pool.settled[w.Name]; settled && w.Until != c.next() {
+			continue // as restoreParcel would, but unread
+		}
 		m, err := message.ParseSliced(c.newest, w.Raw)
 		if err != nil {
 			return err

@@ -260,7 +260,7 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	sealed := seal.New(s.newest, k.endorsements, s.signer())
 	k.sealed = true
 	s.score(k)
-	s.pool.receiveSeal(s.Self, sealed, frame(message.SliceSeal, sealed))
+	s.pool.receiveSeal(s.Self, sealed)
 	s.release(k, func(item int) bool { return seal.Yeses(k.endorsements, item).Len() < s.newest.Quorum })
 	for _, t := range k.tickets {
 		if t != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestAnOrderThatComesDuringACloseHasTwoBatches(t *testing.T) {
@@ -68,4 +69,44 @@ func TestAnOrderWaitsForItsStampAndOthersDoNot(t *testing.T) {
 	c.expect(order, 0, 0)
 	c.op(1).stalls = nil
 	c.expect(order, 2*time.Second, Complete)
+}
+
+func TestNobodyWaitsForOneThatIsFarBehind(t *testing.T) {
+	c := newCast(t, hourly, 7)
+	c.lose = dropping(everyone, set(7))
+	for range farBehind {
+		c.op(1).issue()
+	}
+	c.lose = dropping(everyone, set(7), message.SliceChanges)
+	c.wait(time.Second)
+	for range 7 { // It leads one of these.
+		c.expect(c.op(1).submit(c.request()), 0, Complete)
+		c.wait(time.Second)
+	}
+	if s := c.op(7).summary(); !s.Behind || s.Held.Unexamined > 0 {
+		t.Errorf("it stands at %+v", s)
+	}
+	c.lose = nil
+	if c.wait(20 * time.Second); c.op(7).issue().Entry.Validators != everyone {
+		t.Error("it has not caught up")
+	}
+}
+
+func TestWhileSlicesFlowOnlyASealThatWaitsIsForwarded(t *testing.T) {
+	c := newCast(t, hourly, 7)
+	c.expect(c.op(1).submit(c.request()), 0, Complete)
+	forwarded, hidden := 0, policy.Set(0)
+	c.lose = func(from, to int, m *message.Message) bool {
+		if m.Kind == message.SliceSeal && from != 1 {
+			forwarded++
+		}
+		return m.Kind == message.SliceSeal && from == 1 && hidden.Has(to)
+	}
+	if c.expect(c.op(1).submit(c.request()), time.Second, Complete); forwarded > 0 {
+		t.Errorf("a seal was forwarded %d times", forwarded)
+	}
+	hidden = everyone &^ set(7)
+	if c.expect(c.op(1).submit(c.request()), 2*time.Second, Complete); forwarded == 0 {
+		t.Error("the seal was never hidden")
+	}
 }

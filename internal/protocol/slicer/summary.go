@@ -25,6 +25,8 @@ type Summary struct {
 	Self  Peer
 
 	Recovering bool
+	// Behind says that the operator has many slices to catch up on, and takes no parcel until then.
+	Behind bool
 	// Awaits are the operators of an amendment that have not answered, while that keeps
 	// a core that started with it out of the handover.
 	Awaits policy.Set
@@ -81,7 +83,7 @@ type Held struct {
 func (c *Core) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Roster: c.roster, Up: c.peers.where(func(*message.Pulse) bool { return true }) | only(c.Self),
-		Recovering: !c.peers.recovered, Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
+		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),

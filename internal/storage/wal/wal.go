@@ -45,6 +45,10 @@ type Entry struct {
 
 // A Log is an open write-ahead log, safe for concurrent use.
 type Log struct {
+	// LeastSegment is the size below which a segment goes on into later batches, for a log whose
+	// batches are short. It may be set before the first Commit.
+	LeastSegment int64
+
 	fs      FS
 	readers readers
 
@@ -75,7 +79,8 @@ func (l *Log) Commit(entries []Entry) error {
 			return nil
 		}
 		// Each batch starts a segment, so that Prune can drop whole files.
-		if l.tail == nil || l.tail.size >= segmentSize || slices.ContainsFunc(entries, func(e Entry) bool { return e.Batch > l.tail.high }) {
+		if l.tail == nil || l.tail.size >= segmentSize ||
+			l.tail.size >= l.LeastSegment && slices.ContainsFunc(entries, func(e Entry) bool { return e.Batch > l.tail.high }) {
 			return l.rotate(entries)
 		}
 		return l.append(entries)
