@@ -95,7 +95,9 @@ func (l *life) poll(u *pursuit) {
 	r, id := l.run, u.site.placed.ID
 	l.atOrders(func() { l.orderer.Turn(id, "") })
 	switch o := l.orders[id]; {
-	case o == nil || !o.IsOwn() || o.Has(order.Invalid) || o.IsReady() && u.life != l && l.finalize(u, o) != nil:
+	case o == nil || !o.IsOwn() || o.Has(order.Invalid),
+		u.began != 0 && !o.IsReady() && o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()), // on an old disk
+		o.IsReady() && u.life != l && l.finalize(u, o) != nil:
 		r.count("orders that end before any parcel")
 		if u.done, u.answer = true, (&slicer.Answer{Stage: slicer.Rejected}); l.honest() {
 			r.auditEnd(u)
