@@ -17,7 +17,7 @@ const (
 	// With those that others have sealed it holds twice as many.
 	Budget = 64 << 20
 	// unfolded is how many of those it keeps decoded.
-	unfolded = 4 << 20
+	unfolded = 2 << 20
 	// leastCost is what the smallest parcel counts for, which bounds their number.
 	leastCost = 32 << 10
 )

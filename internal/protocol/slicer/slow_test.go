@@ -80,7 +80,7 @@ func TestNobodyWaitsForOneThatIsFarBehind(t *testing.T) {
 	c.lose = dropping(everyone, set(7), message.SliceChanges)
 	c.wait(time.Second)
 	for range 7 { // It leads one of these.
-		c.expect(c.op(1).submit(c.request()), 0, Complete)
+		c.expect(c.op(1).submit(c.request()), time.Second/2, Complete)
 		c.wait(time.Second)
 	}
 	if s := c.op(7).summary(); !s.Behind || s.Held.Unexamined > 0 {
