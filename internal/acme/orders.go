@@ -43,6 +43,9 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if no := s.Rules.Refusal(names, c.account.ID); !no.Yes() {
+		return response{}, badRequest(typeRejectedIdentifier, "cannot certify %q: %s", names[no.Name], no.Detail)
+	}
 	if wishes.Replaces != "" { // The store shows an order only once it is on disk.
 		leave, entered := s.gates.enter(c.Context(), c.deadline.Add(overtime), c.account.ID+wishes.Replaces, alone)
 		defer leave()

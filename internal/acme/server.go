@@ -53,6 +53,7 @@ type Issuer interface {
 type Rules interface {
 	CheckName(name string) error
 	CheckKey(spki []byte) error
+	Refusal(names []string, thumbprints ...string) request.Verdict
 	Screen(*request.Request) request.Verdict
 	Domain(name string) string
 }

@@ -161,6 +161,7 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, validation, with.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
+	o.validator.Refuse(c.Refusals())
 	if err = o.openWorkers(p); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 // apply takes the settings that need no restart.
 func (o *Operator) apply(c *config.Config) {
 	o.acmeServer.SetLimits(c.ACME)
+	o.validator.Refuse(c.Refusals())
 }
 
 // followConfig applies the configuration file whenever it has changed, until ctx ends. It waits

@@ -54,6 +54,8 @@ type Config struct {
 	Log        logstore.Config  `toml:"log,omitempty"`
 	Reads      logserver.Limits `toml:"reads,omitempty"`
 
+	Refuse []validate.Refusal `toml:"refuse,omitempty"`
+
 	path string
 	text []byte
 }
@@ -149,6 +151,12 @@ func (c *Config) PeerAddresses() map[int]string {
 	return addresses
 }
 
+// Refusals returns those of a configuration that Load has accepted.
+func (c *Config) Refusals() *validate.Refusals {
+	all, _ := validate.NewRefusals(c.Refuse)
+	return all
+}
+
 // check reports the first setting that is wrong, by its key.
 func (c *Config) check() error {
 	for _, s := range [][2]string{{"policy", c.Policy}, {"keys", c.Keys}, {"data", c.Data}} {
@@ -193,6 +201,9 @@ func (c *Config) check() error {
 	}
 	if err := c.Validation.Check(); err != nil {
 		return fmt.Errorf("validation.%w", err)
+	}
+	if _, err := validate.NewRefusals(c.Refuse); err != nil {
+		return err
 	}
 	if err := c.Reads.Check(); err != nil {
 		return fmt.Errorf("reads: %w", err)

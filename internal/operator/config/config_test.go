@@ -47,6 +47,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		minimal + "timeout = 30":                            `"30": write it as in "30s"`,
 		minimal + `timeout = "1h"`:                          "validation.timeout",
 		minimal + "[tls]\nkey = 'k'":                        "both certificate and key",
+		minimal + "[[refuse]]\ndomains = ['a.test']":        "refuse 1: reason",
 		minimal + "[reads]\nreaders = -1":                   "reads:",
 		minimal + "[acme]\nurl = 'x'":                       "acme.url",
 		minimal + "[[peer]]\nnumber = 2\naddress = 'host'":  "peer 2: address",
