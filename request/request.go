@@ -50,17 +50,22 @@ const (
 	// Signature and Approval are for a [Revocation] alone.
 	Signature
 	Approval
+	// DNSPersist01 is a challenge whose record names an account, and stays up.
+	DNSPersist01
 )
 
 // IsChallenge reports whether operators visit the names when they get the request.
-func (m Method) IsChallenge() bool { return HTTP01 <= m && m <= TLSALPN01 }
+func (m Method) IsChallenge() bool { return HTTP01 <= m && m <= TLSALPN01 || m == DNSPersist01 }
+
+// ByDNS reports whether a challenge is answered in DNS alone, and so can validate a wildcard.
+func (m Method) ByDNS() bool { return m == DNS01 || m == DNSPersist01 }
 
 // String returns the method's name, such as "http-01".
 func (m Method) String() string {
-	if m < HTTP01 || m > Approval {
+	if m < HTTP01 || m > DNSPersist01 {
 		return fmt.Sprintf("method %d", uint8(m))
 	}
-	return [...]string{HTTP01: "http-01", DNS01: "dns-01", TLSALPN01: "tls-alpn-01", ACME: "acme", Signature: "signature", Approval: "approval"}[m]
+	return [...]string{HTTP01: "http-01", DNS01: "dns-01", TLSALPN01: "tls-alpn-01", ACME: "acme", Signature: "signature", Approval: "approval", DNSPersist01: "dns-persist-01"}[m]
 }
 
 // An ID names a request: its batch number, then a hash of everything that
@@ -119,9 +124,9 @@ func (r *Request) Check() error {
 	switch {
 	case r.Batch > math.MaxUint32:
 		return fmt.Errorf("batch number %d is too large", r.Batch)
-	case r.Method < HTTP01 || r.Method > Approval:
+	case r.Method < HTTP01 || r.Method > DNSPersist01:
 		return fmt.Errorf("unknown %v", r.Method)
-	case r.Method > ACME && r.Revocation == nil:
+	case (r.Method == Signature || r.Method == Approval) && r.Revocation == nil:
 		return fmt.Errorf("the method %v is only for revocations", r.Method)
 	case r.Method == Approval:
 		return nil

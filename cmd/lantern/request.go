@@ -35,8 +35,9 @@ func (f *ownerFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.challenge.Standalone, "standalone", "", "answer http-01 by listening on this `address`, which port 80 must reach")
 	flags.StringVar(&f.challenge.WebRoot, "webroot", "", "answer http-01 with files in your web server's `directory`")
 	flags.StringVar(&f.challenge.DNSHook, "dns-hook", "", "answer dns-01 by running this `program`")
+	flags.BoolVar(&f.challenge.DNSPersist, "dns-persist", false, "answer dns-persist-01 with a lasting TXT record that names your account")
 	flags.DurationVar(&f.dnsWait.Duration, "dns-wait", owner.DefaultDNSWait, "time for the hook's records to reach all your name servers")
-	cmd.MarkFlagsMutuallyExclusive("standalone", "webroot", "dns-hook")
+	cmd.MarkFlagsMutuallyExclusive("standalone", "webroot", "dns-hook", "dns-persist")
 }
 
 // run checks the flags, and calls do within the timeout.
@@ -69,7 +70,7 @@ func newRequestCommand() *cobra.Command {
 		job owner.Job
 	)
 	cmd := &cobra.Command{
-		Use:   "request --policy FILE (--standalone ADDRESS | --webroot DIR | --dns-hook PROGRAM) NAME...",
+		Use:   "request --policy FILE (--standalone ADDRESS | --webroot DIR | --dns-hook PROGRAM | --dns-persist) NAME...",
 		Short: "Get a certificate for your site",
 		Long: `Get a certificate: answer the challenge, verify the certificate and write it.
 That takes seconds, or until the batch closes if the policy is not instant. If you

@@ -49,6 +49,7 @@ The commands below are for operators, who can revoke anything if a quorum approv
 		},
 	}
 	f.addTo(cmd)
+	cmd.Flags().Lookup("dns-persist").Hidden = true // A revocation by a challenge has an account of its own, which no record names.
 	cmd.Flags().StringVar(&job.Key, "key", "", "the private key `file` of the certificate, or of the account that ordered it")
 	cmd.Flags().BoolVar(&job.Compromised, "compromised", false, "revoke the key too, for ever; --key must be the certificate's")
 	cmd.MarkFlagsOneRequired("key", "standalone", "webroot", "dns-hook", "compromised")

@@ -23,12 +23,11 @@ const (
 	firstRetry = 4 * time.Second
 )
 
-// methodsFor returns the challenges that are offered for a name.
-func methodsFor(name string) []request.Method {
-	if strings.HasPrefix(name, "*.") {
-		return []request.Method{request.DNS01}
-	}
-	return []request.Method{request.HTTP01, request.DNS01, request.TLSALPN01}
+// methodsFor returns the challenges that are offered for a name. A persistent record needs an issuer to name.
+func methodsFor(name string, issuers []string) []request.Method {
+	return slices.DeleteFunc([]request.Method{request.HTTP01, request.DNS01, request.TLSALPN01, request.DNSPersist01}, func(m request.Method) bool {
+		return strings.HasPrefix(name, "*.") && !m.ByDNS() || m == request.DNSPersist01 && len(issuers) == 0
+	})
 }
 
 // authzIn returns the authorization that the path names.
@@ -97,7 +96,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	methods := methodsFor(o.Names[id.Name])
+	methods := methodsFor(o.Names[id.Name], s.persistIssuers())
 	i := slices.IndexFunc(methods, func(m request.Method) bool { return m.String() == c.PathValue("type") })
 	if i < 0 {
 		return response{}, notFound("the authorization has no such challenge")
@@ -157,7 +156,7 @@ func (s *Server) concluded(c order.Conclusion) {
 
 func (s *Server) showChallenge(base string, o *order.Order, name int, method request.Method) challengeObject {
 	object := challengeObject{
-		order: o, name: name, base: base, token: request.Token(o.ID, o.Names[name]), method: method,
+		order: o, name: name, base: base, token: request.Token(o.ID, o.Names[name]), method: method, issuers: s.persistIssuers(),
 		outcome: o.Authzs[name].State.String(), failure: failureOf(s.newest(), o, name),
 	}
 	if o.Authzs[name].State == order.Processing && s.Orders.PastTrying(o) {

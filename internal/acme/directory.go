@@ -35,6 +35,7 @@ type meta struct {
 	TermsOfService string            `json:"termsOfService,omitempty"`
 	Website        string            `json:"website"`
 	CAAIdentities  []string          `json:"caaIdentities,omitempty"`
+	Issuers        []string          `json:"issuerDomainNames,omitempty"`
 	Profiles       map[string]string `json:"profiles"`
 }
 
@@ -80,11 +81,20 @@ func (s *Server) isOwnURL(url, path string) bool {
 	return false
 }
 
-func (s *Server) directory(r *http.Request) (response, error) {
-	identities := s.newest().At(s.published()).CAAIdentities
-	if len(identities) == 0 {
-		identities = s.CAAIdentities
+func (s *Server) identities() []string {
+	if listed := s.newest().At(s.published()).CAAIdentities; len(listed) > 0 {
+		return listed
 	}
+	return s.CAAIdentities
+}
+
+// persistIssuers returns as many of the identities as a dns-persist-01 challenge may offer.
+func (s *Server) persistIssuers() []string {
+	all := s.identities()
+	return all[:min(len(all), 10)]
+}
+
+func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
 	if r.Pattern == PathConsortium && s.Issuer.Closed() != nil {
 		base = s.anotherBase()
@@ -97,7 +107,7 @@ func (s *Server) directory(r *http.Request) (response, error) {
 		KeyChange:   base + pathKeyChange,
 		RenewalInfo: base + pathRenewalInfo,
 		Meta: meta{
-			TermsOfService: s.Config.TermsOfService, Website: base + "/", CAAIdentities: identities,
+			TermsOfService: s.Config.TermsOfService, Website: base + "/", CAAIdentities: s.identities(), Issuers: s.persistIssuers(),
 			Profiles: profiles,
 		},
 	}}, s.checkPostAsGet(r)

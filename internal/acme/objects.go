@@ -100,7 +100,7 @@ func (a *authzObject) write(t text) text {
 	if wildcard {
 		t = t.raw(`,"wildcard":true`)
 	}
-	authz, shown := &a.order.Authzs[a.name], methodsFor(a.order.Names[a.name])
+	authz, shown := &a.order.Authzs[a.name], methodsFor(a.order.Names[a.name], a.issuers)
 	if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; concluded {
 		shown = []request.Method{authz.Method}
 	}
@@ -115,6 +115,7 @@ type challengeObject struct {
 	order       *order.Order
 	name        int
 	base, token string
+	issuers     []string
 	method      request.Method
 	// These are of the one challenge that the client has answered, if any.
 	outcome string
@@ -124,7 +125,10 @@ type challengeObject struct {
 func (c *challengeObject) write(t text) text { return c.writeFor(t, c.method) }
 
 func (c *challengeObject) writeFor(t text, method request.Method) text {
-	t = t.string(`{"type":`, method.String()).string(`","url":`, c.base).hex(pathChallenge, c.order.ID[:])
+	if t = t.raw("{"); method == request.DNSPersist01 {
+		t = c.writePersist(t)
+	}
+	t = t.string(`"type":`, method.String()).string(`","url":`, c.base).hex(pathChallenge, c.order.ID[:])
 	t = t.number("/", c.name).raw("/").raw(method.String()).string(`","token":`, c.token)
 	authz := &c.order.Authzs[c.name]
 	if authz.Method != method {
@@ -134,4 +138,16 @@ func (c *challengeObject) writeFor(t text, method request.Method) text {
 		t = t.time(`","validated":"`, time.Unix(authz.At, 0))
 	}
 	return t.raw(`"`).problem(c.failure).raw("}")
+}
+
+// writePersist gives the issuers under the names that each draft has for them.
+func (c *challengeObject) writePersist(t text) text {
+	for _, member := range []string{`"issuerDomainNames":[`, `"issuer-domain-names":[`} {
+		t = t.raw(member)
+		for i, issuer := range c.issuers {
+			t = t.string(commaBefore(i), issuer).raw(`"`)
+		}
+		t = t.raw("],")
+	}
+	return t.string(`"accounturi":`, c.base+pathAccount+c.order.Owner).raw(`",`)
 }

@@ -78,7 +78,7 @@ func (s *Step) response() (token, keyAuthorization string) {
 }
 
 // lookUp asks all of an attempt's questions at once. It settles CAA, and then
-// either the dns-01 challenge or where the site is.
+// either a DNS challenge or where the site is.
 func (p *Prober) lookUp(ctx context.Context, s *Step, r *Result) (failure *challenge.Failure) {
 	host := strings.TrimPrefix(s.Name, "*.")
 	session := p.resolver.Begin(ctx, s.Timeout)
@@ -86,21 +86,27 @@ func (p *Prober) lookUp(ctx context.Context, s *Step, r *Result) (failure *chall
 		r.DNSSEC = session.Secure()
 		session.Close()
 	}()
-	byDNS := s.Method == request.DNS01
-	if byDNS {
+	switch s.Method {
+	case request.DNS01:
 		session.Ask(challenge.TXTLabel+host, dns.TypeTXT)
-	} else {
+	case request.DNSPersist01:
+		session.Ask(persistLabel+host, dns.TypeTXT)
+	default:
 		session.AskAddresses(host)
 	}
 	if failure = p.checkCAA(session, s, r); failure != nil {
 		return failure
 	}
-	if !byDNS {
+	var answer resolver.Answer
+	switch s.Method {
+	case request.DNS01:
+		_, keyAuthorization := s.response()
+		answer, failure = challenge.DNS01(session, challenge.TXTLabel+host, keyAuthorization)
+	case request.DNSPersist01:
+		answer, failure = p.checkPersist(session, s)
+	default:
 		r.Addresses, failure = p.sites.Locate(session, host, s.Attempt)
-		return failure
 	}
-	_, keyAuthorization := s.response()
-	answer, failure := challenge.DNS01(session, challenge.TXTLabel+host, keyAuthorization)
 	for _, alias := range answer.Aliases {
 		r.Records = append(r.Records, "CNAME "+alias)
 	}

@@ -68,15 +68,15 @@ func (r *Rules) checkNameAndMethod(name string, index int, method request.Method
 		return request.Refusal(request.RejectedIdentifier, index, err.Error())
 	}
 	if strings.HasPrefix(name, "*.") && (method == request.HTTP01 || method == request.TLSALPN01) {
-		return request.Refusal(request.RejectedIdentifier, index, "a wildcard can be validated only by dns-01")
+		return request.Refusal(request.RejectedIdentifier, index, "a wildcard can be validated only by dns-01 or dns-persist-01")
 	}
 	return request.Verdict{}
 }
 
 // checkMethod refuses what is not a challenge. An ACME request is judged from its earlier challenges.
 func checkMethod(method request.Method) request.Verdict {
-	if method != request.HTTP01 && method != request.DNS01 && method != request.TLSALPN01 {
-		return request.Refusal(request.Malformed, 0, "the method is not http-01, dns-01 or tls-alpn-01")
+	if !method.IsChallenge() {
+		return request.Refusal(request.Malformed, 0, "the method is not http-01, dns-01, dns-persist-01 or tls-alpn-01")
 	}
 	return request.Verdict{}
 }

@@ -20,14 +20,15 @@ import (
 // DefaultDNSWait is the time that records get to reach all name servers, unless the owner says.
 const DefaultDNSWait = 30 * time.Second
 
-// A Challenge says how a site shows control of its names: in one of three ways.
+// A Challenge says how a site shows control of its names: in one of four ways.
 type Challenge struct {
 	Standalone string             `toml:"standalone,omitempty"` // an address to listen on
 	WebRoot    string             `toml:"webroot,omitempty"`
 	DNSHook    string             `toml:"dns_hook,omitempty"`
 	DNSWait    *tomlfile.Duration `toml:"dns_wait"` // nil for the default
 	// DNSParallel is for how many sites the hook may run at once.
-	DNSParallel int `toml:"dns_parallel,omitempty"`
+	DNSParallel int  `toml:"dns_parallel,omitempty"`
+	DNSPersist  bool `toml:"dns_persist,omitempty"`
 }
 
 func (c *Challenge) ways() (count int) {
@@ -35,6 +36,9 @@ func (c *Challenge) ways() (count int) {
 		if way != "" {
 			count++
 		}
+	}
+	if c.DNSPersist {
+		count++
 	}
 	return count
 }
@@ -44,7 +48,7 @@ func (c *Challenge) ways() (count int) {
 func (c *Challenge) pin() (err error) {
 	switch {
 	case c.ways() != 1:
-		return errors.New("say how to answer the challenge: --standalone, --webroot or --dns-hook")
+		return errors.New("say how to answer the challenge: --standalone, --webroot, --dns-hook or --dns-persist")
 	case c.WebRoot != "":
 		if _, err := os.Stat(c.WebRoot); err != nil {
 			return fmt.Errorf("web root: %w", err)
@@ -74,6 +78,8 @@ func (c Challenge) from(f *folder) (_ Challenge, err error) {
 // solver returns the means to answer c. Sites with one address share its server.
 func (s *session) solver(c Challenge) (client.Solver, error) {
 	switch {
+	case c.DNSPersist:
+		return client.DNSPersist{}, nil
 	case c.WebRoot != "":
 		return client.WebRoot(c.WebRoot), nil
 	case c.DNSHook != "":

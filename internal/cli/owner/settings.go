@@ -42,7 +42,7 @@ func parseSettings(data []byte) (*settings, error) {
 		return nil, err
 	}
 	if s.ways()+min(len(s.Certificate), 1) != 1 {
-		return nil, errors.New("exactly one of standalone, webroot, dns_hook and certificate must be set")
+		return nil, errors.New("exactly one of standalone, webroot, dns_hook, dns_persist and certificate must be set")
 	}
 	if _, err := base64.StdEncoding.DecodeString(s.PublicKey); err != nil {
 		return nil, fmt.Errorf("public_key: %w", err)
@@ -71,7 +71,7 @@ func (s *settings) check() (err error) {
 		return errors.New("certificate needs key, the file with its private key")
 	case s.Certificate != "" && s.Account != "":
 		return errors.New("account has no effect with certificate: the ACME client has its own")
-	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook+s.Certificate == "": // wildcards sort first
+	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook+s.Certificate == "" && !s.DNSPersist: // wildcards sort first
 		return fmt.Errorf("%s: a wildcard can be validated only through DNS: use --dns-hook", s.Names[0])
 	case s.DNSWait != nil && s.DNSWait.Duration < 0:
 		return fmt.Errorf("the wait for DNS, %v, is negative", s.DNSWait)

@@ -219,7 +219,7 @@ func (d *Desk) queue(s seat) {
 	r, p := e.Request, d.line.Find(e.Ticket)
 	known := p != nil
 	if !known {
-		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: r.Method != request.DNS01}}
+		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: !r.Method.ByDNS()}}
 	}
 	w := &p.Value
 	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)

@@ -160,7 +160,7 @@ func readMessage(r *wire.Reader) Message {
 		} else {
 			a.Order = r.Hash()
 		}
-		if a.Name, a.Method = r.U8(), request.Method(r.U8()); a.Name >= names || a.Method < request.HTTP01 || a.Method > request.TLSALPN01 {
+		if a.Name, a.Method = r.U8(), request.Method(r.U8()); a.Name >= names || !a.Method.IsChallenge() {
 			r.Fail("no such challenge")
 		}
 		return a

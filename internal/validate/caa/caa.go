@@ -55,6 +55,10 @@ func (c *Checker) Permit(set *Set, a Applicant) error {
 
 const criticalFlag = 128
 
+func (c *Checker) isIdentity(issuer string) bool {
+	return slices.ContainsFunc(c.identities, func(id string) bool { return strings.EqualFold(id, issuer) })
+}
+
 // permitAny passes if there are no values or one of them authorizes the
 // applicant. Otherwise it explains the nearest miss.
 func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
@@ -64,7 +68,7 @@ func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
 	var miss error
 	for _, value := range values {
 		p, ok := parseProperty(value)
-		if !ok || !slices.ContainsFunc(c.identities, func(id string) bool { return strings.EqualFold(id, p.issuer) }) {
+		if !ok || !c.isIdentity(p.issuer) {
 			continue
 		}
 		switch {

@@ -25,9 +25,8 @@ var (
 
 // A property is the value of an issue or issuewild record.
 type property struct {
-	issuer      string
-	accountURIs []string
-	methodLists []string
+	issuer     string
+	parameters map[string][]string // by their tags, in lower case
 }
 
 // parseProperty reports false for a malformed value, which authorizes nobody.
@@ -38,14 +37,14 @@ func parseProperty(value string) (property, bool) {
 	}
 	name, parameters, _ := strings.Cut(value, ";")
 	p := property{issuer: strings.TrimSpace(name)}
+	if parameters == "" {
+		return p, true
+	}
+	p.parameters = map[string][]string{}
 	for pair := range strings.SplitSeq(parameters, ";") {
 		tag, value, _ := strings.Cut(pair, "=")
-		switch strings.ToLower(strings.TrimSpace(tag)) {
-		case "accounturi":
-			p.accountURIs = append(p.accountURIs, strings.TrimSpace(value))
-		case "validationmethods":
-			p.methodLists = append(p.methodLists, strings.TrimSpace(value))
-		}
+		tag = strings.ToLower(strings.TrimSpace(tag))
+		p.parameters[tag] = append(p.parameters[tag], strings.TrimSpace(value))
 	}
 	return p, true
 }
@@ -54,16 +53,17 @@ func parseProperty(value string) (property, bool) {
 // An account has a URL at every front door. Any other URL is another CA's account,
 // whatever it ends in.
 func (p property) allowsAccount(doors []string, thumbprint string) bool {
-	if len(p.accountURIs) != 1 {
-		return len(p.accountURIs) == 0
+	uris := p.parameters["accounturi"]
+	if len(uris) != 1 {
+		return len(uris) == 0
 	}
-	door, ok := strings.CutSuffix(p.accountURIs[0], AccountPath+thumbprint)
+	door, ok := strings.CutSuffix(uris[0], AccountPath+thumbprint)
 	return ok && slices.Contains(doors, door)
 }
 
 // allowsMethod requires the method to be on every list.
 func (p property) allowsMethod(method string) bool {
-	for _, list := range p.methodLists {
+	for _, list := range p.parameters["validationmethods"] {
 		if !methodsList.MatchString(list) || !slices.Contains(strings.Split(list, ","), method) {
 			return false
 		}

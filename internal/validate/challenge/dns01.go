@@ -24,13 +24,14 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 	}
 	want := request.TXTValue(keyAuthorization)
 	for i, rr := range answer.Records {
-		if txtValue(rr) == want {
+		if TXTValue(rr) == want {
 			answer.Records = answer.Records[i : i+1]
 			return answer, nil
 		}
 	}
 	return answer, final(request.IncorrectResponse, "no TXT record at _acme-challenge has the right value; found %d, such as %.50q",
-		len(answer.Records), txtValue(answer.Records[0])).FromCache(answer.Cached)
+		len(answer.Records), TXTValue(answer.Records[0])).FromCache(answer.Cached)
 }
 
-func txtValue(rr dns.RR) string { return strings.Join(rr.(*dns.TXT).Txt, "") }
+// TXTValue joins the strings of a TXT record.
+func TXTValue(rr dns.RR) string { return strings.Join(rr.(*dns.TXT).Txt, "") }

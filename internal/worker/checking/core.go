@@ -156,7 +156,7 @@ func (r *remote) Take(s *validate.Step, c validate.Caller) {
 	r.last++
 	id := r.last
 	r.steps[id] = pending{
-		Caller: c, due: r.age + s.Timeout + maxOverrun, needsAddress: s.Kind == validate.LookUp && s.Method != request.DNS01,
+		Caller: c, due: r.age + s.Timeout + maxOverrun, needsAddress: s.Kind == validate.LookUp && !s.Method.ByDNS(),
 	}
 	r.mu.Unlock()
 	r.link.Send(&task{ID: id, Step: s})

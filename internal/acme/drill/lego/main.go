@@ -29,11 +29,20 @@ func main() {
 		name      = flag.String("name", "", "name to certify")
 		host      = flag.String("host", "127.0.0.1", "address on which to answer http-01")
 		port      = flag.String("port", "", "port on which to answer http-01")
+		addRecord = flag.String("add-record", "", "URL at which to add a dns-persist-01 record, and obtain one wildcard by that")
+		resolver  = flag.String("resolver", "", "address at which to look that record up")
 	)
 	if flag.Parse(); *directory == "" {
 		log.Fatal("-directory is required")
 	}
-	client, err := register(context.Background(), *directory)
+	u := new(user)
+	client, err := u.register(context.Background(), *directory)
+	if err == nil && *addRecord != "" {
+		if err := obtainByRecord(context.Background(), client, u.account.Location, *name, *addRecord, *resolver); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if err == nil {
 		err = client.Challenge.SetHTTP01Provider(http01.NewProviderServer(*host, *port))
 	}
@@ -54,12 +63,12 @@ func (u *user) GetEmail() string                       { return "" }
 func (u *user) GetRegistration() *acme.ExtendedAccount { return u.account }
 func (u *user) GetPrivateKey() crypto.Signer           { return u.key }
 
-func register(ctx context.Context, directory string) (*lego.Client, error) {
+func (u *user) register(ctx context.Context, directory string) (*lego.Client, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	u := &user{key: key}
+	u.key = key
 	config := lego.NewConfig(u)
 	config.CADirURL = directory
 	client, err := lego.NewClient(config)

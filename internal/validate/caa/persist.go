@@ -1,0 +1,80 @@
+package caa
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A dns-persist-01 record has the syntax of an issue record, and names this CA and its accounts as those do.
+
+// ErrOthers means that a dns-persist-01 record is for another CA or account.
+var ErrOthers = errors.New("it is for another CA or account")
+
+// A Claim is what a dns-persist-01 record is asked to allow.
+type Claim struct {
+	Domain     string    // whose record it is
+	Below      bool      // the name is a wildcard, or is under the domain
+	Account    string    // what ends the account's URL
+	Thumbprint string    // of its present key
+	Until      time.Time // the last moment at which a certificate could come of it
+}
+
+// Persists reports why the value of a dns-persist-01 record does not allow a claim. It takes the accounturi of
+// the Baseline Requirements (section 3.2.2.4.22), and the accountdigest of draft-ietf-acme-dns-persist-04.
+func (c *Checker) Persists(value string, claim Claim) error {
+	if issuer, _, _ := strings.Cut(value, ";"); !c.isIdentity(strings.TrimSpace(issuer)) {
+		return ErrOthers
+	}
+	p, ok := parseProperty(value)
+	uris, digests, policies, ends := p.parameters["accounturi"], p.parameters["accountdigest"], p.parameters["policy"], p.parameters["persistuntil"]
+	switch {
+	case !ok:
+		return errors.New("it is not written as a CAA issue value is")
+	case len(uris)+len(digests) != 1:
+		return errors.New("it must have one accounturi or one accountdigest")
+	case !p.allowsAccount(c.doors, claim.Account), len(digests) == 1 && !c.isDigest(digests[0], claim):
+		return ErrOthers
+	case len(policies) > 1 || len(ends) > 1:
+		return errors.New("it repeats a parameter")
+	case claim.Below && (len(policies) == 0 || !strings.EqualFold(policies[0], "wildcard")):
+		return errors.New("it covers no wildcard or subdomain without policy=wildcard")
+	case len(ends) == 0:
+		return nil
+	}
+	if end, err := strconv.ParseUint(ends[0], 10, 63); err != nil {
+		return errors.New("its persistUntil is not a time in Unix seconds")
+	} else if int64(end) < claim.Until.Unix() {
+		return fmt.Errorf("its persistUntil has passed, or is under %.0f hours away", time.Until(claim.Until).Hours())
+	}
+	return nil
+}
+
+func (c *Checker) isDigest(digest string, claim Claim) bool {
+	return slices.ContainsFunc(c.doors, func(door string) bool {
+		url := door + AccountPath + claim.Account
+		return digest == accountDigest(claim.Domain, claim.Thumbprint, url) || digest == accountDigest("*", claim.Thumbprint, url)
+	})
+}
+
+func accountDigest(domain, thumbprint, url string) string {
+	sum := sha256.Sum256(append([]byte{byte(len(domain))}, domain+thumbprint+url...))
+	return "sha-256/" + base64.RawURLEncoding.EncodeToString(sum[:])
+}
+
+// PersistValue returns a record's value that would allow an account, or "" if the CA has no identity.
+func (c *Checker) PersistValue(account string, wildcard bool) string {
+	if len(c.identities) == 0 {
+		return ""
+	}
+	value := c.identities[0] + "; accounturi=" + c.doors[0] + AccountPath + account
+	if wildcard {
+		value += "; policy=wildcard"
+	}
+	return value
+}
