@@ -60,7 +60,7 @@ func (o *Origins) Skip(w *window.Window, opening []byte) error {
 		}
 		c.gap = apply.Gap{From: c.gap.From, To: w.Number + 1, End: w.Size}
 		c.reach(w.Slice())
-		c.whole = c.open
+		c.whole, c.loose.first = c.open, c.loose.end
 		c.put(&c.requests, kindOpening, kindOpening.at(w.Number), opening)
 	}
 	return c.finish()
@@ -81,6 +81,7 @@ func (o *Origins) prune(horizon, open uint64) error {
 	o.mu.Lock()
 	o.horizon, o.revoked = horizon, o.revoked.from(horizon)
 	maps.DeleteFunc(o.repeated, func(_ uint64, r *repeat) bool { return r.batch < o.oldest(open) })
+	o.sealed = o.from(min(horizon, o.oldest(open)))
 	o.mu.Unlock()
 	if err := o.recent.Prune(horizon); err != nil {
 		return err
@@ -95,7 +96,9 @@ type commit struct {
 	batch            uint64 // of what is being added
 	recent, requests []wal.Entry
 	revoked          Revoked
-	found            map[request.ID]Found            // those that it changes
+	sealed           []segment
+	loose            segment
+	cells            []uint64                        // those that it adds to loose
 	runs             map[uint64][]byte               // those that it adds, by first index
 	repeats          map[request.ID]*revocation.List // those that it changes
 }
@@ -103,7 +106,7 @@ type commit struct {
 func (o *Origins) begin() *commit {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return &commit{o: o, marks: o.marks, revoked: o.revoked, found: map[request.ID]Found{}, runs: map[uint64][]byte{}, repeats: map[request.ID]*revocation.List{}}
+	return &commit{o: o, marks: o.marks, revoked: o.revoked, loose: o.loose, runs: map[uint64][]byte{}, repeats: map[request.ID]*revocation.List{}}
 }
 
 func (c *commit) put(to *[]wal.Entry, k kind, key mtc.Hash, data []byte) {
@@ -119,19 +122,17 @@ func (c *commit) reach(head *window.Slice) {
 }
 
 func (c *commit) add(s Slice) error {
-	hasEntries := c.chain != mtc.Hash{}
-	if c.reach(s.Head); hasEntries && s.Head.Closes() {
-		c.askForTable(s.Head.Size)
-	}
+	c.reach(s.Head)
 	c.put(&c.recent, kindChange, kindChange.at(c.last), s.Change.Marshal())
 	var entered []apply.Record
 	var lists []*revocation.List
 	for _, r := range s.Change.Records {
-		if err := c.index(r); err != nil {
+		if err := c.addRepeat(r); err != nil {
 			return err
 		}
 		if r.Revoked != nil {
 			lists = append(lists, r.Revoked)
+			c.put(&c.recent, kindGrant, kindGrant.key(r.ID[:]), Grant{c.batch, c.last, len(r.Revoked.Keys()) > 0, r.Validators}.marshal())
 		} else {
 			entered = append(entered, r)
 		}
@@ -144,26 +145,8 @@ func (c *commit) add(s Slice) error {
 		return err
 	}
 	c.put(&c.requests, kindOpening, kindOpening.at(c.batch), s.Opening)
+	c.sealLoose()
 	return c.endTile(s.Head.Size, nil)
-}
-
-// index adds a record to its request's value.
-func (c *commit) index(r apply.Record) (err error) {
-	f, changed := c.found[r.ID]
-	if !changed {
-		if f, err = c.o.Find(r.ID); err != nil {
-			return err
-		}
-	}
-	if f.Granted = r.Revoked != nil; f.Granted {
-		f.Grant = Grant{Batch: c.batch, Slice: c.last, ListsKeys: len(r.Revoked.Keys()) > 0, Validators: r.Validators}
-	} else {
-		f.Entries = append(f.Entries, Entry{Batch: c.batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
-	}
-	c.found[r.ID] = f
-	c.put(&c.recent, kindRequest, kindRequest.key(r.ID[:]), f.marshal())
-	c.indexOrder(r)
-	return c.addRepeat(r)
 }
 
 // addRepeat notes an entry that is not its request's first. Its record names all the earlier ones,
@@ -195,6 +178,7 @@ func (c *commit) addRuns(records []apply.Record) error {
 		if room == bundle.Width {
 			run = slices.Concat(c.chain[:], run)
 		}
+		c.addCells(some)
 		c.chain, records = apply.ChainEntries(c.o.policy, c.chain, some...), records[len(some):]
 		if len(some) < room {
 			c.runs[first] = run
@@ -207,16 +191,10 @@ func (c *commit) addRuns(records []apply.Record) error {
 }
 
 // endTile stores a tile for good: the runs before index end, and then the last, if any.
-func (c *commit) endTile(end uint64, last []byte) (err error) {
-	var runs []byte
-	for first := end - end%bundle.Width; first < end; first++ {
-		run := c.runs[first]
-		if run == nil {
-			if run, err = read(c.o.recent, kindRun.at(first)); err != nil {
-				return err
-			}
-		}
-		runs = append(runs, run...)
+func (c *commit) endTile(end uint64, last []byte) error {
+	runs, err := c.o.runsBefore(end, c.runs)
+	if err != nil {
+		return err
 	}
 	if runs = append(runs, last...); len(runs) > 0 {
 		c.put(&c.requests, kindTile, kindTile.at(end/bundle.Width), runs)
@@ -245,15 +223,11 @@ func (c *commit) write() error {
 	}
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()
-	if c.open != c.o.open || c.gap.To != c.o.gap.To {
-		select {
-		case c.o.batchDone <- struct{}{}:
-		default:
-		}
-	}
 	c.o.marks, c.o.revoked = c.marks, c.revoked
 	for _, e := range c.requests {
-		c.o.note(e)
+		_ = c.o.note(e, func() ([]byte, error) { return e.Data, nil }) // It has just been encoded.
 	}
+	c.o.take(c)
+	c.o.trim(c.whole)
 	return nil
 }

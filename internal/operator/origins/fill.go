@@ -1,31 +1,23 @@
 package origins
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
 // Gap returns the live batches whose records [Origins.Skip] has passed over, and Fill has yet to bring.
-func (o *Origins) Gap() apply.Gap {
-	o.mu.RLock()
-	defer o.mu.RUnlock()
-	return o.gap
-}
+func (o *Origins) Gap() apply.Gap { return o.standing().gap }
 
 // Fill durably stores a page that [apply.Gap.Less] has passed, unless the gap is no longer as it was.
 // No two calls may run at once.
 func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 	batch := was.To - 1
 	// No Append writes these tiles, so none need wait for the lock meanwhile.
-	tiles, err := o.tilesOf(batch, page)
-	if err == nil {
-		err = o.requests.Commit(tiles)
-	}
-	if err != nil {
+	if err := o.storePage(was, page); err != nil && o.Gap() == was { // Otherwise the batch may have expired under it.
 		return err
 	}
 	o.writing.Lock()
@@ -35,9 +27,6 @@ func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 		return nil
 	}
 	c.batch, c.gap = batch, left
-	if count := len(page.Records); count > 0 && was.Chain == (mtc.Hash{}) {
-		c.askForTable(page.Records[count-1].Index + 1)
-	}
 	for _, r := range page.Records {
 		if err := c.addRepeat(r); err != nil {
 			return err
@@ -47,19 +36,32 @@ func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 	return c.write()
 }
 
-// tilesOf returns what the long table keeps of a page. A tile may be filled by several, from its end.
-func (o *Origins) tilesOf(batch uint64, page *apply.Page) ([]wal.Entry, error) {
-	c := &commit{batch: batch}
-	c.put(&c.requests, kindOpening, kindOpening.at(batch), page.Opening)
+// storePage stores a page's tiles, and the segments that they complete. A tile may be filled by several, from its end.
+func (o *Origins) storePage(gap apply.Gap, page *apply.Page) error {
+	c := &commit{batch: gap.To - 1}
+	if c.put(&c.requests, kindOpening, kindOpening.at(c.batch), page.Opening); len(page.Records) == 0 {
+		return o.requests.Commit(c.requests)
+	}
+	from := page.Records[0].Index
+	if gap.Chain == (mtc.Hash{}) {
+		o.ends[c.batch] = from + uint64(len(page.Records))
+		c.put(&c.requests, kindEnd, kindEnd.at(c.batch), binary.BigEndian.AppendUint64(nil, o.ends[c.batch]))
+	}
 	for chain, rest := page.Before, page.Records; len(rest) > 0; {
 		number, count := rest[0].Index/bundle.Width, min(len(rest), int(bundle.Width-rest[0].Index%bundle.Width))
 		_, held, err := o.Tile(number)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		later := slices.DeleteFunc(slices.Clone(held), func(r apply.Record) bool { return r.Index <= rest[count-1].Index })
 		c.put(&c.requests, kindTile, kindTile.at(number), slices.Concat(chain[:], marshalRun(slices.Concat(rest[:count], later))))
 		chain, rest = apply.ChainEntries(o.policy, chain, rest[:count]...), rest[count:]
 	}
-	return c.requests, nil
+	if err := o.requests.Commit(c.requests); err != nil {
+		return err
+	}
+	if page.Before == (mtc.Hash{}) {
+		from = 0
+	}
+	return o.tabulate(c.batch, from, o.ends[c.batch])
 }

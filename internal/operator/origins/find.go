@@ -1,10 +1,14 @@
 package origins
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
+	"math"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -33,24 +37,15 @@ type Grant struct {
 	Validators   policy.Set
 }
 
-// A request's value is one byte for Granted, and then for each entry:
-// u64 batch ‖ u64 index ‖ u8 door ‖ u64 validators. A Grant takes the place of one entry.
-const entrySize = 8 + 8 + 1 + 8
-
-func (f Found) marshal() []byte {
-	b := make([]byte, 1, 1+len(f.Entries)*entrySize)
-	if f.Granted {
-		b[0] = 1
-		f.Entries = []Entry{{Batch: f.Grant.Batch, Index: f.Grant.Slice, Validators: f.Grant.Validators}}
-		if f.Grant.ListsKeys {
-			f.Entries[0].Door = 1
-		}
-	}
-	for _, e := range f.Entries {
-		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.Batch), e.Index)
-		b = binary.BigEndian.AppendUint64(append(b, byte(e.Door)), uint64(e.Validators))
-	}
-	return b
+// A grant's value begins with true. One that begins with false is an earlier release's, for entries.
+func (g Grant) marshal() []byte {
+	var w wire.Writer
+	w.Bool(true)
+	w.U64(g.Batch)
+	w.U64(g.Slice)
+	w.Bool(g.ListsKeys)
+	w.U64(uint64(g.Validators))
+	return w
 }
 
 // Repeats returns the entries of a request that has several, for as long as one is valid, or else nil.
@@ -86,25 +81,91 @@ func (o *Origins) Repeated() (groups [][]uint64) {
 	return groups
 }
 
-// Find returns all that the slices since the horizon did for a request.
-func (o *Origins) Find(id request.ID) (f Found, _ error) {
-	data, err := read(o.recent, kindRequest.key(id[:]))
-	if data == nil {
+// Find returns all that the slices since the horizon did for a request. It fails with [ErrGap] only beside a Skip.
+func (o *Origins) Find(id request.ID) (Found, error) { return o.find(id, o.Whole(), math.MaxUint64) }
+
+// FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has the entries whose requests are kept,
+// and may have forgotten a revocation. It fails with [ErrGap] while it cannot tell. p is the newest policy.
+func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
+	m := o.standing()
+	f, err := o.find(id, m.whole, math.MaxUint64)
+	if err != nil || f.Granted || id.Batch() >= m.whole {
 		return f, err
 	}
-	if len(data)%entrySize != 1 {
-		return f, damaged(errors.New("a request's entries have the wrong length"))
+	last := min(m.whole-1, id.Batch()+p.At(id.Batch()).Lifetime+1)
+	if m.lacks(id.Batch(), last) {
+		return Found{}, ErrGap
 	}
-	f.Granted = data[0] == 1
-	lists := o.Revoked()
-	for b := range slices.Chunk(data[1:], entrySize) {
-		e := Entry{Batch: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:]), Door: int(b[16])}
-		e.Validators, e.Revoked = policy.Set(binary.BigEndian.Uint64(b[17:])), lists.HasIndex(e.Index)
-		if f.Granted {
-			f.Grant = Grant{Batch: e.Batch, Slice: e.Index, ListsKeys: e.Door != 0, Validators: e.Validators}
-		} else {
-			f.Entries = append(f.Entries, e)
+	old, err := o.find(id, 0, last)
+	return Found{Entries: append(old.Entries, f.Entries...)}, err
+}
+
+// find looks in the batches between two, both included.
+func (o *Origins) find(id request.ID, from, to uint64) (f Found, _ error) {
+	value, err := read(o.recent, kindGrant.key(id[:]))
+	if err != nil {
+		return f, err
+	}
+	if r := wire.NewReader(value); value != nil && r.Bool() {
+		return Found{Granted: true, Grant: Grant{r.U64(), r.U64(), r.Bool(), policy.Set(r.U64())}}, nil
+	}
+	candidates, err := o.candidates(id[:], max(from, id.Batch()), to)
+	for _, e := range candidates {
+		if r, err := o.FoundRequest(e.Index); err != nil {
+			return Found{}, err
+		} else if r.ID == id {
+			f.Entries = append(f.Entries, Entry{e.Batch, e.Index, r.Door, r.Validators, o.Revoked().HasIndex(e.Index)})
 		}
 	}
-	return f, nil
+	return f, err
+}
+
+// FindOrder returns the record of the newest entry of an ACME order that was made in a batch between two, both
+// included. It fails with [ErrNotFound], or with [ErrGap] while it cannot tell.
+func (o *Origins) FindOrder(order mtc.Hash, from, to uint64) (apply.Record, error) {
+	before := o.standing()
+	candidates, err := o.candidates(order[:], from, math.MaxUint64)
+	for _, e := range slices.Backward(candidates) {
+		r, err := o.FoundRequest(e.Index)
+		if err != nil || isOrder(r) && r.Request.OrderID(o.policy) == order && from <= r.Request.Batch && r.Request.Batch <= to {
+			return r, err
+		}
+	}
+	if err == nil && (before.lacks(from, math.MaxUint64) || o.standing().lacks(from, math.MaxUint64)) {
+		err = ErrGap
+	}
+	return apply.Record{}, cmp.Or(err, ErrNotFound)
+}
+
+// candidates returns, in order, the batch and index of each entry between two batches whose cell matches an ID.
+func (o *Origins) candidates(id []byte, from, to uint64) (found []Entry, _ error) {
+	var unread []segment
+	o.mu.RLock()
+	salt, hash := o.loose.salt, o.loose.hash(id)
+	if from <= o.loose.batch && o.loose.batch <= to {
+		for _, cell := range o.cells[hash>>(64-looseBits)] {
+			found = o.loose.match(found, cell, hash)
+		}
+	}
+	for later := o.from(from); len(later) > 0 && later[0].batch <= to; later = later[1:] {
+		if s := &later[0]; s.salt != salt {
+			salt, hash = s.salt, s.hash(id)
+		}
+		if later[0].filter.mayHave(hash) {
+			unread = append(unread, later[0])
+		}
+	}
+	o.mu.RUnlock()
+	for _, s := range unread {
+		hash := s.hash(id)
+		cells, err := read(o.requests, s.key(s.bucketOf(hash))) // It is absent only if it has just expired.
+		if err != nil {
+			return nil, err
+		}
+		for ; len(cells) >= cellSize; cells = cells[cellSize:] {
+			found = s.match(found, binary.BigEndian.Uint64(cells), hash)
+		}
+	}
+	slices.SortFunc(found, func(a, b Entry) int { return cmp.Compare(a.Index, b.Index) })
+	return found, nil
 }

@@ -18,7 +18,6 @@ func TestAnEntryIsFoundByItsOrder(t *testing.T) {
 	order := items[7].Request.OrderID(s.Policy())
 	check := func(o *origins.Origins) {
 		t.Helper()
-		logtest.Must(t, o.MakeTables(t.Context()))
 		if r, err := o.FindOrder(order, 0, s.Batch()); err != nil || r.ID != items[7].ID {
 			t.Fatalf("in batch %d it has %v: %v", s.Batch(), r.ID, err)
 		}

@@ -3,10 +3,10 @@
 //
 // There are two tables, since they are kept for different times:
 //
-//	recent    for a request's lifetime: each slice's head and change, each request's entries,
-//	          the revocations, and the records of an unfinished tile
+//	recent    for a request's lifetime: each slice's head and change, the revocations,
+//	          and the records of an unfinished tile
 //	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
-//	          the indexes of each request that has several entries, and each batch's table of IDs
+//	          the indexes of each request that has several entries, and the hash tables of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
 // request's lifetime grows with the number of slices.
@@ -55,16 +55,17 @@ const (
 	kindHead    kind = iota + 1 // by slice
 	kindChange                  // by slice
 	kindOpening                 // by the batch that closed
-	kindRequest                 // by ID
+	kindGrant                   // by ID
 	kindRun                     // records within a tile, by the index of the first
 	kindTile                    // the chain of the records before, and runs, by entry tile
 	kindRevoked                 // a list; no key
 	kindLast                    // marks; no key
 	kindRepeats                 // a list of entries, by ID
-	kindTable                   // an idTable, or only its end while it is still to be made, by batch
-	kindBucket                  // cells, by batch and bucket
+	kindEnd                     // the index after a closed batch whose segments may be missing, by batch
+	kindBucket                  // cells, by their segment's end and their bucket
 	kindWritten                 // as in marks, at zero
-	kindOrder                   // the index of an entry, by the ID of its ACME order
+	kindSegment                 // no key
+	kindFilter                  // by its segment's end
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -78,8 +79,7 @@ func (k kind) at(n uint64) mtc.Hash { return k.key(binary.BigEndian.AppendUint64
 type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
-	batchDone        chan struct{} // wakes Run
-	untabled         sync.Map      // has the batches whose tables may be still to make
+	ends             map[uint64]uint64 // as in kindEnd; only for Open and Fill
 	lastRead         [tilesKept]atomic.Pointer[[]byte]
 
 	writing sync.Mutex
@@ -87,6 +87,7 @@ type Origins struct {
 
 	mu sync.RWMutex
 	marks
+	segments
 	revoked  Revoked
 	repeated map[uint64]*repeat // by each of its indexes
 }
@@ -104,6 +105,11 @@ type marks struct {
 	chain      mtc.Hash // of the records of that batch's entries
 	gap        apply.Gap
 	written    uint64 // counts the commits that needed requests, which has that count too
+}
+
+// lacks reports whether the gap has a batch between two, both included.
+func (m marks) lacks(from, to uint64) bool {
+	return max(from, m.gap.From) < m.gap.To && m.gap.From <= to
 }
 
 func (m marks) marshal() []byte {
@@ -130,34 +136,38 @@ func parseMarks(data []byte) (marks, error) {
 // If requests is lost or an older copy, it empties recent, so that every slice is fetched again.
 func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 	o, err := open(p, recent, requests)
-	if !errors.Is(err, errTorn) {
-		return o, err
+	if errors.Is(err, errTorn) {
+		if err := empty(recent); err != nil {
+			return nil, fmt.Errorf("emptying the recent slices: %w", err)
+		}
+		o, err = open(p, recent, requests)
 	}
+	if err != nil {
+		return nil, err
+	}
+	if err := o.restoreIndex(); err != nil {
+		return nil, errors.Join(fmt.Errorf("indexing the entries' requests: %w", err), o.Close())
+	}
+	return o, nil
+}
+
+func empty(recent wal.FS) error {
 	names, err := recent.List()
 	for i := 0; i < len(names) && err == nil; i++ { // The marks go last, so a crash leaves it torn.
 		err = errors.Join(recent.Remove(names[i]), recent.Sync())
 	}
-	if err != nil {
-		return nil, fmt.Errorf("emptying the recent slices: %w", err)
-	}
-	return open(p, recent, requests)
+	return err
 }
 
 var errTorn = damaged(errors.New("the entries' requests are older than the recent slices"))
 
 func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
-	o := &Origins{policy: p, repeated: map[uint64]*repeat{}, batchDone: make(chan struct{}, 1)}
+	o := &Origins{policy: p, repeated: map[uint64]*repeat{}, ends: map[uint64]uint64{}}
 	first, err := wal.Open(recent, o.replay)
 	if err != nil {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)
 	}
-	second, err := wal.Open(requests, func(e wal.Entry, load func() ([]byte, error)) (err error) {
-		if kind(e.Tag) == kindRepeats {
-			e.Data, err = load()
-		}
-		o.note(e)
-		return err
-	})
+	second, err := wal.Open(requests, o.note)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
 	}
@@ -174,7 +184,7 @@ func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 }
 
 // Inspect has read called with the origins in two directories, and changes nothing, so they may be in
-// use. It may call it again after a failure.
+// use. It may call it again after a failure. They find no entry by its ID.
 func Inspect(p *policy.Policy, recent, requests string, read func(*Origins) error) error {
 	return wal.Inspect(recent, func(first wal.FS) error {
 		return wal.Inspect(requests, func(second wal.FS) error {
@@ -188,17 +198,28 @@ func Inspect(p *policy.Policy, recent, requests string, read func(*Origins) erro
 }
 
 // note is told of each value of requests that is stored, or found at a start.
-func (o *Origins) note(e wal.Entry) {
-	if kind(e.Tag) == kindTable {
-		o.untabled.Store(e.Batch, nil)
+func (o *Origins) note(e wal.Entry, load func() ([]byte, error)) error {
+	k := kind(e.Tag)
+	if k != kindEnd && k != kindSegment && k != kindRepeats {
+		return nil
 	}
-	if kind(e.Tag) == kindRepeats {
-		list, _ := revocation.Parse(e.Data) // It is what Marshal gave.
+	switch data, err := load(); {
+	case err != nil:
+		return err
+	case k == kindEnd:
+		o.ends[e.Batch] = wire.NewReader(data).U64()
+	case k == kindSegment:
+		s, err := parseSegment(e.Batch, data)
+		o.add(s)
+		return err
+	default:
+		list, _ := revocation.Parse(data) // It is what Marshal gave.
 		group := &repeat{e.Batch, slices.Collect(list.Indexes())}
 		for _, index := range group.indexes {
 			o.repeated[index] = group
 		}
 	}
+	return nil
 }
 
 func (o *Origins) replay(e wal.Entry, load func() ([]byte, error)) error {
@@ -231,10 +252,12 @@ func (o *Origins) Last() (slice, open uint64) {
 
 // Whole returns the first batch from which on nothing has been skipped or dropped. [Origins.Find]
 // may know too little of an older request. It never goes down.
-func (o *Origins) Whole() uint64 {
+func (o *Origins) Whole() uint64 { return o.standing().whole }
+
+func (o *Origins) standing() marks {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return o.whole
+	return o.marks
 }
 
 // Close waits for a write in progress, and refuses later ones.

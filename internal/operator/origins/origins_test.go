@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -245,10 +244,10 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 	o := s.open(d)
 	logtest.Must(t, o.Append(0, s.slices[:3]...))
 	id := s.slices[0].Change.Records[1].ID
-	names, _ := d[0].List()
+	names, _ := d[1].List()
 	damaged := 0
-	for offset := range int64(len(d[0].Snapshot()[names[0]])) / 16 {
-		d[0].Rot(names[0], 16*offset)
+	for offset := range int64(len(d[1].Snapshot()[names[0]])) / 16 {
+		d[1].Rot(names[0], 16*offset)
 		f, err := o.Find(id)
 		if errors.Is(err, wal.ErrDamaged) {
 			damaged++
@@ -297,39 +296,6 @@ func TestWhatOutlastsARequestDoesNotGrowWithSlices(t *testing.T) {
 	if used[1][1] > used[0][1]+8*6*256 {
 		t.Errorf("the same entries take %d bytes in few slices, and %d in many", used[0][1], used[1][1])
 	}
-}
-
-// BenchmarkBatch stores an hour's batch in its 3,600 slices, with a missed look-up before each request.
-func BenchmarkBatch(b *testing.B) {
-	for _, entries := range []int{250_000, 5_400_000} {
-		b.Run(fmt.Sprint(entries), func(b *testing.B) {
-			for range b.N {
-				benchmarkBatch(b, entries)
-			}
-		})
-	}
-}
-
-func benchmarkBatch(b *testing.B, entries int) {
-	const count = 3599
-	b.StopTimer()
-	s, heap := newStory(b), logtest.LiveHeap()
-	o, err := origins.Open(s.Policy(), wal.Dir(b.TempDir()), wal.Dir(b.TempDir()))
-	logtest.Must(b, err)
-	defer o.Close()
-	for range count {
-		s.slices = nil
-		s.slice(s.fresh(entries / count)...)
-		b.StartTimer()
-		for _, r := range s.slices[0].Change.Records {
-			_, err = o.Find(r.ID)
-		}
-		logtest.Must(b, errors.Join(err, o.Append(0, s.slices...)))
-		b.StopTimer()
-	}
-	s.State, s.slices = nil, nil
-	b.ReportMetric(b.Elapsed().Seconds()*1e3/count/float64(b.N), "ms/slice")
-	b.ReportMetric(float64(logtest.LiveHeap()-heap)/float64(entries), "heap-B/entry")
 }
 
 // A revocation can name thousands of neighbouring entries, and its door packs nothing while it looks them up.

@@ -2,6 +2,7 @@ package origins
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -9,9 +10,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// The tiles in memory hold some seconds' entries at the highest load, in at most 16 MiB.
+// The tiles in memory hold some seconds' entries at the highest load, in at most 64 MiB.
 const (
-	tilesKept   = 32
+	tilesKept   = 128
 	maxTileKept = 512 << 10
 )
 
@@ -34,6 +35,30 @@ func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ erro
 	}
 	records, err := o.parseRuns(value[copy(before[:], value):])
 	return before, records, err
+}
+
+// tileUpTo is Tile for the entries before an index, in the tile of the last. That may be unfinished.
+func (o *Origins) tileUpTo(end uint64) (before mtc.Hash, records []apply.Record, err error) {
+	if before, records, err = o.Tile((end - 1) / bundle.Width); records != nil || err != nil {
+		return before, slices.DeleteFunc(records, func(r apply.Record) bool { return r.Index >= end }), err
+	}
+	runs, err := o.runsBefore(end, nil)
+	if err == nil {
+		records, err = o.parseRuns(runs[copy(before[:], runs):])
+	}
+	return before, records, err
+}
+
+// runsBefore joins the runs of an unfinished tile, of which some may not be stored yet.
+func (o *Origins) runsBefore(end uint64, unstored map[uint64][]byte) (runs []byte, err error) {
+	for first := end - end%bundle.Width; first < end && err == nil; first++ {
+		run := unstored[first]
+		if run == nil {
+			run, err = read(o.recent, kindRun.at(first))
+		}
+		runs = append(runs, run...)
+	}
+	return runs, err
 }
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].

@@ -156,11 +156,6 @@ func (h *Host) Run(ctx context.Context) error {
 		}
 		close(h.mended)
 	})
-	h.jobs.Go(func() {
-		if err := h.origins.Run(h.ctx); err != nil {
-			h.end(err)
-		}
-	})
 	err := h.loop()
 	if ctx.Err() != nil {
 		err = nil

@@ -50,6 +50,9 @@ func (x index) Whole() uint64 { return x.origins.Whole() }
 
 func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
 	found, err := x.origins.Find(id)
+	if errors.Is(err, origins.ErrGap) {
+		err = slicedriver.ErrNotIndexed
+	}
 	for _, e := range found.Entries {
 		entries = append(entries, slicer.Entry(e))
 	}

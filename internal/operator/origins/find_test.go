@@ -1,11 +1,12 @@
 package origins_test
 
 import (
+	"archive/zip"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -34,15 +35,13 @@ func (s *story) checkOld(o *origins.Origins) {
 }
 
 func TestARequestIsFoundForAsLongAsItsCertificateLasts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withEachSegmentSize(t, func(t *testing.T) {
 		s, d := varied(t), newDisks(0)
 		s.slice(s.fresh(5000)...) // for several buckets
 		o := s.open(d)
-		go func() { _ = o.Run(t.Context()) }()
 		for s.Batch() < uint64(s.Policy().WindowLength) {
 			s.close()
 			logtest.Must(t, o.Append(s.Batch()-2, s.slices...))
-			synctest.Wait()
 			s.checkOld(o)
 		}
 		s.checkOld(s.open(d))
@@ -55,7 +54,7 @@ func TestARequestIsFoundForAWeekThoughItsCertificateExpiresSooner(t *testing.T) 
 	o, it := s.open(newDisks(0)), s.fresh(1)[0]
 	for s.slice(it); s.Batch() < 100; {
 		s.close()
-		logtest.Must(t, errors.Join(o.Append(s.Batch(), s.slices...), o.MakeTables(t.Context())))
+		logtest.Must(t, o.Append(s.Batch(), s.slices...))
 		f, err := o.FindOld(s.Policy(), it.ID)
 		age := s.Time().Sub(s.Policy().Close(0))
 		if found := len(f.Entries) > 0; err != nil || !found && age <= origins.Retention || found && age > origins.Retention+2*s.Policy().Period {
@@ -65,12 +64,11 @@ func TestARequestIsFoundForAWeekThoughItsCertificateExpiresSooner(t *testing.T) 
 }
 
 func TestARequestThatWasSkippedIsFoundOnceItIsFilled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withEachSegmentSize(t, func(t *testing.T) {
 		s := varied(t)
 		s.close()
 		o := s.open(newDisks(0))
-		go func() { _ = o.Run(t.Context()) }()
-		for s.skip(o, 2); !o.Gap().IsEmpty(); synctest.Wait() {
+		for s.skip(o, 2); !o.Gap().IsEmpty(); {
 			if f, err := o.FindOld(s.Policy(), s.entered(0)[0].ID); !errors.Is(err, origins.ErrGap) {
 				t.Fatalf("in %+v it says %+v: %v", o.Gap(), f, err)
 			}
@@ -102,7 +100,7 @@ func TestRequestsThatAreOlderThanRecentAreMadeAgain(t *testing.T) {
 		for s.skip(o, 2); !o.Gap().IsEmpty(); {
 			logtest.Must(t, s.fill(o, 300))
 		}
-		logtest.Must(t, errors.Join(o.MakeTables(t.Context()), o.Close()))
+		logtest.Must(t, o.Close())
 		o = open(old)
 		s.checkClosed(o)
 		s.checkOld(o)
@@ -110,39 +108,38 @@ func TestRequestsThatAreOlderThanRecentAreMadeAgain(t *testing.T) {
 	}
 }
 
-func BenchmarkOld(b *testing.B) {
-	s := newStory(b)
-	for range 50 {
-		s.slice(s.fresh(5000)...)
+func withEachSegmentSize(t *testing.T, test func(*testing.T)) {
+	for _, size := range []uint64{256, 512, 8192} {
+		origins.SetSegmentSize(t, size)
+		t.Run(fmt.Sprint(size), test)
 	}
-	s.close()
-	var o *origins.Origins
-	dir := b.TempDir
-	b.Run("table", func(b *testing.B) {
-		for range b.N {
-			b.StopTimer()
-			var err error
-			o, err = origins.Open(s.Policy(), wal.Dir(dir()), wal.Dir(dir()))
-			logtest.Must(b, errors.Join(err, o.Append(1, s.slices...)))
-			b.StartTimer()
-			logtest.Must(b, o.MakeTables(b.Context()))
+}
+
+// The files are those of the first release with slices, which had a key for each recent request, and a table for each old batch.
+func TestAnIndexWithoutSegmentsIsOpened(t *testing.T) {
+	withEachSegmentSize(t, func(t *testing.T) {
+		s, dir := beforeSegments(t), t.TempDir()
+		files, err := zip.OpenReader("testdata/57a8f0d8.zip")
+		logtest.Must(t, err)
+		logtest.Must(t, errors.Join(os.CopyFS(dir, files), files.Close()))
+		for i := range 2 {
+			o, err := origins.Open(s.Policy(), wal.Dir(dir+"/recent"), wal.Dir(dir+"/requests"))
+			logtest.Must(t, err)
+			if i == 0 {
+				s.close()
+				logtest.Must(t, o.Append(1, s.slices[s.Number()-1]))
+			}
+			s.checkOld(o)
+			if f, err := o.Find(s.slices[7].Change.Records[1].ID); err != nil || !f.Granted || f.Grant.Slice != 8 {
+				t.Errorf("a revocation is %+v: %v", f, err)
+			}
+			logtest.Must(t, o.Close())
 		}
 	})
-	b.Run("request of", func(b *testing.B) {
-		for i := range uint64(b.N) {
-			_, err := o.RequestOf(256 + i*101%250_000)
-			logtest.Must(b, err)
-		}
-	})
-	b.Run("may repeat", func(b *testing.B) {
-		for i := range uint64(b.N) {
-			o.MayRepeat(256 + i*101%250_000)
-		}
-	})
-	b.Run("miss", func(b *testing.B) {
-		for i := range b.N {
-			_, err := o.FindOld(s.Policy(), request.ID{9: byte(i)})
-			logtest.Must(b, err)
-		}
-	})
+}
+
+func beforeSegments(t testing.TB) *story {
+	s := varied(t)
+	s.slice(s.fresh(600)...)
+	return s
 }
