@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -29,6 +30,7 @@ func TestAnOrderWithNoEntryIsStillRuledOutPastTheHorizon(t *testing.T) {
 	p, bundles := author.Policy, author.Next(0)
 	o := open(t, configure(t, p))
 	logtest.Must(t, author.Publish(o.store, author.Window, bundles, p.Members()))
+	logtest.Must(t, upgradetest.Founded(o.config.Data))
 	_, err := o.upgrade.Start(t.Context())
 	logtest.Must(t, err)
 	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Stored: author.Window.Closing.Number}})
