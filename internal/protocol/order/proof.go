@@ -119,7 +119,7 @@ func parseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	var in struct {
 		CSR string `json:"csr"`
 	}
-	if err := json.Unmarshal(payload, &in); err != nil || in.CSR == "" {
+	if in.CSR = string(jws.OnlyMember(payload, "csr")); in.CSR == "" && (json.Unmarshal(payload, &in) != nil || in.CSR == "") {
 		return nil, errors.New(`the payload is not a JSON object with a "csr"`)
 	}
 	der, err := base64.RawURLEncoding.DecodeString(in.CSR)

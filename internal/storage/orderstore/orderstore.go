@@ -45,6 +45,7 @@ type Store struct {
 	db      atomic.Pointer[kv.DB]
 	shelves atomic.Pointer[[]shelf] // that may have orders, oldest first
 	damage  atomic.Pointer[damage]  // the last that was met
+	sieve   atomic.Pointer[sieve]
 	cache   cache
 
 	// These belong to the writer.

@@ -76,8 +76,12 @@ type draft struct {
 func (d *draft) add(old, o *order.Order) {
 	sh, shelves := d.shelfOf(o.Batch), *d.shelves.Load()
 	if i, found := slices.BinarySearch(shelves, sh); !found {
+		if i == len(shelves) {
+			d.sieve.Store(&sieve{shelf: sh})
+		}
 		d.shelves.Store(new(slices.Insert(slices.Clone(shelves), i, sh)))
 	}
+	d.sieve.Load().add(sh, o.ID)
 	if old != nil && old.IsOwn() == o.IsOwn() && bytes.Equal(old.Unsent, o.Unsent) {
 		d.batch.Append(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), old)))
 		return
@@ -121,6 +125,9 @@ func (d *draft) write() error {
 // the log, the peers and an order's passes bring it back.
 func (s *Store) newest(k kind, name []byte, shelves []shelf) ([]byte, error) {
 	for _, sh := range slices.Backward(shelves) {
+		if k == orderKind && s.sieve.Load().rulesOut(sh, mtc.Hash(name)) {
+			continue
+		}
 		value, err := s.db.Load().Get(sh.key(k, name))
 		if errors.Is(err, wal.ErrDamaged) {
 			s.damage.Store(&damage{err, time.Now()})

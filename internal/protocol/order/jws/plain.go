@@ -49,3 +49,12 @@ func skipSpace(text []byte) []byte {
 	}
 	return text
 }
+
+// OnlyMember returns the value of a JSON object's one member, if that is a plain string with the given name. Otherwise the general decoder must judge.
+func OnlyMember(text []byte, name string) []byte {
+	var value [1][]byte
+	if readPlain(text, []string{name}, value[:]) == 0 {
+		return nil
+	}
+	return value[0]
+}
