@@ -67,6 +67,30 @@ func (d *Decoder) Inflate(data []byte) ([]byte, error) {
 
 // Split splits and hashes a tlog-tiles entry bundle.
 func (d *Decoder) Split(plain []byte) (*Contents, error) {
+	c, err := d.split(plain)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range c.Entries {
+		c.Leaves = append(c.Leaves, mtc.LeafHash(entry))
+	}
+	return c, nil
+}
+
+// Entries inflates and splits a bundle that has been checked before, and hashes nothing.
+func (d *Decoder) Entries(data []byte) ([][]byte, error) {
+	plain, err := d.Inflate(data)
+	if err != nil {
+		return nil, err
+	}
+	c, err := d.split(plain)
+	if err != nil {
+		return nil, err
+	}
+	return c.Entries, nil
+}
+
+func (d *Decoder) split(plain []byte) (*Contents, error) {
 	c := &d.contents
 	c.Plain, c.Entries, c.Leaves = plain, c.Entries[:0], c.Leaves[:0]
 	for rest := c.Plain; len(rest) > 0; {
@@ -78,7 +102,6 @@ func (d *Decoder) Split(plain []byte) (*Contents, error) {
 		}
 		end := 2 + int(binary.BigEndian.Uint16(rest))
 		c.Entries = append(c.Entries, rest[2:end:end])
-		c.Leaves = append(c.Leaves, mtc.LeafHash(rest[2:end]))
 		rest = rest[end:]
 	}
 	return c, nil

@@ -3,6 +3,7 @@ package chromium
 import (
 	"bytes"
 	"crypto/sha256"
+	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -54,5 +55,30 @@ func TestRevokesWhatTheListsCover(t *testing.T) {
 	}
 	if _, err := os.Stat(profile.digestsPath(0)); err == nil {
 		t.Error("the digests of an expired batch are kept")
+	}
+}
+
+var entries = flag.Int("entries", 250_000, "the size of BenchmarkCompromised's four batches")
+
+// BenchmarkCompromised is the first profile after a key is listed, and then each later one.
+func BenchmarkCompromised(b *testing.B) {
+	l := logtest.New(b, *entries, *entries, *entries)
+	l.Revoke(*entries, revocation.New(nil, []mtc.Hash{sha256.Sum256(l.Author.Site(1, 7).Key)}))
+	log, err := logsearch.Open(l.Policy(), nil)
+	logtest.Must(b, err)
+	var held int
+	profile := &Profile{Policy: l.Policy(), Log: log, Progress: func(int, int) { held = max(held, logtest.LiveHeap()) }}
+	for _, name := range []string{"first", "later"} {
+		b.Run(name, func(b *testing.B) {
+			for held = 0; b.Loop(); {
+				if name == "first" {
+					profile.Dir = b.TempDir()
+				}
+				if found, err := profile.compromised(b.Context(), l.View()); err != nil || len(found) != 1 {
+					b.Fatalf("found %v: %v", found, err)
+				}
+			}
+			b.ReportMetric(float64(held>>20), "live-MiB")
+		})
 	}
 }

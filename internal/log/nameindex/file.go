@@ -60,12 +60,15 @@ func (s shape) checksum(bucket uint64, cells []byte) uint32 {
 	return crc32.Update(binary.BigEndian.Uint32(s.head[:])+uint32(bucket)|1<<31, crc32.MakeTable(crc32.Castagnoli), cells)
 }
 
-// A builder makes files, and keeps its buffers between them.
+// A builder makes files. It has four bytes for each cell, so that a mirror can index a batch of millions.
 type builder struct {
 	decoder bundle.Decoder
 	data    []byte
-	cells   []uint64 // each after its bucket's number
+	// Each group has the cells of groupBuckets buckets, each after its bucket's place in the group.
+	groups [][]uint32
 }
+
+const groupBuckets = 1 << (32 - cellBits)
 
 func (b *builder) build(store *logstore.Store, number uint64) ([]byte, error) {
 	batch, err := store.OpenBatch(number)
@@ -74,45 +77,55 @@ func (b *builder) build(store *logstore.Store, number uint64) ([]byte, error) {
 	}
 	defer batch.Close()
 	s := shapeOf(batch.Head)
-	b.cells = b.cells[:0]
+	b.groups = make([][]uint32, max(1<<s.bucketBits/groupBuckets, 1))
 	for i := range bundle.Count(batch.Head) {
 		if b.data, err = batch.Append(b.data[:0], i); err != nil {
 			return nil, err
 		}
-		if err := b.addBundle(s, i); err != nil {
+		err := eachName(&b.decoder, b.data, func(name string) {
+			bucket, cell := s.place(name)
+			group := &b.groups[bucket/groupBuckets]
+			*group = append(*group, uint32(bucket<<cellBits|cell|uint64(i)))
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
-	slices.Sort(b.cells)
-	return s.encode(slices.Compact(b.cells)), nil
+	return s.encode(b.groups), nil
 }
 
-func (b *builder) addBundle(s shape, i int) error {
-	contents, err := b.decoder.Decode(b.data)
-	if err != nil {
-		return err
-	}
-	for _, data := range contents.Entries {
+// eachName visits the names in a stored bundle, less those with the key of the one before.
+func eachName(d *bundle.Decoder, data []byte, visit func(name string)) error {
+	entries, err := d.Entries(data)
+	for _, data := range entries {
 		entry, err := mtc.ParseEntry(data)
 		if err != nil {
 			return err
 		}
 		for j, name := range entry.Names {
 			if j == 0 || key(name) != key(entry.Names[j-1]) {
-				bucket, cell := s.place(name)
-				b.cells = append(b.cells, bucket<<cellBits|cell|uint64(i))
+				visit(name)
 			}
 		}
 	}
-	return nil
+	return err
 }
 
-func (s shape) encode(cells []uint64) []byte {
-	buckets := uint64(1) << s.bucketBits
-	file := make([]byte, (buckets+1)*rowSize, int(buckets+1)*rowSize+len(cells)*cellSize)
+// encode empties the groups as it goes.
+func (s shape) encode(groups [][]uint32) []byte {
+	buckets, count := uint64(1)<<s.bucketBits, 0
+	for _, cells := range groups {
+		count += len(cells)
+	}
+	file := make([]byte, (buckets+1)*rowSize, int(buckets+1)*rowSize+count*cellSize)
+	var cells []uint32
 	for bucket := range buckets + 1 {
+		if g := bucket / groupBuckets; bucket%groupBuckets == 0 && bucket < buckets {
+			slices.Sort(groups[g])
+			cells, groups[g] = slices.Compact(groups[g]), nil
+		}
 		start := len(file)
-		for ; len(cells) > 0 && cells[0]>>cellBits == bucket; cells = cells[1:] {
+		for ; len(cells) > 0 && uint64(cells[0]>>cellBits) == bucket%groupBuckets; cells = cells[1:] {
 			file = append(file, byte(cells[0]>>16), byte(cells[0]>>8), byte(cells[0]))
 		}
 		binary.BigEndian.PutUint32(file[bucket*rowSize:], uint32(start))

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
@@ -39,6 +40,8 @@ type Index struct {
 	hints *rate.Limiter
 	stale chan struct{} // a search has found a file missing
 	open  atomic.Pointer[openIndex]
+
+	decoder bundle.Decoder // for extend
 }
 
 // Open returns the index in dir. If it is to be off, Open deletes it and returns nil.

@@ -139,3 +139,10 @@ func TestTheOpenBatchIsIndexedAsItGrows(t *testing.T) {
 		l.Append(2600, logtest.Everyone)
 	}
 }
+
+func TestABatchOfSeveralGroupsIsIndexed(t *testing.T) {
+	l := logtest.New(t, groupBuckets*entriesPerBucket+1)
+	if !check(t, l, open(t, l), 0) {
+		t.Error("it is not")
+	}
+}

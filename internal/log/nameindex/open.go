@@ -53,16 +53,12 @@ func (x *Index) extend(ctx context.Context) {
 		return
 	}
 	bundles := x.indexed(open.Batch)
+	var prints []uint32
 	for first := open.Start + uint64(len(bundles))*bundle.Width; first+bundle.Width <= open.Size && ctx.Err() == nil; first += bundle.Width {
-		var prints []uint32
-		for index := first; index < first+bundle.Width; index++ {
-			entry, err := x.store.Entry(index)
-			if err != nil {
-				return
-			}
-			for _, name := range entry.Names {
-				prints = append(prints, fingerprint(name))
-			}
+		prints = prints[:0]
+		data, err := x.store.EntryTile(first/bundle.Width, bundle.Width)
+		if err != nil || eachName(&x.decoder, data, func(name string) { prints = append(prints, fingerprint(name)) }) != nil {
+			return
 		}
 		slices.Sort(prints)
 		bundles = append(bundles, slices.Clone(slices.Compact(prints)))
