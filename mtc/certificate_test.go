@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -133,6 +134,29 @@ func FuzzParseEntry(f *testing.F) {
 		if e, err := ParseEntry(entry); err == nil && !e.Null {
 			if again := (&Certificate{Entry: *e}).AppendEntry(nil); !bytes.Equal(again, entry) {
 				t.Fatalf("encodes as %x", again)
+			}
+		}
+	})
+}
+
+// A parser gives what ParseEntry does, whatever came before in the same memory.
+func FuzzEntryParser(f *testing.F) {
+	one, _ := issue(f, time.Unix(1e9, 0), 0b111110, "a.test", "*.b.test")
+	sibling, _ := issue(f, time.Unix(1e9, 0), 0b1111100, "c.test")
+	later, _ := issue(f, time.Unix(2e9, 0), 0b111110, "a.test")
+	seeds := [][]byte{one, sibling, later, later[:len(later)-1], later[:60], []byte(NullEntry)}
+	for _, first := range seeds {
+		for _, second := range seeds {
+			f.Add(first, second)
+		}
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var parser EntryParser
+		memory := make([]byte, 0, len(first)+len(second))
+		for _, entry := range [][]byte{first, second, first} {
+			got, err := parser.Parse(append(memory, entry...))
+			if want, wantErr := ParseEntry(entry); (err == nil) != (wantErr == nil) || !reflect.DeepEqual(got, want) {
+				t.Fatalf("got %+v, %v; want %+v, %v", got, err, want, wantErr)
 			}
 		}
 	})

@@ -37,11 +37,30 @@ type Entry struct {
 
 // ParseEntry parses a MerkleTreeCertEntry of at most MaxEntrySize bytes.
 // The result aliases entry.
-func ParseEntry(entry []byte) (*Entry, error) {
+func ParseEntry(entry []byte) (*Entry, error) { return parseInto(new(Entry), entry) }
+
+// An EntryParser is ParseEntry for many entries in a row. It reads the issuer and validity that a
+// batch's entries share only once. The zero value is ready to use, by one goroutine.
+type EntryParser struct {
+	last     Entry
+	identity []byte // a copy of the last's, since the caller may reuse that memory
+}
+
+// Parse returns an entry that, with its list of names, is valid until the next call.
+func (p *EntryParser) Parse(entry []byte) (*Entry, error) {
+	p.last.identity, p.last.Names, p.last.Validators = p.identity, p.last.Names[:0], 0
+	e, err := parseInto(&p.last, entry)
+	if err != nil {
+		p.last.identity = nil
+	}
+	p.identity = append(p.identity[:0], p.last.identity...)
+	return e, err
+}
+
+func parseInto(e *Entry, entry []byte) (*Entry, error) {
 	if string(entry) == NullEntry {
 		return &Entry{Null: true}, nil
 	}
-	e := new(Entry)
 	if err := e.parse(entry); err != nil {
 		return nil, fmt.Errorf("malformed entry: %w", err)
 	}
@@ -67,9 +86,13 @@ func (e *Entry) parse(s cryptobyte.String) error {
 	return e.parseExtensions(s)
 }
 
-// readIdentity reads the issuer, the validity and the subject.
+// readIdentity reads the issuer, the validity and the subject, unless e has the same already.
 func (e *Entry) readIdentity(s *cryptobyte.String) (err error) {
 	all := *s
+	if len(e.identity) > 0 && bytes.HasPrefix(all, e.identity) {
+		e.identity, *s = all[:len(e.identity)], all[len(e.identity):]
+		return nil
+	}
 	if e.Draft, e.CAID, err = readIssuer(s); err != nil {
 		return err
 	}
@@ -105,7 +128,7 @@ func (e *Entry) parseExtensions(s cryptobyte.String) error {
 		case string(oid) == oidExtKeyUsage:
 			ok = ok && string(extension) == derServerAuth
 		case string(oid) == oidSubjectAltName:
-			ok = ok && e.Names == nil && e.parseNames(extension)
+			ok = ok && len(e.Names) == 0 && e.parseNames(extension)
 		case bytes.Equal(oid, validatorsOID):
 			ok = ok && e.Validators == 0 && extension.ReadASN1Integer(&e.Validators) && extension.Empty()
 		default:

@@ -14,8 +14,9 @@ import (
 func (l *Log) Keys(ctx context.Context, view window.View, batches []uint64, visit func(batch uint64, first int, keys []mtc.Hash), report func(batch uint64) error) error {
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) ([]struct{}, error) {
 		keys := make([]mtc.Hash, len(c.Entries))
+		var parser mtc.EntryParser
 		for j, data := range c.Entries {
-			if e, err := mtc.ParseEntry(data); err == nil {
+			if e, err := parser.Parse(data); err == nil {
 				keys[j] = e.KeyHash
 			}
 		}

@@ -121,8 +121,9 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	}
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []keyed, _ error) {
 		var leaves []mtc.Hash
+		var parser mtc.EntryParser
 		for j, data := range c.Entries {
-			e, err := mtc.ParseEntry(data)
+			e, err := parser.Parse(data)
 			if err != nil {
 				continue
 			}

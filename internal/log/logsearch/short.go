@@ -21,9 +21,10 @@ import (
 func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, report func(batch uint64, indexes []uint64) error) error {
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) (indexes []uint64, _ error) {
 		members, ofBatch := view.Newest(l.policy).At(b.Number).Members(), view.Signers(b.Number)
+		var parser mtc.EntryParser
 		for j, data := range c.Entries {
 			index := b.Head.Start + uint64(i*bundle.Width+j)
-			e, err := mtc.ParseEntry(data)
+			e, err := parser.Parse(data)
 			short := func(signers policy.Set) bool {
 				return (policy.Set(e.Validators) & signers & members).Len() < l.policy.Quorum
 			}

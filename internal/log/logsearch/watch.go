@@ -283,7 +283,7 @@ func (m *matcher) mayMatch(data []byte) bool {
 }
 
 func (m *matcher) matches(name string) bool {
-	if m.wildcards[name] {
+	if strings.HasPrefix(name, "*.") && m.wildcards[name] {
 		return true
 	}
 	for more := true; more; _, name, more = strings.Cut(name, ".") {
@@ -298,18 +298,19 @@ func (m *matcher) find(b *logclient.Batch, i int, c *bundle.Contents) (found []S
 	if !m.mayMatch(c.Plain) {
 		return nil, nil
 	}
+	var parser mtc.EntryParser
 	for j, data := range c.Entries {
 		if !m.mayMatch(data) {
 			continue
 		}
 		index := b.Head.Start + uint64(i*bundle.Width+j)
-		e, err := mtc.ParseEntry(data)
+		e, err := parser.Parse(data)
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", index, err)
 		}
 		if slices.ContainsFunc(e.Names, m.matches) {
 			found = append(found, Sighting{
-				Batch: b.Number, Index: index, Names: e.Names, KeyHash: e.KeyHash,
+				Batch: b.Number, Index: index, Names: slices.Clone(e.Names), KeyHash: e.KeyHash,
 				NotBefore: e.NotBefore, NotAfter: e.NotAfter, Validators: policy.Set(e.Validators),
 			})
 		}

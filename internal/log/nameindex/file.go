@@ -97,8 +97,9 @@ func (b *builder) build(store *logstore.Store, number uint64) ([]byte, error) {
 // eachName visits the names in a stored bundle, less those with the key of the one before.
 func eachName(d *bundle.Decoder, data []byte, visit func(name string)) error {
 	entries, err := d.Entries(data)
+	var parser mtc.EntryParser
 	for _, data := range entries {
-		entry, err := mtc.ParseEntry(data)
+		entry, err := parser.Parse(data)
 		if err != nil {
 			return err
 		}
