@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -82,7 +83,7 @@ func Check(dir string, p *policy.Policy) error {
 
 // checksums reads all of batch n as of its record r.
 func (s *Store) checksums(n uint64, r record) error {
-	x, err := s.readIndex(n, r)
+	x, _, err := s.readIndex(n, r)
 	if err != nil {
 		return err
 	}
@@ -92,8 +93,9 @@ func (s *Store) checksums(n uint64, r record) error {
 	}
 	defer f.Close()
 	var data []byte
-	for i := 0; err == nil && i < len(x.slots); i++ {
-		data, err = x.slots[i].read(f, x.roots[i], data[:0])
+	b := &Batch{store: s, index: x, file: f}
+	for i := 0; err == nil && x.hasSlots && i < bundle.Count(r.head); i++ {
+		data, _, err = b.read(data[:0], i)
 	}
 	return err
 }

@@ -51,19 +51,18 @@ func (p pages) add(f io.WriterAt, b bundle.Bundle) (pages, error) {
 // returns those before it.
 func readPages(f io.ReaderAt, count int) (p pages, roots []mtc.Hash, _ error) {
 	p = newPages()
-	var page [pageSize]byte
+	var lines page
 	for i := range count {
 		if i%pageBundles == 0 {
 			if p.page = p.end; p.page < 0 || p.page >= 1<<62 {
 				return p, roots, fmt.Errorf("%w: impossible slot", errCorrupt)
 			}
-			if _, err := f.ReadAt(page[:], p.page); err != nil {
+			if err := lines.readGrown(f, p.page); err != nil {
 				return p, roots, err
 			}
 		}
-		line := page[i%pageBundles*lineSize:]
-		sl := parseSlot(line[mtc.HashSize:])
-		roots, p.slots, p.end = append(roots, mtc.Hash(line)), append(p.slots, sl), int64(sl.offset)+int64(sl.size)
+		sl := lines.slots[i%pageBundles]
+		roots, p.slots, p.end = append(roots, lines.roots[i%pageBundles]), append(p.slots, sl), int64(sl.offset)+int64(sl.size)
 	}
 	if p.end < 0 || p.end >= 1<<62 {
 		return p, roots, fmt.Errorf("%w: impossible slot", errCorrupt)

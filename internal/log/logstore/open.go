@@ -70,6 +70,9 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 	s := &Store{
 		dir: dir, policy: p, config: config, log: log,
 		indexes:     newCache[*batchIndex](indexCacheSize),
+		outlines:    newCache[bundle.Outline](indexCacheSize / 2),
+		pages:       newCache[*page](indexCacheSize / 4),
+		groups:      newCache[logtree.Part](indexCacheSize / 4),
 		opened:      newCache[*openedBundle](proofMemory),
 		parts:       newCache[logtree.Part](indexCacheSize),
 		cosigned:    make(map[seat]cosigned),

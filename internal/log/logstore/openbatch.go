@@ -101,9 +101,5 @@ func (s *Store) readGrowing(b *openBatch, tile uint64, d *bundle.Decoder) (*bund
 	if err != nil {
 		return nil, err
 	}
-	c, err := d.Decode(data)
-	if err != nil || mtc.Root(c.Leaves) != root {
-		return nil, fmt.Errorf("%w: entry tile %d has other entries", errCorrupt, tile)
-	}
-	return c, nil
+	return decode(d, data, root)
 }

@@ -99,7 +99,7 @@ func (s *Store) batchEnding(size uint64) (n uint64, r record, ok bool) {
 	return uint64(i), r, size > r.head.Start || r.dense() && size > r.cover.From || i == 0 || s.records[i-1].known
 }
 
-// part returns the hashes of batch n from its bundles' roots up.
+// part returns the hashes of batch n from groupHeight up, and the lower ones at its start and on the edge before it.
 func (s *Store) part(n uint64) (logtree.Part, error) {
 	if part, ok := s.parts.get(n); ok {
 		return part, nil
@@ -116,8 +116,29 @@ func (s *Store) part(n uint64) (logtree.Part, error) {
 	} else {
 		part = logtree.OfBatch(before, outline.Full)
 	}
-	const fixed = 4 << 10
-	s.parts.put(n, part, fixed+len(outline.Full)*2*mtc.HashSize)
+	const fixed = 12 << 10
+	part = part.Top(groupHeight)
+	s.parts.put(n, part, fixed+len(outline.Full)/pageBundles*2*mtc.HashSize)
+	return part, nil
+}
+
+// A group is a subtree of pageBundles bundles. Its inner hashes are made when they are needed.
+const groupHeight = logtree.BundleHeight + 6
+
+// group returns the hashes of the group that begins at an index of batch n.
+func (s *Store) group(n uint64, head mtc.Subtree, start uint64) (logtree.Part, error) {
+	if part, ok := s.groups.get(start); ok {
+		return part, nil
+	}
+	roots := make([]mtc.Hash, min(pageBundles, (head.End-start)/bundle.Width))
+	for i := range roots {
+		var err error
+		if roots[i], err = s.rootOf(n, int((start-head.Start)/bundle.Width)+i); err != nil {
+			return logtree.Part{}, err
+		}
+	}
+	part := logtree.OfAligned(start, roots)
+	s.groups.put(start, part, 2*pageBundles*mtc.HashSize)
 	return part, nil
 }
 
@@ -140,10 +161,13 @@ func (s *Store) node(height int, index uint64) (mtc.Hash, error) {
 	if !ok {
 		return mtc.Hash{}, notYet("entry", end-1)
 	}
-	if !r.dense() {
+	if !r.dense() && index<<height < r.head.Start {
 		return s.tiledNode(height, index)
 	}
 	part, err := s.part(n)
+	if start := index << height >> groupHeight << groupHeight; err == nil && height < groupHeight && start > r.head.Start {
+		part, err = s.group(n, r.head, start)
+	}
 	if err != nil {
 		return mtc.Hash{}, err
 	}

@@ -8,55 +8,6 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A batchIndex is the checked front of a batch file.
-type batchIndex struct {
-	revision uint32
-	outline  bundle.Outline
-	roots    []mtc.Hash
-	slots    []slot // nil if the batch is pruned
-}
-
-// index returns the index of batch n as of its record r.
-func (s *Store) index(n uint64, r record) (*batchIndex, error) {
-	switch {
-	case r.holding == holdsNothing:
-		return nil, notYet("batch", n)
-	case r.head.Start == r.head.End:
-		return &batchIndex{}, nil
-	}
-	if x, ok := s.indexes.get(n); ok && x.revision == r.revision {
-		return x, nil
-	}
-	x, err := s.readIndex(n, r)
-	if err != nil {
-		err = s.batchFailed(n, r, err)
-		if now := s.record(n); now.holding == holdsOutline && r.holding == holdsEntries { // it was pruned meanwhile
-			return s.index(n, now)
-		}
-		return nil, err
-	}
-	const bytesPerHash = 2*len(mtc.Hash{}) + slotSize
-	s.indexes.put(n, x, (len(x.roots)+len(x.outline.Last))*bytesPerHash)
-	return x, nil
-}
-
-func (s *Store) readIndex(n uint64, r record) (*batchIndex, error) {
-	f, err := os.Open(s.heldPath(n, r))
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	x := &batchIndex{revision: r.revision}
-	if x.outline, err = readOutline(f, r.head); err != nil {
-		return nil, err
-	}
-	x.roots = x.outline.Roots()
-	if r.holding == holdsEntries {
-		x.slots, err = readSlots(f, r.head)
-	}
-	return x, err
-}
-
 func (s *Store) heldPath(n uint64, r record) string {
 	if r.borrowed != "" {
 		return r.borrowed
@@ -100,15 +51,6 @@ func (s *Store) isPruned(n uint64, r record) bool {
 	return err == nil
 }
 
-// Outline returns the outline of batch n, which outlives pruning.
-func (s *Store) Outline(n uint64) (bundle.Outline, error) {
-	x, err := s.index(n, s.record(n))
-	if err != nil {
-		return bundle.Outline{}, err
-	}
-	return x.outline, nil
-}
-
 // A Batch reads the bundles of one batch.
 type Batch struct {
 	Head mtc.Subtree
@@ -130,7 +72,7 @@ func (s *Store) OpenBatch(n uint64) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.slots == nil && r.head.Size() > 0 {
+	if !x.hasSlots {
 		return nil, s.noEntries(n)
 	}
 	return s.openFile(n, r, x)
@@ -138,7 +80,7 @@ func (s *Store) OpenBatch(n uint64) (*Batch, error) {
 
 func (s *Store) openFile(n uint64, r record, x *batchIndex) (b *Batch, err error) {
 	b = &Batch{Head: r.head, store: s, number: n, record: r, index: x}
-	if len(x.slots) > 0 {
+	if x.hasSlots && r.head.Size() > 0 {
 		if b.file, err = os.Open(s.heldPath(n, r)); err != nil {
 			return nil, s.batchFailed(n, r, err)
 		}
@@ -153,12 +95,27 @@ func (b *Batch) Close() {
 	}
 }
 
-// Size returns the length of bundle i.
-func (b *Batch) Size(i int) int { return int(b.index.slots[i].size) }
+// Size returns the length of bundle i, or zero if that cannot be read.
+func (b *Batch) Size(i int) int {
+	p, err := b.store.pageIn(b.file, b.index, i)
+	if err != nil {
+		return 0
+	}
+	return int(p.slots[i%pageBundles].size)
+}
+
+func (b *Batch) read(dst []byte, i int) (_ []byte, root mtc.Hash, _ error) {
+	p, err := b.store.pageIn(b.file, b.index, i)
+	if err == nil {
+		root = p.roots[i%pageBundles]
+		dst, err = p.slots[i%pageBundles].read(b.file, root, dst)
+	}
+	return dst, root, err
+}
 
 // Append appends bundle i to dst, checked against its checksum.
 func (b *Batch) Append(dst []byte, i int) ([]byte, error) {
-	data, err := b.index.slots[i].read(b.file, b.index.roots[i], dst)
+	data, _, err := b.read(dst, i)
 	if err != nil {
 		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("bundle %d: %w", i, err))
 	}
@@ -166,14 +123,21 @@ func (b *Batch) Append(dst []byte, i int) ([]byte, error) {
 }
 
 // open returns the contents of bundle i, checked against the batch head.
-func (b *Batch) open(i int, d *bundle.Decoder) (*bundle.Contents, error) {
-	data, err := b.Append(nil, i)
-	if err != nil {
-		return nil, err
+func (b *Batch) open(i int, d *bundle.Decoder) (c *bundle.Contents, _ error) {
+	data, root, err := b.read(nil, i)
+	if err == nil {
+		c, err = decode(d, data, root)
 	}
-	c, err := d.Open(b.index.outline, i, data)
 	if err != nil {
-		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("%w: bundle %d: %w", errCorrupt, i, err))
+		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("bundle %d: %w", i, err))
+	}
+	return c, nil
+}
+
+func decode(d *bundle.Decoder, data []byte, root mtc.Hash) (*bundle.Contents, error) {
+	c, err := d.Decode(data)
+	if err != nil || mtc.Root(c.Leaves) != root {
+		return nil, fmt.Errorf("%w: the bundle has other entries", errCorrupt)
 	}
 	return c, nil
 }

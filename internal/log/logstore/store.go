@@ -32,6 +32,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logtree"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
@@ -70,12 +71,15 @@ type Store struct {
 	readOnly bool
 	damaged  []string // the paths of the files that were found so on opening
 
-	indexes  *cache[*batchIndex]   // by batch
-	opened   *cache[*openedBundle] // by entry tile
-	parts    *cache[logtree.Part]  // by batch
-	opening  chan struct{}         // holds a token for each that is being opened
-	decoders sync.Pool             // of *bundle.Decoder
-	builders sync.Pool             // of *bundle.Builder
+	indexes  *cache[*batchIndex]    // by batch
+	outlines *cache[bundle.Outline] // by batch
+	pages    *cache[*page]          // by the entry tile of the first bundle
+	groups   *cache[logtree.Part]   // by the first index
+	opened   *cache[*openedBundle]  // by entry tile
+	parts    *cache[logtree.Part]   // by batch
+	opening  chan struct{}          // holds a token for each that is being opened
+	decoders sync.Pool              // of *bundle.Decoder
+	builders sync.Pool              // of *bundle.Builder
 
 	amending sync.Mutex // held while chain grows
 	chain    atomic.Pointer[window.Chain]

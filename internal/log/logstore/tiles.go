@@ -82,7 +82,7 @@ func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 		return nil, err
 	}
 	defer b.Close()
-	if count, _ := b.index.outline.Bundle(at.bundle); count == width {
+	if min(b.Head.End-tile*bundle.Width, bundle.Width) == uint64(width) {
 		return b.Append(nil, at.bundle)
 	}
 	d := s.decoders.Get().(*bundle.Decoder)
@@ -185,9 +185,8 @@ func (s *Store) leafHashes(tile uint64, width int) ([]mtc.Hash, error) {
 	if err != nil || at.padding {
 		return padLeaves(nil, width), err
 	}
-	outline, err := s.Outline(at.batch)
-	if err != nil || at.bundle == len(outline.Full) {
-		return padLeaves(outline.Last, width), err
+	if last, err := s.partial(at); err != nil || last != nil {
+		return padLeaves(last, width), err
 	}
 	b, err := s.OpenBatch(at.batch)
 	if err != nil {
@@ -230,9 +229,17 @@ func (s *Store) bundleRoot(tile uint64) (mtc.Hash, error) {
 	if err != nil || at.padding {
 		return mtc.NullRoot(tileHeight), err
 	}
-	outline, err := s.Outline(at.batch)
-	if err != nil || at.bundle == len(outline.Full) {
-		return mtc.Root(padLeaves(outline.Last, bundle.Width)), err
+	if last, err := s.partial(at); err != nil || last != nil {
+		return mtc.Root(padLeaves(last, bundle.Width)), err
 	}
-	return outline.Full[at.bundle], nil
+	return s.rootOf(at.batch, at.bundle)
+}
+
+// partial returns the leaves of a bundle that is not full, or else nil.
+func (s *Store) partial(at place) ([]mtc.Hash, error) {
+	x, err := s.index(at.batch, s.record(at.batch))
+	if err != nil || at.bundle < x.full() {
+		return nil, err
+	}
+	return x.last, nil
 }

@@ -132,8 +132,8 @@ func (s *Store) scrubBatch(n uint64, pace func(int) error) error {
 	if r.holding == holdsNothing || r.head.Start == r.head.End {
 		return nil
 	}
-	fresh, err := s.readIndex(n, r)
-	if err != nil {
+	fresh, _, err := s.readIndex(n, r)
+	if err != nil || !fresh.hasSlots {
 		return s.batchFailed(n, r, err)
 	}
 	b, err := s.openFile(n, r, fresh)
@@ -142,7 +142,7 @@ func (s *Store) scrubBatch(n uint64, pace func(int) error) error {
 	}
 	defer b.Close()
 	var d bundle.Decoder
-	for i := range fresh.slots {
+	for i := range bundle.Count(r.head) {
 		if _, err := b.open(i, &d); err != nil {
 			return err
 		}

@@ -67,6 +67,16 @@ func (p Part) Append(hashes ...mtc.Hash) Part {
 	return p
 }
 
+// Top returns p without the subtrees below a height, but for those that lie in its first two of that height, or before.
+// Nothing may be appended to it.
+func (p Part) Top(height int) Part {
+	p.levels = slices.Clone(p.levels)
+	for i, level := range p.levels[:min(len(p.levels), height-p.floor)] {
+		p.levels[i] = slices.Clone(level[:min(len(level), 2<<(height-p.floor-i))])
+	}
+	return p
+}
+
 // Node returns the root of a full subtree, named as for [mtc.Nodes], if p has it.
 func (p Part) Node(height int, index uint64) (mtc.Hash, bool) {
 	level := height - p.floor
