@@ -48,3 +48,12 @@ func TestARootThatRotsAfterItsCheckGivesNoProof(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAGrownBatchOfSeveralPages(t *testing.T) {
+	p, steps := script(t, []int{2*pageEntries + 700})
+	s, l := mustOpenLog(t, t.TempDir(), p)
+	for _, st := range steps {
+		logtest.Must(t, st.do(s, l))
+	}
+	checkProofs(t, s, s.Latest().Window)
+}

@@ -30,6 +30,8 @@ const (
 	cellBits = 8 * cellSize
 	// entriesPerBucket is the most on average.
 	entriesPerBucket = 128
+	// A large batch has more bundles to mistake for one another, so it gets eight times the buckets.
+	largeBatch = 1 << 19
 )
 
 var errDamaged = errors.New("damaged")
@@ -45,7 +47,12 @@ type shape struct {
 }
 
 func shapeOf(head mtc.Subtree) shape {
-	return shape{head.Hash, bits.Len64(head.Size() / entriesPerBucket), bits.Len(uint(bundle.Count(head)))}
+	s := shape{head.Hash, bits.Len64(head.Size() / entriesPerBucket), bits.Len(uint(bundle.Count(head)))}
+	if head.Size() >= largeBatch {
+		s.bucketBits += 3
+		s.head[0] ^= 1 // An earlier release's file then fails its checksums.
+	}
+	return s
 }
 
 // place returns a name's bucket, and its cell for bundle 0.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -144,5 +145,16 @@ func TestABatchOfSeveralGroupsIsIndexed(t *testing.T) {
 	l := logtest.New(t, groupBuckets*entriesPerBucket+1)
 	if !check(t, l, open(t, l), 0) {
 		t.Error("it is not")
+	}
+}
+
+func TestAnEarlierFileOfALargeBatchHidesNothing(t *testing.T) {
+	head := mtc.Subtree{End: largeBatch}
+	earlier, path := shape{bucketBits: 13}, filepath.Join(t.TempDir(), "0")
+	logtest.Must(t, os.WriteFile(path, earlier.encode(make([][]uint32, 1<<13/groupBuckets)), 0o644))
+	for i := range 100 {
+		if _, err := lookUp(path, head, []string{strconv.Itoa(i)}); err == nil {
+			t.Fatal("it is believed")
+		}
 	}
 }
