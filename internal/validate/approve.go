@@ -68,6 +68,7 @@ func (v *Validator) CheckKey(spki []byte) error {
 		select {
 		case ok := <-passed:
 			if ok {
+				v.primes.Remember(spki)
 				return nil
 			}
 		case <-time.After(testWait):

@@ -54,6 +54,12 @@ func (t *PrimeTest) Due(spki []byte) bool {
 	return algorithm == algorithmRSA && !t.passed.has(key)
 }
 
+// Remember takes a key that has passed the test elsewhere.
+func (t *PrimeTest) Remember(spki []byte) {
+	_, key, _ := splitKey(spki)
+	t.passed.add(key)
+}
+
 // Check tests a DER SubjectPublicKeyInfo that [Key] has accepted. If the test is
 // due, it takes up to a twentieth of a second, mostly in waiting for other calls.
 func (t *PrimeTest) Check(spki []byte) error {

@@ -66,6 +66,9 @@ func TestWorkerTestsAnAccountsKey(t *testing.T) {
 		t.Error(err)
 	}
 	c.await("it is asked about the key", func() bool { return len(asked) > 0 && slices.Equal(<-asked, good) })
+	if err := c.validator.CheckKey(good); err != nil || len(asked) > 0 {
+		t.Errorf("it was asked %d more times about a key that it had passed: %v", len(asked), err)
+	}
 }
 
 // Anyone with an order can send finalize calls of the largest size, and need not sign them.
