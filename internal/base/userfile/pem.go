@@ -65,7 +65,7 @@ func findBlocks(data []byte, kinds ...string) (blocks []*pem.Block, _ error) {
 		return []*pem.Block{{Bytes: data}}, nil
 	}
 	var others []string
-	whole := strings.Join(lines(data), "\n")
+	whole := plain(data)
 	for _, text := range strings.Split(whole, "-----BEGIN ")[1:] {
 		// Blocks are decoded one by one, since pem.Decode passes over a damaged
 		// block, and would give the next certificate of a chain in its place.

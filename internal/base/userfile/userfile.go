@@ -29,14 +29,17 @@ func readUpTo(path string, limit int) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, int64(limit)+1))
-	if err != nil {
+	var data bytes.Buffer
+	if info, err := f.Stat(); err == nil {
+		data.Grow(int(min(info.Size(), int64(limit))) + bytes.MinRead)
+	}
+	if _, err := data.ReadFrom(io.LimitReader(f, int64(limit)+1)); err != nil {
 		return nil, err
 	}
-	if len(data) > limit {
+	if data.Len() > limit {
 		return nil, fmt.Errorf("%s is larger than %d MiB", path, limit>>20)
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 // readPieces passes on a file in pieces of at most MaxSize, each of whole PEM blocks. Errors name the file.
@@ -88,4 +91,17 @@ func lines(data []byte) []string {
 		all[i] = strings.TrimSpace(all[i])
 	}
 	return all
+}
+
+// plain returns a file's lines, joined. Most files are in that form already.
+func plain(data []byte) string {
+	for i, c := range data {
+		if c > ' ' && c < 0x7f || c == '\n' {
+			continue
+		}
+		if c != ' ' || i == 0 || i == len(data)-1 || data[i-1] == '\n' || data[i+1] == '\n' {
+			return strings.Join(lines(data), "\n")
+		}
+	}
+	return string(data)
 }

@@ -32,6 +32,9 @@ func (f *folder) accessOf(file string) (*access, error) {
 }
 
 func aclOf(path string) []byte {
+	if _, err := unix.Getxattr(path, aclAttribute, nil); err != nil {
+		return nil
+	}
 	const largest = 64 << 10
 	acl := make([]byte, largest)
 	size, err := unix.Getxattr(path, aclAttribute, acl)

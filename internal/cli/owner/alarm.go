@@ -24,7 +24,7 @@ func (s *site) alarm(ctx context.Context) string {
 	if why := s.danger(ctx, file); why != "" {
 		return fmt.Sprintf("the certificate in %s %s", file, why)
 	}
-	if served := s.certificateIn(serverFile); served != nil && len(served.key) == 0 && s.standing() != nil && !s.keyIsElsewhere() {
+	if served := s.pairIn(serverFile); served != nil && len(served.key) == 0 && s.standing() != nil && !s.keyIsElsewhere() {
 		return serverFile + " has no key"
 	}
 	if last := s.lastShared(); last != "" {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	parallelSites = 16  // that are read or written at once, so that they share syncs
+	parallelSites = 32  // that are read or written at once, so that they share syncs
 	filesPerSite  = 4   // that one of those may have open, with its lock or a hook's pipes
 	spareFiles    = 512 // that locks must leave, or half of a limit that is under twice this
 )

@@ -89,17 +89,22 @@ func parseKept(data []byte) (*kept, error) {
 	return k, nil
 }
 
-// certificateIn returns the Lantern certificate in a file that servers read, or nil.
+// certificateIn returns the Lantern certificate in a file that servers read, without its key, or nil.
 func (f *folder) certificateIn(file string) *kept {
 	der, err := userfile.Load(f.path(file), userfile.Certificate)
 	if err != nil {
 		return nil
 	}
-	k, err := newKept(der)
-	if err != nil {
-		return nil
+	k, _ := newKept(der)
+	return k
+}
+
+// pairIn is certificateIn with the key, if the file has that too.
+func (f *folder) pairIn(file string) *kept {
+	k := f.certificateIn(file)
+	if k != nil {
+		k.key = f.findKey(k.PublicKey, file)
 	}
-	k.key = f.findKey(k.PublicKey, file)
 	return k
 }
 

@@ -69,17 +69,24 @@ func (f *folder) saveKey(file string, data []byte) error {
 	return f.sync(keysDir)
 }
 
-// makeDir makes a folder in the directory, if it is missing. It belongs to the
-// directory's owner, who could not renew if root's run had left it to root.
+// makeDir makes a folder in the directory for good, if it is missing.
 func (f *folder) makeDir(sub string) error {
 	if f.has(sub) {
 		return nil
 	}
+	if err := f.addDir(sub); err != nil {
+		return err
+	}
+	return f.sync(filepath.Dir(sub))
+}
+
+// addDir makes a folder. It belongs to the directory's owner, who could not renew if root's run had left it to root.
+func (f *folder) addDir(sub string) error {
 	if err := os.Mkdir(f.path(sub), 0o755); err != nil {
 		return err
 	}
 	if info, err := os.Stat(f.dir); err == nil {
 		_ = os.Lchown(f.path(sub), int(info.Sys().(*syscall.Stat_t).Uid), -1) // only root can, or needs to
 	}
-	return f.sync(filepath.Dir(sub))
+	return nil
 }

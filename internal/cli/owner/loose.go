@@ -25,6 +25,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.addsNothingTo) {
 			continue
 		}
+		k.key = s.findKey(k.PublicKey, file)
 		newest := file == certificateFile && (first || newestFirst(k, all[0]) < 0)
 		if !newest && (s.now().After(k.NotAfter) || !k.issuedUnder(s.Policy)) {
 			continue

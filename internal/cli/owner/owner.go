@@ -19,6 +19,7 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -51,7 +52,7 @@ type session struct {
 	servers map[string]*http.Server
 	// connections is how many each server may have; 0 means any number.
 	connections int
-	hooks       int // that may run side by side
+	budget
 }
 
 func newSession(ctx context.Context, o Options) (*session, error) {
@@ -59,7 +60,7 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
+	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server), budget: newBudget(files.OfProcess())}
 	s.standalones = &maker{printer: s.printer, what: standaloneFile, make: builder.Standalone}
 	s.compacts = &maker{printer: s.printer, what: "compact form", make: builder.Compact}
 	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP, Now: o.Client.Now}); err != nil {

@@ -15,7 +15,7 @@ import (
 // that the site keeps, which are newest first, and drops those that it has no more
 // use for. It touches nothing that is right already.
 func (s *site) publish(ctx context.Context, all []*kept) error {
-	served := s.certificateIn(serverFile)
+	served := s.pairIn(serverFile)
 	i := slices.IndexFunc(all, served.is)
 	if i >= 0 {
 		served = all[i]

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -104,6 +106,9 @@ func (s *session) reload(ctx context.Context, debts []debt, done func(d debt, ok
 	var mu sync.Mutex // held for waiting, failed and errs
 	var errs []error
 	failed := make([]bool, len(debts))
+	var settling errgroup.Group
+	settling.SetLimit(max(s.parallel, 1))
+	unsettled := make([]error, len(debts))
 	ended := func(command string, err error) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -115,10 +120,13 @@ func (s *session) reload(ctx context.Context, debts []debt, done func(d debt, ok
 			if waiting[i]--; waiting[i] > 0 {
 				continue
 			}
-			if !failed[i] {
-				errs = append(errs, debts[i].settle())
-			}
-			done(debts[i], !failed[i])
+			settling.Go(func() error {
+				if !failed[i] {
+					unsettled[i] = debts[i].settle()
+				}
+				done(debts[i], !failed[i])
+				return nil
+			})
 		}
 	}
 	var running sync.WaitGroup
@@ -138,7 +146,8 @@ func (s *session) reload(ctx context.Context, debts []debt, done func(d debt, ok
 		}
 	}
 	running.Wait()
-	return errors.Join(errs...)
+	_ = settling.Wait()
+	return errors.Join(append(errs, unsettled...)...)
 }
 
 // reloadAlone is reload for a run's one site.

@@ -89,7 +89,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		v.err = err
 		r.leave(ctx, v)
 	})
-	r.session.connections, r.session.hooks = r.budget.connections(len(dirs)), r.budget.hooks
+	r.session.connections, r.session.budget = r.budget.connections(len(dirs)), r.budget
 	stop := r.tally.show(len(dirs))
 	r.wave(ctx, dirs)
 	for len(r.putOff) > 0 {

@@ -70,7 +70,7 @@ func (s *site) keyIsElsewhere() bool {
 	if standing := s.standing(); standing != nil {
 		return standing.PublicKey != ""
 	}
-	served := s.certificateIn(serverFile)
+	served := s.pairIn(serverFile)
 	return served != nil && len(served.key) == 0 && !s.has(keyFile)
 }
 

@@ -144,7 +144,7 @@ func (r *recovery) noteAll(ctx context.Context, dirs []string) {
 	var noted atomic.Int64
 	defer r.session.showWhile(func() string { return fmt.Sprintf("Noted the keys of %d of %d sites.", noted.Load(), len(dirs)) }, nil)()
 	var group errgroup.Group
-	group.SetLimit(parallelSites)
+	group.SetLimit(r.session.parallel)
 	for _, dir := range dirs {
 		group.Go(func() error {
 			err := ctx.Err()
@@ -258,7 +258,7 @@ func (r *recovery) summarize(results []Result) (served int, err error) {
 				left[result.Dir] = append(left[result.Dir], why)
 			}
 		}
-		k := (&folder{dir: result.Dir}).certificateIn(serverFile)
+		k := (&folder{dir: result.Dir}).pairIn(serverFile)
 		if k != nil && len(k.key) > 0 && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
 			served++
 		}

@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/google/renameio/v2"
 )
 
 // A key and its certificate are two files, and one rename changes only one. So
@@ -18,6 +16,7 @@ const (
 	switchOld  = switchDir + "/old"
 	switchNew  = switchDir + "/new"
 	switchLink = switchDir + "/now"
+	switchTemp = switchDir + "/link"
 	switchExit = "../../" // from switchOld to the site's directory
 )
 
@@ -36,22 +35,28 @@ func (f *folder) writeTogether(contents map[string][]byte) error {
 
 // switchSteps returns the steps of writeTogether, after any of which a run may be cut off.
 func (f *folder) switchSteps(contents map[string][]byte) []func() error {
-	point := func(link, target string) func() error {
-		return func() error {
-			return errors.Join(renameio.Symlink(target, f.path(link)), f.sync(filepath.Dir(link)))
-		}
-	}
-	steps := []func() error{func() error { return f.stage(contents) }, point(switchLink, filepath.Base(switchOld))}
+	point := func(link, target string) func() error { return func() error { return f.point(link, target) } }
+	sync := func(dir string) func() error { return func() error { return f.sync(dir) } }
+	steps := []func() error{func() error { return f.stage(contents) }}
 	for _, file := range pairedFiles {
 		steps = append(steps, point(file, filepath.Join(switchLink, file)))
 	}
-	return append(steps, point(switchLink, filepath.Base(switchNew)), f.endSwitch)
+	return append(steps, sync(""), point(switchLink, filepath.Base(switchNew)), sync(switchDir), f.endSwitch)
 }
 
-// stage writes the old contents and the new, each in its folder.
+// point replaces a file by a link, in one step.
+func (f *folder) point(link, target string) error {
+	_ = os.Remove(f.path(switchTemp)) // If one is left, the next line says so.
+	if err := os.Symlink(target, f.path(switchTemp)); err != nil {
+		return err
+	}
+	return os.Rename(f.path(switchTemp), f.path(link))
+}
+
+// stage writes the old contents and the new, each in its folder, and points switchLink at the old.
 func (f *folder) stage(contents map[string][]byte) error {
 	for _, dir := range []string{switchDir, switchOld, switchNew} {
-		if err := errors.Join(f.makeDir(dir), os.Chmod(f.path(dir), 0o755)); err != nil { // servers read through it
+		if err := errors.Join(f.addDir(dir), os.Chmod(f.path(dir), 0o755)); err != nil { // servers read through it
 			return err
 		}
 	}
@@ -78,7 +83,7 @@ func (f *folder) stage(contents map[string][]byte) error {
 			return err
 		}
 	}
-	return errors.Join(f.sync(switchOld), f.sync(switchNew))
+	return errors.Join(f.point(switchLink, filepath.Base(switchOld)), f.sync(switchOld), f.sync(switchNew), f.sync(switchDir), f.sync(""))
 }
 
 // stageOld puts a file in switchOld. A link stays a link, since it may be the folder
@@ -89,7 +94,10 @@ func (f *folder) stageOld(file string, model *access) error {
 		if !filepath.IsAbs(target) {
 			target = switchExit + target
 		}
-		return renameio.Symlink(target, f.path(staged))
+		return f.point(staged, target)
+	}
+	if os.Link(f.path(file), f.path(staged)) == nil { // Some file systems refuse, and so does Linux for another user's file.
+		return nil
 	}
 	old, err := os.ReadFile(f.path(file))
 	if err != nil {
@@ -110,7 +118,7 @@ func (f *folder) endSwitch() error {
 		}
 		target, err := os.Readlink(f.path(staged))
 		if err == nil { // the owner's own link
-			err = renameio.Symlink(strings.TrimPrefix(target, switchExit), f.path(file))
+			err = f.point(file, strings.TrimPrefix(target, switchExit))
 		} else if err = os.Rename(f.path(staged), f.path(file)); errors.Is(err, fs.ErrNotExist) {
 			err = os.Remove(f.path(file))
 		}
