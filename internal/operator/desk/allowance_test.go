@@ -38,12 +38,12 @@ func revoking(name string, keys ...mtc.Hash) *request.Request {
 func (o *office) send(source string, r *request.Request, most int) (taken int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	claim, count := o.claimOf(line.Owner{Source: source}, r)
-	for ; taken < most && o.checkAllowance(claim, count) == nil; taken++ {
-		o.allowance.charge(claim, count)
-		o.allowance.left.Requests--
-		o.allowance.left.Bytes -= claim.Bytes
-		o.allowance.left.Spent += claim.Bytes
+	claim := o.claimOf(line.Owner{Source: source}, r)
+	for ; taken < most && o.checkAllowance(claim) == nil; taken++ {
+		o.allowance.Charge(claim)
+		o.allowance.Left.Requests--
+		o.allowance.Left.Bytes -= claim.Bytes
+		o.allowance.Left.Spent += claim.Bytes
 	}
 	return taken
 }
@@ -106,8 +106,8 @@ func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
 				for source := range 500 {
 					o.send(fmt.Sprint(source), c.r, endless)
 				}
-				if got := o.send(fmt.Sprint("modest", minute), sized(294, 0), 1); got == 0 || o.allowance.left.Requests < 10_000 {
-					t.Fatalf("%s: after %d minutes another is refused, and %+v is left", name, minute, o.allowance.left)
+				if got := o.send(fmt.Sprint("modest", minute), sized(294, 0), 1); got == 0 || o.allowance.Left.Requests < 10_000 {
+					t.Fatalf("%s: after %d minutes another is refused, and %+v is left", name, minute, o.allowance.Left)
 				}
 				time.Sleep(5 * time.Minute)
 			}
@@ -140,7 +140,7 @@ func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		size := revoking("a.test", mtc.Hash{}).Revocation.List.Size()
 		ledger := ration.Open(nil)
-		for batch := range 2 * keysRemembered {
+		for batch := range 2 * ration.KeysRemembered {
 			ledger.Turn(o.policy, uint64(batch), 1<<40)
 			time.Sleep(o.policy.Period)
 			o.setLeft(wholeShare)
@@ -154,7 +154,7 @@ func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 			if o.send("bank", revoking("bank.test"), 1) == 0 {
 				t.Fatal("a certificate cannot be revoked alone")
 			}
-			if batch%keysRemembered >= keysRemembered/2 && o.send("bank", revoking(fmt.Sprint("bank", batch, ".test"), mtc.Hash{}), 1) == 0 {
+			if batch%ration.KeysRemembered >= ration.KeysRemembered/2 && o.send("bank", revoking(fmt.Sprint("bank", batch, ".test"), mtc.Hash{}), 1) == 0 {
 				t.Fatalf("in batch %d the same domains still take all the room", batch)
 			}
 		}

@@ -244,13 +244,13 @@ func (d *Desk) admit(p *place) bool {
 	w := &p.Value
 	a := &admitted{ticket: p.Ticket, owner: p.Owner, seats: w.seats}
 	w.seats = nil
-	claim, count := d.claimOf(p.Owner, w.request)
-	if err := cmp.Or(d.checkTimeLeft(w), d.checkAllowance(claim, count)); err != nil {
+	claim := d.claimOf(p.Owner, w.request)
+	if err := cmp.Or(d.checkTimeLeft(w), d.checkAllowance(claim)); err != nil {
 		d.with.Refused(1)
 		a.seats.end(err)
 		return false
 	}
-	a.refund = d.allowance.charge(claim, count)
+	a.refund = d.allowance.Charge(claim)
 	if !d.open(w.id, w.request, a) {
 		a.refund()
 		return false

@@ -109,7 +109,7 @@ type Desk struct {
 	overdue            []*place    // orders, oldest first
 	turned, rescued    line.Recent // names
 	checks             checks
-	allowance          allowance
+	allowance          *ration.Clients
 
 	machine *native.Machine
 	cases   map[request.ID]*admitted
@@ -134,10 +134,11 @@ func New(o Operator, with Options) *Desk {
 		complaints: rate.Sometimes{Interval: time.Minute}, meters: newMeters(),
 		record: line.NewRecord(accounts), checks: newChecks(), admitted: line.Recent{Span: line.Span}, finished: line.Recent{Span: line.Span},
 		turned: line.Recent{Span: line.Span}, rescued: line.Recent{Span: line.Span},
-		allowance: allowance{configured: with.PerSource, domain: with.Validator.RegisteredDomain, reserved: map[string]reserved{}},
+		allowance: ration.NewClients(with.Validator.RegisteredDomain),
 		machine:   native.New(with.Self, native.World{Policy: o.Newest(), Batch: o.Newest().OpenBatch(with.Now())}),
 		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}),
 	}
+	d.allowance.PerSource = with.PerSource
 	d.line, d.machine.Rations = line.New[waiter](maxPlaces, d.record, with.Weigh), with.Rations
 	return d
 }
@@ -163,7 +164,7 @@ func (d *Desk) Update(s slicer.Summary) {
 	d.machine.World = native.World{Policy: s.Policy, Batch: s.Batch, Up: s.Up, Able: s.Able()}
 	r, self := d.with.Rations, d.with.Self
 	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*ration.QuotaParts(s.Policy))
-	d.allowance.left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
+	d.allowance.Left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
 	if d.line.Len() > 0 {
 		d.turnsDue.raise()
 	}

@@ -204,7 +204,7 @@ func (o *office) allow(names int) {
 func (o *office) setLeft(left ration.Left) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.allowance.left = left
+	o.allowance.Left = left
 }
 
 func (o *office) load(queued bool, sockets int) map[int]message.Load {

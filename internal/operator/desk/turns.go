@@ -87,7 +87,7 @@ func (d *Desk) hasEnough(now time.Time) bool {
 	doors, underWay := d.checks.doorsLike(len(p.Operators)), d.unused+min(d.machine.UnderWay(), d.admitted.Sum(now))
 	half := time.Duration(p.Lifetime-1) * p.Period / 2
 	finishable := int(float64(d.finished.Sum(now)) * max(half.Seconds()/line.Span.Seconds(), 1))
-	return max(underWay, d.given-d.arrived)*doors >= d.allowance.left.Requests ||
+	return max(underWay, d.given-d.arrived)*doors >= d.allowance.Left.Requests ||
 		(underWay-finishable)*max(doors, p.Faults()+1) >= line.Crawl(half)
 }
 

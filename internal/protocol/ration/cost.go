@@ -1,6 +1,6 @@
 // Package ration shares out what outlasts a batch: the disk, and the revocation lists.
 //
-// One [Cost] is charged twice. A front door charges its clients, so that none of them can
+// One [Cost] is charged twice. A front door charges its [Clients], so that none of them can
 // use up the door. Every operator charges the door, in a [Ledger], so that a door which
 // charges nobody can use up only its own share.
 package ration
@@ -74,6 +74,8 @@ type Claim struct {
 	Cost
 	// Payer names a source, or an account that has limits of its own.
 	Payer string
+	// Count is for how many requests a native one counts.
+	Count int
 	// Weight is the payer's configured limit over the default one. Less than 1 counts as 1.
 	Weight float64
 	// Name is the first of a certificate whose revocation has shown its authority. Its registered domain pays too.

@@ -19,9 +19,9 @@ func revoking(payer, name string, method request.Method) Claim {
 }
 
 // spend adds a claim until it is refused, and returns the bytes of lists that it has had.
-func (g *Given) spend(c Claim) (entries int) {
-	for ; g.Lists(c); entries += c.Entries {
-		g.Add(c)
+func (g *Clients) spend(c Claim) (entries int) {
+	for ; g.lists(c); entries += c.Entries {
+		g.Charge(c)
 	}
 	return entries
 }
@@ -37,7 +37,7 @@ func TestOwnersCannotKeepOthersFromTheList(t *testing.T) {
 		"a name under its own":    {4_000, func(i int) Claim { return revoking(fmt.Sprint(i), "evil.bank", request.Signature) }},
 		"its name, with no proof": {20_000, func(i int) Claim { return revoking(fmt.Sprint(i), "www.bank", request.DNS01) }},
 	} {
-		g, ledger, total := NewGiven(lastLabel), newDisk(100*gb), 0
+		g, ledger, total := NewClients(lastLabel), newDisk(100*gb), 0
 		for i := range c.count {
 			total += g.spend(c.hostile(i))
 		}
@@ -49,9 +49,9 @@ func TestOwnersCannotKeepOthersFromTheList(t *testing.T) {
 }
 
 func TestWhatIsRefundedTakesNoRoom(t *testing.T) {
-	g, c := NewGiven(lastLabel), revoking("here", "a.test", request.Signature)
-	g.Add(c)()
-	if got, want := g.spend(c), NewGiven(lastLabel).spend(c); got != want {
+	g, c := NewClients(lastLabel), revoking("here", "a.test", request.Signature)
+	g.Charge(c)()
+	if got, want := g.spend(c), NewClients(lastLabel).spend(c); got != want {
 		t.Errorf("there is room for %d bytes of %d", got, want)
 	}
 }
@@ -76,11 +76,12 @@ func TestWhateverIsEndorsedFitsTheList(t *testing.T) {
 
 // An ACME client is charged for its order, and the operators see nothing until its challenges.
 func TestOrdersThatHaveYetToRunLeaveLess(t *testing.T) {
-	g, left, total := NewGiven(lastLabel), Left{Bytes: 100e6}, 0
+	g, left, total := NewClients(lastLabel), Left{Bytes: 100e6}, 0
+	g.Left = left
 	for range 1000 {
 		c := Claim{Cost: Cost{Issues: true}}
-		c.Bytes = int(g.Bytes(c, left, 0))
-		g.Add(c)
+		c.Bytes = int(g.bytesFor(c, 0))
+		g.Charge(c)
 		total += c.Bytes
 	}
 	if total > left.Bytes {

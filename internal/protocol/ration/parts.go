@@ -51,28 +51,15 @@ type holder struct {
 	name  string
 }
 
-// Given is what a front door has let in during one batch. The operators' ledgers lag behind
-// that, by as long as an ACME client likes. It is not safe for concurrent use.
-type Given struct {
-	domain            func(name string) string
-	issuing, revoking int // bytes
-	entries           map[holder]int
-}
-
-// NewGiven takes a function that returns the registered domain of a name.
-func NewGiven(domain func(name string) string) *Given {
-	return &Given{domain: domain, entries: map[holder]int{}}
-}
-
-// Bytes returns how many a claim's payer may have in all for such claims.
-func (g *Given) Bytes(c Claim, left Left, toCome float64) float64 {
-	whole, weight := left.Bytes+left.Spent, max(c.Weight, 1)
+// bytesFor returns how many a claim's payer may have in all for such claims.
+func (a *Clients) bytesFor(c Claim, toCome float64) float64 {
+	whole, weight := a.Left.Bytes+a.Left.Spent, max(c.Weight, 1)
 	// Revocations draw on their reserve first.
-	share := whole - max(left.Spent, g.issuing+g.revoking) + min(g.revoking, Reserve)
+	share := whole - max(a.Left.Spent, a.issuing+a.revoking) + min(a.revoking, Reserve)
 	if c.Issues {
 		return float64(Part(share, whole, toCome, c.Known)) * weight
 	}
-	reserve := Reserve - max(g.revoking, -left.Bytes)
+	reserve := Reserve - max(a.revoking, -a.Left.Bytes)
 	ofShare := Part(share, whole, toCome, c.Known || c.Name != "")
 	own := float64(max(ofShare/revokingPart, min(ofShare, fewRevocations), Part(reserve, Reserve, toCome, true))) * weight
 	if reserve > Reserve/2 {
@@ -81,13 +68,13 @@ func (g *Given) Bytes(c Claim, left Left, toCome float64) float64 {
 	return own
 }
 
-// Lists reports whether there is room for a claim's Entries.
-func (g *Given) Lists(c Claim) bool { return g.holderOf(c).third != noThird }
+// lists reports whether there is room for a claim's Entries.
+func (a *Clients) lists(c Claim) bool { return a.holderOf(c).third != noThird }
 
-func (g *Given) holderOf(c Claim) holder {
+func (a *Clients) holderOf(c Claim) holder {
 	fits := func(h holder) bool {
-		had := g.entries[h]
-		return g.entries[holder{third: h.third}]+c.Entries <= EntryRoom/int(noThird) &&
+		had := a.entries[h]
+		return a.entries[holder{third: h.third}]+c.Entries <= EntryRoom/int(noThird) &&
 			(h.third == forAnyone || h.name != "" && (had == 0 || had+c.Entries <= littleEntries))
 	}
 	for _, h := range []holder{{third: forAnyone}, {forPayers, c.Payer}} {
@@ -96,25 +83,9 @@ func (g *Given) holderOf(c Claim) holder {
 		}
 	}
 	if c.Name != "" {
-		if h := (holder{forDomains, g.domain(c.Name)}); fits(h) {
+		if h := (holder{forDomains, a.domain(c.Name)}); fits(h) {
 			return h
 		}
 	}
 	return holder{third: noThird}
-}
-
-// Add counts a claim that has been let in, until undo is called.
-func (g *Given) Add(c Claim) (undo func()) {
-	h, bytes := g.holderOf(c), &g.revoking
-	if c.Issues {
-		bytes = &g.issuing
-	}
-	add := func(sign int) {
-		*bytes += sign * c.Bytes
-		if g.entries[holder{third: h.third}] += sign * c.Entries; h.name != "" {
-			g.entries[h] += sign * c.Entries
-		}
-	}
-	add(1)
-	return func() { add(-1) }
 }
