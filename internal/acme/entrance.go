@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -153,6 +154,8 @@ func (s *Server) enterBy(e *entrance, c *call) error {
 	if starts(c.Request) {
 		room = serve.Ample // It must leave the files to the polls of orders under way.
 		standing = s.Orders.Line.Standing(line.Owner{Source: source, Account: c.claimedKey()})
+	} else if strings.HasPrefix(c.Pattern, pathFinalize) || strings.HasPrefix(c.Pattern, pathCertificate) {
+		standing = line.Finishing
 	}
 	// The signature is not checked yet, so an account's overrides are not the caller's.
 	weight := s.Weigh(line.Owner{Source: source}).Source
@@ -160,7 +163,7 @@ func (s *Server) enterBy(e *entrance, c *call) error {
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()
 	switch turn := e.enter(ctx, source, standing, weight, serve.RoomFor(ctx) < room); {
-	case turn, standing == line.UnderWay:
+	case turn, standing >= line.UnderWay:
 	case e.overdraw(standing):
 		c.outOfTurn = true
 	default:

@@ -308,3 +308,17 @@ func TestOwnersWhoHaveLeftAreNoWaitForANewcomer(t *testing.T) {
 		t.Errorf("a turn has just gone spare, and a newcomer is told to expect %v", wait)
 	}
 }
+
+func TestCallsThatFinishAnOrderGoBeforeOthers(t *testing.T) {
+	var q Queue[string]
+	for range 1000 {
+		for name, s := range map[string]Standing{"new": Passed, "poll": UnderWay, "finalize": Finishing} {
+			q.Join(&Place[string]{Names: 1, Value: name}, s, 1, false)
+		}
+	}
+	got := map[string]int{}
+	for range 1210 {
+		got[q.Next().Value]++
+	}
+	wantShares(t, got, map[string]int{"new": 10, "poll": 240, "finalize": 960})
+}

@@ -10,14 +10,18 @@ func (q *Queue[T]) Len() int { return q.flows.root.places }
 // An order makes about a dozen calls after its first, so at these weights orders end faster than they begin.
 var (
 	underWay = step{"under way", 24}
-	starting = step{"starting", 1}
+	// The operators have spent most of what an order costs by its finalize.
+	finishing = step{"finishing", 96}
+	starting  = step{"starting", 1}
 )
 
 // Join takes a new place, whose source has a weight. A queue that is full drops one, which it
 // returns: the newest of whoever is furthest over its weight. That may be p.
 func (q *Queue[T]) Join(p *Place[T], s Standing, weight float64, full bool) (dropped *Place[T]) {
 	path := path{underWay, underWay, {p.Source, weight}}
-	if s != UnderWay {
+	if s == Finishing {
+		path[0] = finishing
+	} else if s != UnderWay {
 		path[0], path[1] = starting, standings[s]
 	}
 	if q.Len() == 0 {
