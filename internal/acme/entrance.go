@@ -136,6 +136,11 @@ func (s *Server) awaitAccounts() {
 // A new account or order also waits while the peers have more questions about accounts than they
 // can take, or it would be ahead of a finalize there, and both would run out of time.
 func (s *Server) enter(c *call) error {
+	if starts(c.Request) {
+		if why, long := s.closed(); long {
+			return tryLater(s.pause(), why.Reason)
+		}
+	}
 	err := s.enterBy(&s.entrance, c)
 	if err != nil || c.outOfTurn || !starts(c.Request) || !s.Accounts.IsBehind() && s.porch.length() == 0 {
 		return err

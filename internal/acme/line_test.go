@@ -174,6 +174,23 @@ func TestDoorThatIsCatchingUpMakesNoOrders(t *testing.T) {
 	})
 }
 
+func TestDoorThatHasLongBeenClosedHoldsNobody(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} })
+		for start := time.Now(); time.Since(start) < longOutage; {
+			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cut off")
+		}
+		start := time.Now()
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cut off")
+		if w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 503, typeServerInternal, "cut off"); time.Since(start) > 0 {
+			t.Errorf("the calls were held for %v", time.Since(start))
+		}
+		w.desk.set(func() { w.desk.closed = nil })
+		must(a.NewOrder(w.ctx, "a.test"))
+	})
+}
+
 func TestChallengeWhoseClientHasGoneIsDroppedAndIsNoFailure(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{Failures: 1}}, func(w *world) {
 		a := w.owner()

@@ -3,12 +3,10 @@ package acme
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -87,7 +85,7 @@ func (s *Server) admit(c *call) error {
 	for owner := (line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}); ; {
 		var (
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
-			closed, _  = errors.AsType[*api.RetryError](s.Issuer.Closed())
+			closed, _  = s.closed()
 			pause      = min(jitter(time.Second/2), time.Until(c.deadline))
 			reason     string
 			room       = serve.Tight

@@ -110,6 +110,7 @@ type Server struct {
 	entrance    entrance
 	porch       entrance // behind it, for calls that start something while the accounts are behind
 	gates       gates
+	outage      outage
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
