@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -37,6 +38,8 @@ type file struct {
 	path     string
 	db       *bbolt.DB
 	raw      *os.File
+	mapped   []byte // its first pages, or nil
+	unmap    sync.Once
 	pageSize int
 	damage   atomic.Pointer[error]
 }
@@ -59,6 +62,7 @@ func openFile(path string, readOnly bool) (*file, error) {
 		}
 		if err == nil {
 			f.pageSize = f.db.Info().PageSize
+			f.mapped, _ = syscall.Mmap(int(f.raw.Fd()), 0, mappedSize, syscall.PROT_READ, syscall.MAP_SHARED) // It only saves reads.
 		}
 		return err
 	})
@@ -127,10 +131,16 @@ func (f *file) update(write func(*bbolt.Tx) error) error {
 // never release.
 func (f *file) Close() error {
 	if f.Damage() != nil {
-		go f.db.Close()
+		go func() { _ = f.release() }()
 		return nil //nolint:nilerr // the damage has been reported
 	}
-	return f.db.Close()
+	return f.release()
+}
+
+func (f *file) release() error {
+	err := f.db.Close()
+	f.unmap.Do(func() { _ = syscall.Munmap(f.mapped) }) // It fails only if nothing was mapped.
+	return err
 }
 
 func checksum(key, value []byte) uint32 {

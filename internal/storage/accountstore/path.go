@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"sort"
 	"syscall"
 
@@ -26,17 +27,30 @@ const (
 // and a stack overflow cannot be recovered, so this first takes the same path. It panics for the guard.
 func (f *file) tableFor(tx *bbolt.Tx, name string, key []byte) *bbolt.Bucket {
 	table := tableIn(tx, name)
-	page, id := make([]byte, f.pageSize), uint64(table.Root())
-	for depth := 0; id != 0; depth++ { // a small table has no page of its own
+	for depth, id := 0, uint64(table.Root()); id != 0; depth++ { // a small table has no page of its own
 		if depth == maxDepth {
 			panic("its pages form a loop")
 		}
-		if f.read(page, int64(id)*int64(f.pageSize)); binary.NativeEndian.Uint16(page[flagsOffset:]) != branchFlag {
+		page := f.page(id)
+		if binary.NativeEndian.Uint16(page[flagsOffset:]) != branchFlag {
 			break
 		}
 		id = childFor(page, key)
 	}
 	return table
+}
+
+// mappedSize is more than a file should grow to. It takes only addresses.
+const mappedSize = min(64<<30, math.MaxInt/8)
+
+// page must be called in a transaction, since Close waits for those. It panics or faults for the guard.
+func (f *file) page(id uint64) []byte {
+	if id < uint64(len(f.mapped)/f.pageSize) {
+		return f.mapped[int(id)*f.pageSize:][:f.pageSize:f.pageSize]
+	}
+	page := make([]byte, f.pageSize)
+	f.read(page, int64(id)*int64(f.pageSize))
+	return page
 }
 
 func childFor(page, key []byte) uint64 {
