@@ -13,7 +13,7 @@ import (
 
 const (
 	// parcelCost is what each of the run's parcels, which are small, counts for.
-	parcelCost = 32 << 10
+	parcelCost = 24 << 10
 	// maxHeads is the most heads that a core may keep, however many slices there have been.
 	maxHeads = 128
 	// maxUnpruned is how many slices the write-ahead log may have beyond those in which an endorsement lasts.

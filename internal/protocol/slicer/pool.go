@@ -15,11 +15,11 @@ import (
 const (
 	// Budget is how many bytes of one door's unsettled parcels an operator takes in for endorsing.
 	// With those that others have sealed it holds twice as many.
-	Budget = 64 << 20
+	Budget = 48 << 20
 	// unfolded is how many of those it keeps decoded.
 	unfolded = 2 << 20
 	// leastCost is what the smallest parcel counts for, which bounds their number.
-	leastCost = 32 << 10
+	leastCost = 24 << 10
 )
 
 func cost(ref seal.Ref) int { return max(ref.Size, leastCost) }
