@@ -29,6 +29,7 @@ type catchup struct {
 	latestAt time.Time
 	target   *window.SignedSlice // the one that is being worked towards
 	trail    []mtc.Hash          // the hashes of the target and the heads before it, newest first
+	pages    pages
 
 	leap    *Follow // that is wanted, or running
 	leaping bool
@@ -57,7 +58,7 @@ func (c *catchup) review() {
 		c.target, c.trail = c.latest, []mtc.Hash{c.latest.Hash(), c.latest.Previous}
 	}
 	if c.target == nil {
-		c.trail = nil
+		c.trail, c.pages.waiting = nil, nil
 	}
 }
 
@@ -109,14 +110,16 @@ func (c *catchup) repair() {
 	case c.awaitsWindow():
 		c.fetcher.recall(message.Recall{Kind: message.SliceChanges, From: c.state.Number(), To: c.target.Number}, having(c.state.Number()))
 	case len(c.storer.queue) < maxUnstored:
-		c.fetcher.recall(message.Recall{Kind: message.SliceChanges, From: c.next(), To: c.target.Number}, having(c.next()))
+		for _, r := range c.pages.wanted(c.next(), c.target.Number) {
+			c.fetcher.recall(r, having(r.From))
+		}
 	}
 }
 
-func (c *catchup) receiveHeads(heads message.Heads) {
+func (c *catchup) receiveHeads(from *remote, heads message.Heads) {
 	for _, head := range heads {
 		if c.target != nil && c.lowest() >= c.next() && head.Hash() == c.trail[len(c.trail)-1] {
-			c.trail = append(c.trail, head.Previous)
+			c.trail, from.lastAsk = append(c.trail, head.Previous), 0
 		}
 	}
 }
@@ -134,13 +137,13 @@ func (c *catchup) replay(link message.Link) *apply.State {
 	return state
 }
 
-func (c *catchup) receiveOpening(o *message.Opening) {
+func (c *catchup) receiveOpening(from *remote, o *message.Opening) {
 	// The landing may have moved on by a batch since it was asked for.
 	if batch := o.Signed.Number + 1; c.leap != nil || batch <= c.state.Batch() || batch > c.landing() || batch+1 < c.landing() {
 		return
 	}
 	if state, err := apply.ParseOpening(c.newest, o.Signed.Window, o.Body); err == nil && c.amender.proves(state) {
-		c.leap = &Follow{Signed: o.Signed, Opening: o.Body, state: state}
+		c.leap, from.lastAsk = &Follow{Signed: o.Signed, Opening: o.Body, state: state}, 0
 	}
 }
 

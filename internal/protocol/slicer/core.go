@@ -18,7 +18,7 @@
 //	pool.go     parcels and seals that are not yet settled
 //	endorse.go  answering each door's parcels
 //	vote.go     agreement on the next slice; propose.go says when one is due, and what it lists
-//	catchup.go  reaching a head that was signed without this operator; recall.go serves that
+//	catchup.go  reaching a head that was signed without this operator; pages.go asks, and recall.go serves
 //	backfill.go the requests of the entries that a leap passed over
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
@@ -241,6 +241,7 @@ func (c *Core) Done(task Task, err error) {
 	case *Append:
 		c.storer.appended(t)
 		c.door.appended(t)
+		c.replayPages()
 	case *Sign:
 		c.notary.signed(t)
 	case *Publish:

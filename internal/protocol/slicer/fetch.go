@@ -27,6 +27,7 @@ type fetcher struct {
 
 	wants  map[mtc.Hash]*want
 	needed []*want // in this step
+	asked  int     // counts the asks
 }
 
 // A need is something that is missing.
@@ -92,7 +93,8 @@ func (f *fetcher) fetch() {
 	names := map[int]message.Want{}
 	for _, w := range f.needed {
 		for _, p := range f.choose(w) {
-			w.asks[p.number], p.askedAt = ask{at: f.now, tries: w.asks[p.number].tries + 1}, f.now
+			f.asked++
+			w.asks[p.number], p.lastAsk = ask{at: f.now, tries: w.asks[p.number].tries + 1}, f.asked
 			f.due(f.now.Add(firstRetry))
 			if w.recall != nil {
 				f.mention(only(p.number), frame(message.SliceRecall, w.recall))
@@ -134,7 +136,7 @@ func (f *fetcher) choose(w *want) (chosen []*remote) {
 		if d := w.asks[a.number].tries - w.asks[b.number].tries; d != 0 {
 			return d
 		}
-		return a.askedAt.Compare(b.askedAt)
+		return a.lastAsk - b.lastAsk
 	})
 	return chosen[:min(len(chosen), max(room, 0))]
 }

@@ -51,7 +51,7 @@ type remote struct {
 	claim    uint64 // the Next of its first answer to this start, or zero
 	answered bool   // this operator has all that it could have told of
 	greet    bool   // it has restarted, and is answered at once
-	askedAt  time.Time
+	lastAsk  int    // by the fetcher's count; zero gives the next turn to one that has just helped
 	backing  backing
 
 	allowance // for this round

@@ -35,6 +35,8 @@ type pool struct {
 	byName  map[mtc.Hash]*held
 	charged map[int]int         // by door
 	settled map[mtc.Hash]uint64 // parcels of recent slices, with the slice
+	// leftOut has, by door, the operators that its latest seal lacks.
+	leftOut [policy.MaxOperator + 1]policy.Set
 }
 
 // held is a parcel, or what is known of it.
@@ -98,6 +100,7 @@ func (p *pool) receiveSeal(from int, s *seal.Seal) {
 	}
 	if h := p.hold(s.Parcel, 2*Budget); h != nil && h.seal == nil {
 		h.seal, h.sealedAt, h.untold = s, p.now, p.others()&^only(from)&^only(h.Door)
+		p.leftOut[h.Door] = p.roster &^ s.Endorsers()
 		if from == h.Door && from != p.Self && p.state.Number() > 0 && p.now.Sub(p.enteredAt) < 2*p.tick {
 			p.forward(h, p.peers.reachable()&^s.Endorsers())
 		} else {
@@ -195,7 +198,7 @@ func (p *pool) drop(spent func(*held) bool) {
 // listable returns the seals that a leader may list, with the time of the oldest. One that a
 // reachable operator did not endorse waits half a tick, in which that one can fetch its parcel.
 func (p *pool) listable() (seals []*seal.Seal, oldest time.Time) {
-	reachable := p.peers.reachable()
+	reachable := p.peers.reachable() &^ p.laggards()
 	for _, h := range p.all {
 		if h.seal == nil || h.parcel == nil || h.Batch != p.state.Batch() {
 			continue
@@ -207,6 +210,19 @@ func (p *pool) listable() (seals []*seal.Seal, oldest time.Time) {
 		}
 	}
 	return seals, oldest
+}
+
+// laggards returns the operators that the latest seal of an honest door lacks too. They have been sent the parcels.
+func (p *pool) laggards() (set policy.Set) {
+	var count [policy.MaxOperator + 1]int
+	for door := range p.inForce().Members().All() {
+		for operator := range p.leftOut[door].All() {
+			if count[operator]++; count[operator] > p.newest.Faults() {
+				set = set.With(operator)
+			}
+		}
+	}
+	return set
 }
 
 // isWaiting reports whether only further slices can help: a seal has been here for longer than one

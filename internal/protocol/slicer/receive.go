@@ -43,11 +43,12 @@ func (c *Core) Receive(from int, m *message.Message) {
 	case *message.Recall:
 		c.gossip.serveRecall(p, b)
 	case message.Heads:
-		c.catchup.receiveHeads(b)
+		c.catchup.receiveHeads(p, b)
 	case message.Changes:
-		c.receiveChanges(b, m.Revision)
+		c.catchup.pages.add(page{from, b, m.Revision})
+		c.replayPages()
 	case *message.Opening:
-		c.catchup.receiveOpening(b)
+		c.catchup.receiveOpening(p, b)
 	case *message.Records:
 		c.backfill.receive(from, b)
 	case message.ChainRecord:
@@ -138,7 +139,21 @@ func (c *Core) receivePulse(p *remote, s *message.Pulse) {
 	c.peers.hear(p, s)
 }
 
-// receiveChanges takes a page of the past, unless the last is still on its way to the disk.
+// replayPages takes the pages of the past that have been reached, unless the last is still on its way to the disk.
+func (c *Core) replayPages() {
+	for {
+		reached := c.next()
+		if len(c.storer.queue) >= maxUnstored {
+			reached--
+		}
+		p, ok := c.catchup.pages.take(reached)
+		if !ok {
+			return
+		}
+		c.receiveChanges(p.links, p.revision)
+	}
+}
+
 func (c *Core) receiveChanges(links message.Changes, revision int) {
 	full := len(c.storer.queue) >= maxUnstored
 	for _, link := range links {
@@ -146,6 +161,7 @@ func (c *Core) receiveChanges(links message.Changes, revision int) {
 			return
 		}
 		if state := c.catchup.replay(link); state != nil {
+			c.catchup.pages.measure(link.Change)
 			c.decide(state, &message.Outcome{Change: link.Change, Head: state.Head().Hash()})
 		}
 		if s := link.Signed; s != nil && s.Number < c.next() && revision >= c.newest.At(s.Batch).Revision() {

@@ -110,3 +110,12 @@ func TestWhileSlicesFlowOnlyASealThatWaitsIsForwarded(t *testing.T) {
 		t.Error("the seal was never hidden")
 	}
 }
+
+func TestALeaderDoesNotWaitForOneThatEveryDoorLeavesOut(t *testing.T) {
+	c := newCast(t, hourly, 7)
+	c.op(7).stalls = is[*Examine]
+	for door, stage := range []Stage{Sealed, Sealed, Complete} {
+		c.expect(c.op(door+1).submit(c.request()), time.Second/2, stage)
+		c.wait(3 * time.Second)
+	}
+}
