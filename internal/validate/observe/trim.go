@@ -21,11 +21,13 @@ const (
 	usualLine             = 100
 	freeExcess, maxExcess = 16 << 20, 24 << 20
 	littleRoom            = 2 << 10
+	// Each line after usualLines may take its share of freeExcess again, so a large batch is no worse off.
+	usualLines = 1 << 18
 )
 
 // A padding is what sites have added to one batch's evidence.
 type padding struct {
-	excess int64
+	excess, lines int64
 	// byDomain counts from freeExcess on. Its size is fixed, so a few domains share a place.
 	byDomain *[1 << 18]uint16
 }
@@ -41,6 +43,9 @@ func (p *padding) add(excess int) {
 func (p *padding) fit(o *Observation, domain func(name string) uint64) (kept *Observation, due int) {
 	f := fitter{o.Name, passRoom}
 	kept, due = o.within(passRoom), usualLine+len(o.Name)
+	if p.lines++; p.lines > usualLines {
+		due += freeExcess / usualLines
+	}
 	if p.excess <= freeExcess {
 		return kept, due
 	}
