@@ -1,8 +1,10 @@
 package origins_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -10,8 +12,10 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -84,4 +88,51 @@ func BenchmarkBatch(b *testing.B) {
 	for unit, figure := range figures {
 		b.ReportMetric(figure, unit)
 	}
+}
+
+// BenchmarkStart opens as many files and keys as 480 million orders of 750 bytes have. The values are empty: a start reads none of them.
+func BenchmarkStart(b *testing.B) {
+	const batches, files, keys = 89, 64, 5_400_000/256 + 5_400_000/512
+	recent, requests := wal.Dir(b.TempDir()), wal.Dir(b.TempDir())
+	log, err := wal.Open(requests, wal.Skip)
+	for i := 0; i < batches*files && err == nil; i++ {
+		entries := make([]wal.Entry, keys/files)
+		for j := range entries {
+			entries[j] = wal.Entry{Batch: uint64(i / files), Key: sha256.Sum256(fmt.Append(nil, i, j))}
+		}
+		err = log.Stage(entries)
+	}
+	logtest.Must(b, errors.Join(err, log.Close()))
+	p, heap := newStory(b).Policy(), logtest.LiveHeap()
+	var o *origins.Origins
+	for b.Loop() {
+		o, err = origins.Open(p, recent, requests)
+		logtest.Must(b, err)
+	}
+	b.ReportMetric(float64(logtest.LiveHeap()-heap)/(1<<20), "heap-MiB")
+	logtest.Must(b, o.Close())
+}
+
+// BenchmarkFill checks and stores the records of a batch that was skipped, in pages of about 2 MiB.
+func BenchmarkFill(b *testing.B) {
+	const pages, each = 30, 10_000
+	origins.SetSegmentSize(b, 1<<18)
+	s, chains := newStory(b), make([]mtc.Hash, pages+1)
+	for i := range pages {
+		s.slice(s.fresh(each)...)
+		chains[i+1] = apply.ChainEntries(s.Policy(), chains[i], s.slices[i].Change.Records...)
+	}
+	s.close()
+	for b.Loop() {
+		o, err := origins.Open(s.Policy(), wal.Dir(b.TempDir()), wal.Dir(b.TempDir()))
+		logtest.Must(b, err)
+		s.skip(o, 0)
+		for i := pages - 1; i >= 0; i-- {
+			page := &apply.Page{Opening: s.Opening(), Before: chains[i], Records: s.slices[i].Change.Records}
+			left, _ := o.Gap().Less(s.Policy(), s.Window(), page)
+			logtest.Must(b, o.Fill(o.Gap(), left, page))
+		}
+		logtest.Must(b, o.Close())
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*pages*each), "µs/entry")
 }

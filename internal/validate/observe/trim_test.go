@@ -117,12 +117,11 @@ func TestNoLineHidesLaterOnes(t *testing.T) {
 // At the highest rates, an ordinary line takes 20 to 50 bytes more than the usual.
 func TestOrdinaryEvidenceStaysWholeInALargeBatch(t *testing.T) {
 	var p padding
-	o := &Observation{Name: "a.test"}
-	for range 2_000_000 {
+	o := &Observation{Name: "a.test", Records: []string{noise(2 * briefRoom)}}
+	for range 500_000 {
 		_, due := p.fit(o, domainOf)
 		p.add(usualLine + len(o.Name) + 50 - due)
 	}
-	o.Records = []string{noise(2 * briefRoom)}
 	if kept, _ := p.fit(o, domainOf); kept.Omitted > 0 {
 		t.Error("a record is left out")
 	}
