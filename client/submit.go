@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -111,9 +112,10 @@ type submission struct {
 
 type item struct {
 	hearsay
-	index    int
-	ack      *Ack
-	refusals map[int]*api.Problem // by operator
+	index     int
+	ack       *Ack
+	refusals  map[int]*api.Problem // by operator
+	pendingAt policy.Set           // the doors whose last word was that they are working on it
 }
 
 func (it *item) answered() bool { return it.ack.Receipt != nil || it.ack.Err != nil }
@@ -220,6 +222,8 @@ func (s *submission) receive(ctx context.Context, r reply) {
 	for _, it := range s.open {
 		if i, ok := inReply[it]; ok {
 			s.answer(it, r, i)
+		} else {
+			it.pendingAt &^= policy.Set(0).With(r.Operator)
 		}
 		if finishing := it.ack.Checked && it.id.CountsIn(p, batch); !it.answered() && !finishing && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
@@ -284,6 +288,9 @@ func (s *submission) answer(it *item, r reply, i int) {
 	if err != nil {
 		s.lastErr = fmt.Errorf("operator %d: %w", r.Operator, err)
 	}
+	if it.pendingAt &^= policy.Set(0).With(r.Operator); status != nil && status.State == api.Pending {
+		it.pendingAt = it.pendingAt.With(r.Operator)
+	}
 	switch {
 	case r.acks[i].Receipt != nil:
 		*it.ack = r.acks[i]
@@ -309,7 +316,7 @@ func (s *submission) refuse(it *item, operator int, err error) {
 	maps.DeleteFunc(alike, func(number int, other *api.Problem) bool {
 		return isStale(other) != isStale(problem) || !members.Has(number)
 	})
-	if len(alike) > s.policy.Faults() {
+	if finishing := isStale(problem) && it.pendingAt != 0; len(alike) > s.policy.Faults() && !finishing {
 		it.ack.Err = &RefusedError{Problems: alike}
 	}
 }

@@ -33,6 +33,13 @@ type submission struct {
 	results []Result
 	entries []Entry
 	indices []int // of their results
+	refused []refused
+}
+
+// A refused request may be so for its age or its own success, while its owner has yet to hear what became of it.
+type refused struct {
+	id    request.ID
+	index int
 }
 
 // sift answers the entries that have problems.
@@ -40,7 +47,9 @@ func (s *submission) sift(problems []*api.Problem) {
 	kept := 0
 	for n, i := range s.indices {
 		if problems[n] != nil {
-			s.results[i].Err = problems[n]
+			if s.results[i].Err = problems[n]; problems[n].Type == request.AlreadyRevoked.String() {
+				s.refused = append(s.refused, refused{s.entries[n].ID, i})
+			}
 			continue
 		}
 		s.entries[kept], s.indices[kept] = s.entries[n], i
@@ -83,7 +92,7 @@ func (d *door) submit(r *http.Request, body []byte) ([]Result, error) {
 	if err := d.screenAll(r.Context(), s); err != nil {
 		return nil, err
 	}
-	if len(s.entries) == 0 {
+	if d.recall(r.Context(), s); len(s.entries) == 0 {
 		return s.results, nil
 	}
 	results, err := d.line.Enter(r.Context(), s.entries, max(time.Until(until), minHold/2))
@@ -119,7 +128,9 @@ func (d *door) parse(from string, encoded [][]byte) *submission {
 			continue
 		}
 		if problem := d.checkDate(r); problem != nil {
-			s.results[i].Err = problem
+			if s.results[i].Err = problem; problem.Type == api.TypeExpired {
+				s.refused = append(s.refused, refused{r.ID(d.policy), i})
+			}
 			continue
 		}
 		if !bytes.Equal(r.Account, account) {
@@ -161,29 +172,27 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 		}
 		d.cores.Release(1)
 	}
-	d.recall(ctx, s, problems)
 	s.sift(problems)
 	return nil
 }
 
-// recall gives their statuses to revocations that have nothing left to revoke because they
-// were themselves granted. Their owners may have missed the answer.
-func (d *door) recall(ctx context.Context, s *submission, problems []*api.Problem) {
-	var ids []request.ID
-	var indices []int
-	for n, problem := range problems {
-		if problem != nil && problem.Type == request.AlreadyRevoked.String() {
-			ids, indices = append(ids, s.entries[n].ID), append(indices, s.indices[n])
-		}
-	}
-	if len(ids) == 0 {
+// recall gives their statuses to the refused requests that are in the log, or on their way there.
+func (d *door) recall(ctx context.Context, s *submission) {
+	if len(s.refused) == 0 {
 		return
+	}
+	ids := make([]request.ID, len(s.refused))
+	for i, r := range s.refused {
+		ids[i] = r.id
 	}
 	for status := range d.statuses(ctx, ids) {
 		if status != nil && status.State != api.Rejected {
-			s.results[indices[0]].Status = status
+			if status = status.Lean(); status.State == api.Pending {
+				status.RetryAfter = 1
+			}
+			s.results[s.refused[0].index].Status = status
 		}
-		indices = indices[1:]
+		s.refused = s.refused[1:]
 	}
 }
 
