@@ -58,7 +58,8 @@ func TestWildcardIsOfferedOnlyDNS(t *testing.T) {
 		o := must(a.NewOrder(w.ctx, "*.a.test"))
 		var authz acmeclient.Authorization
 		must(a.Post(w.ctx, o.Authorizations[0], nil, &authz))
-		if !authz.Wildcard || authz.Identifier.Value != "a.test" || len(authz.Challenges) != 1 {
+		if !authz.Wildcard || authz.Identifier.Value != "a.test" || len(authz.Challenges) != 2 ||
+			authz.Challenges[0].Type != "dns-01" || authz.Challenges[1].Type != "dns-persist-01" {
 			t.Fatalf("got %+v", authz)
 		}
 		byHTTP := strings.Replace(authz.Challenges[0].URL, "dns-01", "http-01", 1)
