@@ -235,3 +235,19 @@ func TestAnOutageCostsFewCallsAndAShortWaitAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestIsNotTooOldWhileADoorIsFinishingIt(t *testing.T) {
+	instantly(t, "the others say that it is", func(t *testing.T, w *world) {
+		honest, end := w.net.Handlers[1], time.Now().Add(time.Minute)
+		w.set(answering(200, `{"results":[{"problem":{"type":"expired"}}]}`), 2, 3, 4, 5, 6, 7)
+		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if time.Now().Before(end) {
+				answering(200, `{"results":[{"status":{"state":"pending"}}]}`)(rw, r)
+			} else {
+				honest.ServeHTTP(rw, r)
+			}
+		}), 1)
+		reqs := w.Requests("a.test")
+		w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...))
+	})
+}

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"golang.org/x/time/rate"
 )
 
@@ -49,6 +52,7 @@ type listener struct {
 	budget *budget
 	tls    *tls.Config // or nil
 	closed atomic.Bool
+	turns  int // connections that Accept may take before it looks at the CPU again
 }
 
 func (l *listener) Close() error {
@@ -63,6 +67,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			time.Sleep(pause)
 		}
 	}
+	l.awaitCPU()
 	raw, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -77,6 +82,20 @@ func (l *listener) Accept() (net.Conn, error) {
 		return stream{tls.Server(c, l.tls), c}, nil
 	}
 	return stream{c, c}, nil
+}
+
+// awaitCPU leaves a crowd in the kernel's queue while the process is busy, so that it finishes what it has
+// begun. However busy it is, it takes about 400 connections a second for each core.
+func (l *listener) awaitCPU() {
+	const perCore, naps, leastPerCore = 4, 20, 8
+	for nap := 0; l.turns <= 0; nap++ {
+		if l.turns = pace.CPURoom(perCore); l.turns <= 0 && nap == naps {
+			l.turns = leastPerCore * runtime.GOMAXPROCS(0)
+		} else if l.turns <= 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	l.turns--
 }
 
 // tune keeps the kernel from taking megabytes for a client that reads nothing. What is on its

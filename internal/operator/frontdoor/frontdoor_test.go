@@ -333,3 +333,16 @@ func TestAHeldCallLooksRarelyButSeesARejection(t *testing.T) {
 		})
 	}
 }
+
+// Its owner's last call may have been cut off, or have waited for a busy door.
+func TestARequestThatIsTooOldStillGetsItsCertificate(t *testing.T) {
+	issuer := issuertest.New(t, policy.Policy{Instant: true})
+	reqs := issuer.Requests("other.test", "included.test")
+	issuer.Judge(issuertest.Everyone, "", reqs[1])
+	later := func() time.Time { return issuer.Policy.Close(reqs[0].Batch + issuer.Policy.Lifetime) }
+	door := frontdoor.New(issuer.Policy, issuer.Rules(), new(stillLine), issuer, later)
+	results := decode[api.StatusResponse](t, call(door, api.PathRequests, submission(reqs...)), 200).Results
+	if results[0].Problem == nil || results[0].Problem.Type != api.TypeExpired || results[1].Status == nil || !results[1].Status.Settled() {
+		t.Errorf("got %+v", results)
+	}
+}

@@ -2,8 +2,6 @@ package schedule
 
 import (
 	"context"
-	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,14 +38,10 @@ type Starter struct {
 }
 
 // NewStarter returns a Starter that keeps about perCore goroutines waiting for each
-// core. pace, if not nil, returns how many functions may start in a second.
-func NewStarter(perCore int, pace func() int) *Starter {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	room := func() int {
-		metrics.Read(sample)
-		return perCore*runtime.GOMAXPROCS(0) - int(sample[0].Value.Uint64())
-	}
-	return &Starter{room: room, pace: pace, wake: newSignal(), handOff: make(chan func(context.Context))}
+// core. perSecond, if not nil, returns how many functions may start in a second.
+func NewStarter(perCore int, perSecond func() int) *Starter {
+	room := func() int { return pace.CPURoom(perCore) }
+	return &Starter{room: room, pace: perSecond, wake: newSignal(), handOff: make(chan func(context.Context))}
 }
 
 // Go queues a function. It never blocks.
