@@ -67,12 +67,13 @@ func BenchmarkCompromised(b *testing.B) {
 	log, err := logsearch.Open(l.Policy(), nil)
 	logtest.Must(b, err)
 	var held int
+	newDir := b.TempDir // which outlasts the first
 	profile := &Profile{Policy: l.Policy(), Log: log, Progress: func(int, int) { held = max(held, logtest.LiveHeap()) }}
 	for _, name := range []string{"first", "later"} {
 		b.Run(name, func(b *testing.B) {
 			for held = 0; b.Loop(); {
 				if name == "first" {
-					profile.Dir = b.TempDir()
+					profile.Dir = newDir()
 				}
 				if found, err := profile.compromised(b.Context(), l.View()); err != nil || len(found) != 1 {
 					b.Fatalf("found %v: %v", found, err)
