@@ -40,17 +40,17 @@ func (q *inquiry) isRevoked(index uint64) (bool, error) {
 	if revoked.HasIndex(index) || !revoked.HasKeys() {
 		return revoked.HasIndex(index), nil
 	}
+	// A record has the whole key, which its negated point takes. The entry has only a hash, and costs a whole bundle.
+	key, unsure := q.keyOf(index)
+	if key != nil {
+		twin := revocation.Negated(key)
+		return revoked.HasKey(sha256.Sum256(key)) || twin != nil && revoked.HasKey(sha256.Sum256(twin)), nil
+	}
 	e, err := q.entryAt(index)
 	if err != nil || revoked.HasKey(e.KeyHash) {
 		return err == nil, err
 	}
-	// The entry has only a hash, and its negated point takes the whole key.
-	key, err := q.keyOf(index)
-	if key == nil {
-		return false, err
-	}
-	twin := revocation.Negated(key)
-	return twin != nil && revoked.HasKey(sha256.Sum256(twin)), nil
+	return false, unsure
 }
 
 // KeyOf returns the whole key of a live entry, or nil if this operator has no record of it.
