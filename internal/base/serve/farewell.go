@@ -36,11 +36,9 @@ func (c *conn) dismiss() {
 // readOrPart reads, unless the wait for the next call is over. A call that it answers has not spent the last nonce.
 func (s stream) readOrPart(b []byte) (n int, err error) {
 	c := s.conn
-	if c.inCall.Load() {
-		return s.Conn.Read(b)
-	}
-	if !c.dismissed.Load() {
-		if n, err = s.Conn.Read(b); !c.dismissed.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if c.inCall.Load() || !c.dismissed.Load() {
+		// A call may begin during the read, which net/http then ends with a deadline.
+		if n, err = s.Conn.Read(b); c.inCall.Load() || !c.dismissed.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
 	}

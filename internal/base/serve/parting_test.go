@@ -62,3 +62,22 @@ func TestAStopWaitsForADistantHandshake(t *testing.T) {
 	}
 	must(t, <-f.ended)
 }
+
+// For a call with no body, net/http begins a read before the handler, and ends it with a deadline after the answer.
+func TestAReadThatACallOvertakesDoesNotEndTheConnection(t *testing.T) {
+	client, server := net.Pipe()
+	defer client.Close()
+	c := newBudget(1<<20, false).admit(server)
+	c.note(http.Header{headerNonce: {"next"}})
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, _ = stream{c, c}.Read(make([]byte, 1))
+	}()
+	await(t, "it reads", c.reading.Load)
+	c.inCall.Store(true)
+	must(t, c.SetReadDeadline(time.Unix(1, 0)))
+	if <-ended; c.budget.connections() != 1 {
+		t.Error("the connection was closed")
+	}
+}

@@ -29,7 +29,10 @@ A client whose call is on its way reads that as the call's answer, and sends the
 | **Send `badNonce`** | The one answer on which RFC 8555 has every client repeat a POST. The call was not read, so to repeat it is safe |
 
 The same answer goes ahead of an eviction and of the idle time-out. So an ACME connection no longer needs a reserved place to be kept, where a provider's connections beyond the first 146 each paid a handshake for every call.
-At first that went for any connection, and `ci/waiting-crowd` lost an owner: dehydrated does not heed `badNonce`, and there shares a pool of connections. It now goes only for TLS connections that no proxy has used.
+That goes only for TLS connections that no proxy has used, since dehydrated does not heed `badNonce`, and may share a proxy's.
+
+**A mistake on the way.** Three scenarios then lost a dehydrated or two to this answer. We blamed evictions, narrowed the rule above, and saw one pass. A later run had thousands of such answers and no eviction at all.
+For a HEAD, net/http begins a read before the handler runs, and ends it with a deadline. That was taken for the idle time-out (`TestAReadThatACallOvertakesDoesNotEndTheConnection`).
 
 **Tests.** `TestAStopHasACallThatIsOnItsWaySentAgain`, `TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom`, and real certbot in `TestADoorChangesItsLimitsRestartsAndDies`.
 
