@@ -3,7 +3,7 @@ package acme
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lantern-trust/lantern/internal/operator/day"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/policy"
 )

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lantern-trust/lantern/internal/operator/day"
+	"github.com/lantern-trust/lantern/internal/log/day"
 )
 
 // counters are the metrics of events. Those of state are in gauges.go.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
-	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )

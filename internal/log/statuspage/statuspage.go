@@ -24,9 +24,9 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
-	"github.com/lantern-trust/lantern/internal/operator/day"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
-	"github.com/lantern-trust/lantern/internal/operator/day"
+	"github.com/lantern-trust/lantern/internal/log/day"
 )
 
 type meters struct {
