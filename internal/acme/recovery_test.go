@@ -267,3 +267,15 @@ func TestAShrunkOrderKeepsItsAuthorizationsAndItsOneKey(t *testing.T) {
 		}
 	})
 }
+
+// A stock client gives up at a 503.
+func TestAFinalizeOutwaitsItsDoorsRecovery(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.unindexed.Store(new(error(&api.RetryError{Reason: "it is catching up"})))
+		time.AfterFunc(15*time.Second, func() { w.unindexed.Store(nil) })
+		w.restartFrom(1, w.dirs[1])
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+	})
+}

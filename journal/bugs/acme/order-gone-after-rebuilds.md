@@ -22,3 +22,6 @@ Three honest operators have signed any acknowledged entry, so four can never den
 **Tests.** `TestAnIssuedOrderOutlastsEveryDisk`, `TestNobodyDeniesAnOrderWhileTheLogCannotTell`, `TestDoorOnAnOldDiskDoesNotCheckAnIssuedOrderAgain`, `TestAnEntryIsFoundByItsOrder`.
 
 **What is left.** An order that never got an entry is 404, and not `invalid`, once those that endorsed it have lost their disks.
+
+**A mistake on the way.** At first a door that was still recovering answered 503 at once to the finalize of an order from before its start, and `bare-quorum` lost a Caddy client.
+The call is now held while the client can wait: `TestAFinalizeOutwaitsItsDoorsRecovery`.
