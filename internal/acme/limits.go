@@ -63,19 +63,17 @@ type limits struct {
 // SetLimits takes the Limits and Overrides of a configuration that has passed its Check.
 func (s *Server) SetLimits(c Config) { s.limits.rates.Store(c.rates()) }
 
-// Weigh returns the turns that the overrides give an owner in the line, at either door: its limit over the usual one.
+// Weigh returns the turns and the disk that the overrides give an owner, at either door: its limit over the usual one.
 func (s *Server) Weigh(o line.Owner) line.Weights {
 	l := s.limits.rates.Load()
+	disk := func(own int) float64 { return float64(own) / float64(namesBySource.usual) }
 	if own, special := s.limits.overrideOf(o.Account); special {
-		return line.Weights{Account: float64(own.PerHour) / float64(l.usual[namesByAccount]), Customer: own.Customer}
+		return line.Weights{Account: float64(own.PerHour) / float64(l.usual[namesByAccount]), Disk: disk(own.PerHour), Customer: own.Customer}
 	}
-	weight := 1.0
-	if len(l.sources) > 0 {
-		text, _, _ := strings.Cut(o.Source, "/")
-		address, _ := netip.ParseAddr(text) // without one, it is in no range
-		weight = cmp.Or(float64(l.ofSource(address))/float64(l.usual[namesBySource]), 1)
-	}
-	return line.Weights{Source: weight, Account: 1}
+	text, _, _ := strings.Cut(o.Source, "/")
+	address, _ := netip.ParseAddr(text) // without one, it is in no range
+	own := l.ofSource(address)
+	return line.Weights{Source: cmp.Or(float64(own)/float64(l.usual[namesBySource]), 1), Account: 1, Disk: disk(own)}
 }
 
 // overrideOf returns an account's own, or else its customer's.

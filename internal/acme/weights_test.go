@@ -14,8 +14,8 @@ func TestOverridesAreWeightsInTheLine(t *testing.T) {
 	}})
 	for owner, want := range map[line.Owner]line.Weights{
 		{Source: "192.0.2.1", Account: "anyone"}:       {Source: 1, Account: 1},
-		{Source: "192.0.2.1", Account: "provider"}:     {Account: 50},
-		{Source: "2001:db8:1::/48", Account: "anyone"}: {Source: 2, Account: 1},
+		{Source: "192.0.2.1", Account: "provider"}:     {Account: 50, Disk: 10},
+		{Source: "2001:db8:1::/48", Account: "anyone"}: {Source: 2, Account: 1, Disk: 2},
 	} {
 		if got := s.Weigh(owner); got != want {
 			t.Errorf("%v: got %+v", owner, got)

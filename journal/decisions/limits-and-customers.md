@@ -12,10 +12,13 @@ Four ledgers charge an order's bytes. Could the rows replace them?
 | Ledger | Judgement |
 |---|---|
 | Each operator's, of each door | It bounds a liar, who keeps no other |
-| A door's, of each payer, and of all that it has let in | These share out what is left of a disk. With a fixed rate, enough addresses spend the share and shut everyone out |
+| A door's, of each payer, and of all that it has let in | Made one, `ration.Clients`, for both APIs. It shares out what is left of a disk. With a row's fixed rate, enough addresses would spend the share and shut everyone out |
 | A door's credit for stored challenges, which raises a name's price | It looked redundant, since a door's share is under a period's credit. But it also pays for the text of failures, which a site chooses after the order is taken. Kept |
 
 A large key used to be refused at its finalize if its payer's part was spent. It is now owed, and the payer's next orders wait. A payer can so pass its part by the keys of its open orders.
+
+`ration.Clients` kept every payer of a batch, which by arithmetic is 100 MB in an hour of a mass reissue. Past 131,072 it now forgets those with up to twice the mean.
+`TestTheDefaultsLetADoorReplaceEveryCertificateInADay` runs the shares through such a day, with 300 GB spare at its start. A door's budget for accounts allows about a million new ones an hour.
 
 ## Customers
 

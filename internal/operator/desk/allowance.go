@@ -36,7 +36,8 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) ration.Claim {
 	}
 	c := ration.ClaimOf(r)
 	c.Payer, c.Known = o.Source, d.record.Standing(o) == line.Passed
-	c.Weight = float64(d.with.PerSource) / float64(max(d.operator.Newest().Capacity/ration.Parts, api.MaxBulk))
+	usual := max(min(d.operator.Newest().Capacity, ration.LeastCapacity)/ration.Parts, api.MaxBulk)
+	c.Weight = max(float64(d.with.PerSource)/float64(usual), d.with.Weigh(o).Disk)
 	c.Count = 1 + r.Size()/1024 + c.Entries // Every verifier downloads those. Keys have a room of their own.
 	return c
 }

@@ -34,7 +34,8 @@ type Owner struct{ Source, Account string }
 // Source is zero for an account that takes turns apart from its sources.
 type Weights struct {
 	Source, Account float64
-	Customer        string // if the account shares those turns with others
+	Disk            float64 // its parts of the disk, if it has a limit of its own
+	Customer        string  // if the account shares those turns with others
 }
 
 // A Ticket is the hash of a request's bytes, proof and all. Whoever brings the same

@@ -18,6 +18,8 @@ const (
 	littleKeys = 128
 	// KeysRemembered is for about how many batches those count.
 	KeysRemembered = 24
+	// mostPayers bounds a door's memory, in an hour in which millions come once each.
+	mostPayers = 1 << 17
 )
 
 // Clients is a front door's one account of what it has let in during a batch, through either API, and for whom.
@@ -143,11 +145,25 @@ func (a *Clients) Charge(c Claim) (refund func()) {
 		a.reservedKeys, a.reserved[domain] = a.reservedKeys+sign*c.Keys, reserved{r.since, r.keys + sign*c.Keys}
 	}
 	add(1)
+	forgetSmall(a.requests)
+	forgetSmall(a.bytes)
 	return func() {
 		if a.batch == batch {
 			add(-1)
 		}
 	}
+}
+
+// forgetSmall drops at least half of too many payers: those that have had up to twice the mean.
+func forgetSmall[K comparable](had map[K]int) {
+	if len(had) < mostPayers {
+		return
+	}
+	sum := 0
+	for _, n := range had {
+		sum += max(n, 0)
+	}
+	maps.DeleteFunc(had, func(_ K, n int) bool { return n <= 2*sum/mostPayers })
 }
 
 func addTo[K comparable](m map[K]int, key K, n int) {

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -86,5 +89,54 @@ func TestOrdersThatHaveYetToRunLeaveLess(t *testing.T) {
 	}
 	if total > left.Bytes {
 		t.Errorf("%d bytes are promised of %d", total, left.Bytes)
+	}
+}
+
+// With two operators out, the busiest door has half of 1,500 certificates a second, and a provider a fifth of those.
+// Each claim stands for a hundred, with 2.4 names and a third of the keys ML-DSA.
+func TestTheDefaultsLetADoorReplaceEveryCertificateInADay(t *testing.T) {
+	const perHour, atDoor, onDisk = 2_700_000 / 100, 100 * 1800, 100 * 1500
+	p, _ := policytest.New(policy.Policy{Capacity: policy.DefaultCapacity}, 7)
+	ledger, door, spare := Open(nil), NewClients(lastLabel), 300*gb
+	for batch := range uint64(24) {
+		for i := range perHour {
+			if i%100 == 0 {
+				ledger.Turn(p, batch, spare)
+			}
+			door.Left = Left{Bytes: ledger.Left(1), Spent: ledger.Spent(1)}
+			c := Claim{Cost: Cost{Bytes: atDoor, Issues: true}, Payer: fmt.Sprint(i)}
+			if i%5 == 0 {
+				c.Payer, c.Weight = "provider", 1_300_000/5000
+			}
+			if err := door.Check(p, p.Opening(batch).Add(p.Period/perHour*time.Duration(i)), c); err != nil || !ledger.Take(1, Cost{Bytes: onDisk, Issues: true}) {
+				t.Fatalf("in hour %d, %s is refused: %v", batch, c.Payer, err)
+			}
+			door.Charge(c)
+			spare -= 2 * onDisk
+		}
+		if ledger.RequestsLeft(1) < 100*perHour {
+			t.Fatalf("its quota is %d", ledger.RequestsLeft(1))
+		}
+	}
+}
+
+func TestADoorForgetsOnlySmallPayers(t *testing.T) {
+	door := NewClients(lastLabel)
+	door.Charge(Claim{Cost: Cost{Bytes: 10_000}, Payer: "large"})
+	for i := range 3 * mostPayers {
+		door.Charge(Claim{Cost: Cost{Bytes: 1000 + i%1000}, Count: 1, Payer: fmt.Sprint(i)})
+	}
+	if !door.HasRevoked("large") || max(len(door.bytes), len(door.requests)) > mostPayers {
+		t.Errorf("it knows %d payers, and the large one: %v", len(door.bytes), door.HasRevoked("large"))
+	}
+}
+
+func TestAPayersPartDoesNotGrowWithTheCapacity(t *testing.T) {
+	door := NewClients(lastLabel)
+	door.Left.Bytes = policy.DefaultCapacity << 10 / 3
+	for _, issues := range []bool{true, false} {
+		if window := door.bytesFor(Claim{Cost: Cost{Issues: issues}}, 0) * 7 * 336; window > 51e9 {
+			t.Errorf("one address can store %.0f GB through seven doors", window/1e9)
+		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 	// EntryRoom is its Entries: about 60,000 certificates. All doors' together fit in a list.
 	EntryRoom = 440 << 10
 
-	// Shares are never less than those of the default policy.
-	leastCapacity, leastWindow = 1_000_000, 336
+	// LeastCapacity and leastWindow give the smallest shares, whatever the policy says.
+	LeastCapacity, leastWindow = 1_000_000, 336
 	// In a small batch, a door's quota is one call's worth.
 	leastQuota = 1000
 	// burstBatches spreads the last of a burst, so that a door slows and does not stop.
@@ -86,7 +86,7 @@ func QuotaParts(p *policy.Policy) int { return max(2*p.Faults(), 1) }
 
 // Turn sets the shares, for the open batch and the bytes of disk that are spare.
 func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
-	capacity, window := int(max(p.Capacity, leastCapacity))<<10, max(p.WindowLength, leastWindow)
+	capacity, window := int(max(p.Capacity, LeastCapacity))<<10, max(p.WindowLength, leastWindow)
 	most := capacity / len(p.Operators) * window
 	whole := min(most, 3*spare)
 

@@ -3,6 +3,8 @@ package ration
 const (
 	// Parts is what is left over what one payer may have taken, so that the largest stop first.
 	Parts = 16
+	// largestPart, in bytes, is that of the least capacity. A larger capacity is for more payers, and not for larger ones.
+	largestPart = LeastCapacity << 10 / 3 / Parts
 	// pacedPart of the whole is given out only as the period passes. Those who have taken the rest
 	// at its start have then had their part, and it goes to whoever comes later.
 	pacedPart = 4
@@ -57,10 +59,10 @@ func (a *Clients) bytesFor(c Claim, toCome float64) float64 {
 	// Revocations draw on their reserve first.
 	share := whole - max(a.Left.Spent, a.issuing+a.revoking) + min(a.revoking, Reserve)
 	if c.Issues {
-		return float64(Part(share, whole, toCome, c.Known)) * weight
+		return float64(min(Part(share, whole, toCome, c.Known), largestPart)) * weight
 	}
 	reserve := Reserve - max(a.revoking, -a.Left.Bytes)
-	ofShare := Part(share, whole, toCome, c.Known || c.Name != "")
+	ofShare := min(Part(share, whole, toCome, c.Known || c.Name != ""), largestPart)
 	own := float64(max(ofShare/revokingPart, min(ofShare, fewRevocations), Part(reserve, Reserve, toCome, true))) * weight
 	if reserve > Reserve/2 {
 		return max(own, firstRevoker)
