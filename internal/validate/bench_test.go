@@ -1,6 +1,7 @@
 package validate_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -9,8 +10,10 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -44,7 +48,12 @@ func must[T any](value T, err error) T {
 }
 
 func populate(name string, start time.Time) *population.Population {
+	name, times, scaled := strings.Cut(name, "*")
 	s := must(scenario.Read("../../scenarios/" + name + ".toml"))
+	if scaled {
+		must(0, s.Scale(must(strconv.ParseFloat(times, 64))))
+	}
+	s.Load.ACME, s.Load.ACMEProviders.Count = 0, 0 // Their sites would wait to be given each response.
 	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.Duration, Start: start.Truncate(time.Second)}, 7)
 	return must(population.New(s, p))
 }
@@ -57,7 +66,7 @@ func serveSites(pop *population.Population) {
 	must(io.Copy(io.Discard, os.Stdin))
 }
 
-func startValidator(b *testing.B, name string, p *policy.Policy) *validate.Validator {
+func startValidator(b *testing.B, name string, p *policy.Policy, workers int) *validate.Validator {
 	child := exec.CommandContext(b.Context(), os.Args[0])
 	child.Env = append(os.Environ(), sitesVariable+"="+name+" "+p.Start.Format(time.RFC3339), "GOMAXPROCS=6")
 	must(child.StdinPipe())
@@ -68,6 +77,11 @@ func startValidator(b *testing.B, name string, p *policy.Policy) *validate.Valid
 	v := must(validate.New(p, config, nil, b.TempDir(), slog.Default()))
 	var running sync.WaitGroup
 	running.Go(func() { must(0, v.Run(b.Context())) })
+	for range workers {
+		prober := must(validate.NewProber(p, v.Settings(p), config, slog.Default()))
+		running.Go(func() { prober.Run(b.Context()) })
+		v.Hire(prober)
+	}
 	b.Cleanup(func() {
 		running.Wait()
 		_ = child.Wait()
@@ -86,12 +100,12 @@ func cpuTime() time.Duration {
 // BenchmarkScenario offers one operator a scenario's requests at its average rate,
 // until every good one has passed. Run it with, say, -benchtime 280000x -cpu 8.
 func BenchmarkScenario(b *testing.B) {
-	for _, name := range []string{"clean-http", "hard-day-native"} {
+	for name, workers := range map[string]int{"clean-http": 0, "hard-day-native": 0, "reissue": 0, "reissue*4.13": 3} {
 		b.Run(name, func(b *testing.B) {
 			pop := populate(name, time.Now().Add(-time.Hour))
-			gap := pop.Policy().Period / time.Duration(pop.Count(0))
+			gap := cmp.Or(pop.Scenario().Load.Around.Duration, pop.Policy().Period) / time.Duration(pop.Count(0))
 			jobs, good := makeJobs(pop, b.N)
-			v := startValidator(b, name, pop.Policy())
+			v := startValidator(b, name, pop.Policy(), workers)
 			var (
 				mu      sync.Mutex
 				delays  []time.Duration
@@ -120,7 +134,11 @@ func BenchmarkScenario(b *testing.B) {
 						waiting.Done()
 					}
 				}
-				v.Submit(job)
+				if strings.HasPrefix(name, "reissue") {
+					submitAsOrder(v, pop.Policy(), job, i)
+				} else {
+					v.Submit(job)
+				}
 			}
 			waiting.Wait()
 			b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
@@ -133,6 +151,24 @@ func BenchmarkScenario(b *testing.B) {
 				b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), "max-ms")
 			}
 		})
+	}
+}
+
+// submitAsOrder has all of a job's names tried at once, as ACME challenges.
+func submitAsOrder(v *validate.Validator, p *policy.Policy, job validate.Job, serial int) {
+	r, left := job.Request, new(atomic.Int64)
+	left.Store(int64(len(r.Names)))
+	c := validate.Challenge{
+		Order: r.OrderID(p), Batch: r.Batch, Method: r.Method, Thumbprint: must(request.Thumbprint(r.Account)),
+		Door: 1 + serial%len(p.Operators), Deadline: time.Now().Add(order.ChallengeTime(v.Timeout())),
+		Done: func(verdict request.Verdict) {
+			if verdict.Final = !verdict.Yes(); verdict.Final && left.Swap(0) > 0 || left.Add(-1) == 0 {
+				job.Done(verdict)
+			}
+		},
+	}
+	for _, c.Name = range r.Names {
+		v.SubmitChallenge(c)
 	}
 }
 
@@ -156,7 +192,7 @@ func makeJobs(pop *population.Population, n int) (jobs []validate.Job, good []bo
 func BenchmarkBurst(b *testing.B) {
 	pop := populate("clean-http", time.Now().Add(-time.Hour))
 	jobs, _ := makeJobs(pop, b.N)
-	v := startValidator(b, "clean-http", pop.Policy())
+	v := startValidator(b, "clean-http", pop.Policy(), 0)
 	b.ResetTimer()
 	for _, job := range jobs {
 		v.Submit(job)
