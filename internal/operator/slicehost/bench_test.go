@@ -2,6 +2,7 @@ package slicehost_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -77,4 +78,48 @@ func processorTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	logtest.Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkTwoCatchUp issues 1,500 requests a second, with proofs of 2 kB. For a minute one operator is cut off and
+// another is down. The heap is that of all seven, at the end of that minute and 40 seconds later.
+func BenchmarkTwoCatchUp(b *testing.B) {
+	c := newCluster(b, time.Hour)
+	c.cutOff.Store(6)
+	c.stop(7)
+	site := 0
+	for _, phase := range []struct {
+		name string
+		span time.Duration
+	}{{"out", time.Minute}, {"back", 40 * time.Second}} {
+		var calls errgroup.Group
+		began, waits := time.Now(), make([]time.Duration, phase.span/(10*time.Millisecond))
+		for i := range waits {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * 10 * time.Millisecond)))
+			requests := make([]*request.Request, 15)
+			for j := range requests {
+				site++
+				requests[j] = sealtest.Item(c.policy, site, 0).Request
+				requests[j].Proof = make([]byte, 2000)
+			}
+			calls.Go(func() error {
+				asked := time.Now()
+				_, err := c.certify(1+i%7%5, c.policy.Members(), requests...)
+				waits[i] = time.Since(asked)
+				return err
+			})
+			if last := c.nodes[7].Load(); last != nil && min(last.View().Stored, c.nodes[6].Load().View().Stored)+2 < c.nodes[1].Load().View().Stored {
+				b.ReportMetric(time.Since(began).Seconds(), "catch-up-s")
+			}
+		}
+		logtest.Must(b, calls.Wait())
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		slices.Sort(waits)
+		b.ReportMetric(waits[len(waits)*99/100].Seconds(), phase.name+"-p99-s")
+		b.ReportMetric(float64(memory.HeapAlloc>>20), phase.name+"-heap-MiB")
+		if c.cutOff.Swap(0) != 0 {
+			c.start(7)
+		}
+	}
 }
