@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/cli/decision"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -101,6 +102,7 @@ func TestTheOpenBatchIsReadAndRevoked(t *testing.T) {
 		v.awaitPage(source+"/?q=misissued.test", fmt.Sprintf("?entry=%d", misissued.Index))
 		expectRun(t, "watch --policy "+v.PolicyPath+" --source "+source+" stolen.test", true, fmt.Sprint("entry ", stolen.Index))
 	}
+	v.awaitPage(operator.URL+day.Path, `"waits":{"`)
 	expectRun(t, "audit --policy "+v.PolicyPath+" "+operator.URL+" "+mirror, true, "ok")
 
 	ctx, acknowledged := context.WithCancel(v.ctx)
