@@ -181,6 +181,10 @@ func (f *folder) choices() []*choice {
 // read returns the certificates of a listing. With a fault, it adds the earlier ones.
 func (f *folder) read(l *listing, earlier []*choice) []*choice {
 	choices, err := l.read()
+	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < 3; tries++ { // A renewal is moving files.
+		l = listSite(f.path)
+		choices, err = l.read()
+	}
 	if f.setFault(err); err == nil {
 		return choices
 	}
