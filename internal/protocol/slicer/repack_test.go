@@ -13,6 +13,7 @@ func TestARepackDoesNotWaitForOneThatLeftTheEntryShort(t *testing.T) {
 	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
 	id := c.op(1).submit(c.request())
 	c.expect(id, time.Second, Included)
+	c.op(1).core.door.tickets[id].seals++ // as for its last entry, which is never sealed early
 	c.op(5).stalls = func(t Task) bool { return is[*Sign](t) || is[*Examine](t) }
 	c.op(6).refuses = request.Verdict{}
 	c.expect(id, c.op(1).core.shortWait()+patientWait/2, Complete)

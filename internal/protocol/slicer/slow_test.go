@@ -35,10 +35,12 @@ func TestAnOrderTakesItsLastStampDuringAClose(t *testing.T) {
 }
 
 func TestAParcelThatACloseEndsIsNoFailedTry(t *testing.T) {
-	c := newCast(t, instant, 7)
-	c.op(7).stalls = is[*Examine]
-	c.runUntil(c.founding.Close(0).Add(-time.Second / 10))
-	c.expect(c.op(1).submit(c.order()), 3*time.Second/2, Complete)
+	for _, early := range []time.Duration{time.Second / 10, time.Second * 6 / 10} { // The second is sealed by then.
+		c := newCast(t, instant, 7)
+		c.op(7).stalls = is[*Examine]
+		c.runUntil(c.founding.Close(0).Add(-early))
+		c.expect(c.op(1).submit(c.order()), early+time.Second*14/10, Complete)
+	}
 }
 
 func TestOperatorsThatAreAllSlowExamineARequestOnce(t *testing.T) {
