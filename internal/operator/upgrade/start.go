@@ -88,6 +88,8 @@ func (u *Upgrade) start(ctx context.Context) error {
 	w, err := u.load(startFile)
 	if err == nil && !w.Begun {
 		w, err = u.begin(ctx, old)
+	} else if err == nil {
+		err = u.Mark() // The first release with slices would take this one's index of requests for empty.
 	}
 	if err != nil {
 		return err

@@ -119,3 +119,15 @@ func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestADirectoryThatHasSlicesAlreadyIsMarkedToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		o := w.operators[0]
+		w.start(w.operators...)
+		o.stop()
+		o.marked.Store(false)
+		if w.start(o); !o.marked.Load() {
+			t.Error("an earlier release would open it")
+		}
+	})
+}
