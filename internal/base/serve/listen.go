@@ -87,10 +87,10 @@ func (l *listener) Accept() (net.Conn, error) {
 // awaitCPU leaves a crowd in the kernel's queue while the process is busy, so that it finishes what it has
 // begun. However busy it is, it takes about 400 connections a second for each core.
 func (l *listener) awaitCPU() {
-	const perCore, naps, leastPerCore = 4, 20, 8
-	for nap := 0; l.turns <= 0; nap++ {
-		if l.turns = pace.CPURoom(perCore); l.turns <= 0 && nap == naps {
-			l.turns = leastPerCore * runtime.GOMAXPROCS(0)
+	const perCore, leastPace, longest = 4, time.Second / 400, 20 * time.Millisecond
+	for began := time.Now(); l.turns <= 0; {
+		if l.turns = pace.CPURoom(perCore); l.turns <= 0 && time.Since(began) >= longest { // A busy process's naps are long.
+			l.turns = int(time.Since(began)/leastPace) * runtime.GOMAXPROCS(0)
 		} else if l.turns <= 0 {
 			time.Sleep(time.Millisecond)
 		}

@@ -44,5 +44,8 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) ration.Claim {
 
 // checkAllowance needs mu.
 func (d *Desk) checkAllowance(c ration.Claim) error {
-	return d.allowance.Check(d.operator.Newest(), d.with.Now(), c)
+	if reason, wait := d.allowance.Check(d.operator.Newest(), d.with.Now(), c); reason != "" {
+		return &api.RetryError{Reason: reason, After: wait}
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -69,32 +68,32 @@ func NewClients(domain func(name string) string) *Clients {
 // HasRevoked reports whether a payer has, in this batch.
 func (a *Clients) HasRevoked(payer string) bool { return a.bytes[purse{payer: payer}] != 0 }
 
-// Check returns an *api.RetryError if a payer cannot afford its claim in the open batch.
-func (a *Clients) Check(p *policy.Policy, now time.Time, c Claim) error {
+// Check says why, if a payer cannot afford its claim in the open batch, and when to try again.
+func (a *Clients) Check(p *policy.Policy, now time.Time, c Claim) (reason string, wait time.Duration) {
 	if open := p.OpenBatch(now); open != a.batch { // The clock may have been ahead.
 		a.openKeys, a.given = Drain(a.openKeys, KeyRoom/2, a.batch, open), nothingIn(open)
 		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+KeysRemembered <= open || r.since > open+1 })
 	}
 	reason, ofDisk := a.refusal(c, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds())
 	if reason == "" {
-		return nil
+		return "", 0
 	}
 	again := p.Opening(a.batch).Add(min(newsTime, p.Period/2))
 	if !ofDisk || !again.After(now) {
 		again = p.Close(a.batch)
 	}
-	wait := again.Sub(now)
+	wait = again.Sub(now)
 	if a.bytes[purse{c.Payer, c.Issues}] == 0 && a.Left.Bytes > 0 { // More is given out as the period passes.
 		wait = min(wait, max(p.Period/30, line.Span))
 	}
-	return &api.RetryError{Reason: reason, After: wait}
+	return reason, wait
 }
 
 // refusal has a case for each limit. It takes the part of the period that has yet to pass.
 func (a *Clients) refusal(c Claim, capacity int, toCome float64) (reason string, ofDisk bool) {
 	requests, own := Part(a.Left.Requests, capacity, toCome, c.Known), a.bytesFor(c, toCome)
-	if capacity < Parts*api.MaxBulk { // One call may fill so small a batch.
-		requests = api.MaxBulk
+	if capacity < Parts*leastQuota { // One call may fill so small a batch.
+		requests = leastQuota
 	}
 	requests = cmp.Or(a.PerSource, requests)
 	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {

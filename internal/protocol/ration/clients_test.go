@@ -108,8 +108,8 @@ func TestTheDefaultsLetADoorReplaceEveryCertificateInADay(t *testing.T) {
 			if i%5 == 0 {
 				c.Payer, c.Weight = "provider", 1_300_000/5000
 			}
-			if err := door.Check(p, p.Opening(batch).Add(p.Period/perHour*time.Duration(i)), c); err != nil || !ledger.Take(1, Cost{Bytes: onDisk, Issues: true}) {
-				t.Fatalf("in hour %d, %s is refused: %v", batch, c.Payer, err)
+			if why, _ := door.Check(p, p.Opening(batch).Add(p.Period/perHour*time.Duration(i)), c); why != "" || !ledger.Take(1, Cost{Bytes: onDisk, Issues: true}) {
+				t.Fatalf("in hour %d, %s is refused: %v", batch, c.Payer, why)
 			}
 			door.Charge(c)
 			spare -= 2 * onDisk

@@ -23,7 +23,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
 
-	"github.com/lantern-trust/lantern/internal/base/p256"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws/p256"
 )
 
 // MaxSize is the largest message that Parse accepts. A finalize message must fit

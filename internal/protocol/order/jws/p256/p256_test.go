@@ -140,3 +140,14 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 }
+
+func TestAKeyNeverGetsAnothersTable(t *testing.T) {
+	signer, s := baseTimes(big.NewInt(1)).Bytes(), big.NewInt(5)
+	r, theirs := new(big.Int).SetBytes(signer[1:33]), must(newTable(signer))
+	for i := range tables {
+		tables[i].Store(theirs)
+	}
+	if agree(t, baseTimes(random()).Bytes(), new(big.Int).Mod(new(big.Int).Sub(s, r), order), r, s) {
+		t.Error("another key's signature passes")
+	}
+}

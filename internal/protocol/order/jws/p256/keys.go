@@ -2,15 +2,19 @@ package p256
 
 import (
 	"crypto/ecdsa"
+	"hash/maphash"
 	"math/big"
-
-	"github.com/lantern-trust/lantern/internal/base/recent"
+	"sync/atomic"
 )
 
+const slots = 4096 // whose tables take 25 MB at most
+
 // A key gets its table at its second signature, since other operators than an order's door see only one.
+// These change no result.
 var (
-	seen   = recent.New[[65]byte, struct{}](4096)
-	tables = recent.New[[65]byte, *table](2048) // in 25 MB at most
+	seed   = maphash.MakeSeed()
+	seen   [slots]atomic.Uint64
+	tables [slots]atomic.Pointer[table]
 )
 
 // Verify is ecdsa.Verify for a key on P-256, with r and s side by side. It is safe for concurrent use.
@@ -19,14 +23,14 @@ func Verify(key *ecdsa.PublicKey, digest [32]byte, signature [64]byte) bool {
 	if err != nil || len(point) != 65 {
 		return false
 	}
-	name := [65]byte(point)
-	if t, ok := tables.Get(name); ok {
+	hash := maphash.Bytes(seed, point)
+	if t := tables[hash%slots].Load(); t != nil && t.key == [65]byte(point) {
 		return t.verify(digest, signature)
 	}
-	if _, again := seen.Get(name); again {
+	if seen[hash%slots].Swap(hash) == hash {
 		t, err := newTable(point)
-		return err == nil && tables.Keep(name, t).verify(digest, signature)
+		tables[hash%slots].Store(t)
+		return err == nil && t.verify(digest, signature)
 	}
-	seen.Keep(name, struct{}{})
 	return ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:]))
 }

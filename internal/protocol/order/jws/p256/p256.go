@@ -20,6 +20,7 @@ var order = elliptic.P256().Params().N
 
 // A table has one key's multiples, in 6 kB.
 type table struct {
+	key [65]byte
 	// sums[i] is the sum of 2^(t*gap) times the key, for each bit t of i+1.
 	sums [1<<teeth - 1]nistec.P256Point
 }
@@ -30,7 +31,7 @@ func newTable(point []byte) (*table, error) {
 	if err != nil || len(point) != 65 {
 		return nil, errors.New("not an uncompressed point of P-256")
 	}
-	k := new(table)
+	k := &table{key: [65]byte(point)}
 	for tooth := 1; tooth < 1<<teeth; tooth *= 2 {
 		for i := 0; tooth > 1 && i < gap; i++ {
 			power.Double(power)
