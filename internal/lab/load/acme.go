@@ -31,6 +31,7 @@ type orderer struct {
 	began time.Time
 	// finalized is when this attempt's key was first sent, or zero. Another order then needs another key.
 	finalized    time.Time
+	home         int    // the door that made its present order
 	acknowledger int    // the door that answered its finalize
 	moved        bool   // from a door that was out
 	unanswered   error  // of its last call that had no answer
@@ -226,7 +227,7 @@ func (o *orderer) race(ctx context.Context) bool {
 func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	key := o.Population.Account(&o.Site).Key
 	o.enter(stepAccount)
-	o.door = door
+	o.door, o.home = door, door
 	if o.account, err = o.stock.account(ctx, door, key); err != nil {
 		return err
 	}

@@ -45,9 +45,9 @@ func (o *orderer) enter(step string) {
 	o.step, o.stepBegan = step, now
 }
 
-// heldBack counts a 429 or 503 that a good order got from a door that is not out.
+// heldBack counts a 429 or 503 that a good order got from a door that is not out. No door can finalize the order of one that is.
 func (o *orderer) heldBack(status int) {
-	if o.isOut(o.door, scenario.Event.Disables) {
+	if o.isOut(o.door, scenario.Event.Disables) || o.isOut(o.home, scenario.Event.Disables) {
 		return
 	}
 	o.countGood(func() {
