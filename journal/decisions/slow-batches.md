@@ -41,3 +41,8 @@ With two dead the p99 was 10 s, and with two lying 16 s. Three waits added up to
 | The repack of a short entry, for such a peer | 5 s | Half a tick, once five that left nothing short have said yes. The door's last entry still waits |
 
 Each has a unit test, and none was timed alone. [The figures of all changes together](seconds-under-load.md#with-two-out) are 3.8 to 4.9 s.
+
+## The requests that were "wrongly rejected"
+
+Those runs kept no record. One of five later starved runs had six such requests. All were ACME orders that had said `processing`, and were then `invalid` because two batches closed before a slice had them.
+Their reason was true, and blamed no site: "the order expired before five operators took its request". None of the 1,576 reasons in those runs was false. That the first 7 and 18 were of this kind is an inference.
