@@ -17,6 +17,7 @@ func (c *Client) Published(ctx context.Context, batch uint64) time.Time {
 		}
 		w, err := log.Window(call, batch)
 		if cancel(); err != nil {
+			turn.door.shun()
 			continue
 		}
 		var times []int64

@@ -182,6 +182,13 @@ func dnsHook(u user) {
 	u.check(os.WriteFile(filepath.Join(u.dir, "hook"), []byte(script), 0o755))
 	u.request(true, "--dns-hook", "./hook", "--dns-wait", "0", "*.zone.test", "zone.test")
 	u.verify("any.zone.test", "_.zone.test")
+	for _, name := range []string{"one.test", "two.test"} {
+		u.request(true, "--dns-hook", "./hook", "--dns-wait", "0", "--dns-parallel", "2", "--out", "many/"+name, name)
+	}
+	// No call now ends until the other has begun.
+	script = strings.Replace(script, "exec", "touch began.$2; until [ $(ls began.* | wc -l) = 2 ]; do sleep 0.05; done; exec", 1)
+	u.check(os.WriteFile(filepath.Join(u.dir, "hook"), []byte(script), 0o755))
+	u.check(u.command("renew", "--force", "--timeout", "1m", "many").Run())
 }
 
 func rejected(u user) {
