@@ -41,3 +41,17 @@ A door took 1,000 keys a batch, and 250 from one address, since every operator k
 280 KiB is about the most with which five honest doors and two lying ones fit in the owners' half of a list, when each key brings its negation.
 
 **Cost.** One address with 7,000 certificates can spend a door's savings, and 500 an hour keep them spent. A provider is then back to the half for small domains. Before, two addresses could spend the open half.
+
+## Measured
+
+20,000 sites of two names, at 5228cc46, with default limits and an hourly period. The command, seven operators and the lab shared **two cores** and a busy disk. The aim was five minutes, and it was missed.
+
+| | |
+|---|---|
+| All 20,000 keys acknowledged, for the open batch | About 85 s from the start |
+| Sites that served a new key when a timeout of 7 minutes had stopped it, after 573 s | 10,613, for 407 CPU-seconds of the command |
+| Resumed on ten cores | 74 s to read the sites and add compact forms, and then 7,393 sites in 80 s |
+| Resumed again, after that and two kills | 20,000 of 20,000, exit 0 |
+
+So the whole would take about a quarter of an hour on two cores. A third of the command's time is in the kernel, for some 20 new files and 30 syncs a site, and a quarter is garbage collection.
+[Renewing many sites](renewing-many-sites.md) has what was tried.
