@@ -18,7 +18,7 @@ func TestALinkedKeyIsNoEasierToRead(t *testing.T) {
 		put(newKeyText(), key)
 		must(0, os.Chmod(key, 0o644))
 		must(0, os.Chmod(closed, folderMode))
-		must(0, os.Symlink(key, f.path(keyFile)))
+		must(0, os.Symlink(must(filepath.Rel(f.dir, key)), f.path(keyFile)))
 		must(0, f.stage(map[string][]byte{keyFile: []byte(newKeyText())}))
 		if old := filepath.Join(switchOld, keyFile); !f.same(old, key) || must(os.Lstat(f.path(old))).Mode().IsRegular() {
 			t.Error("the old key can be read outside its folder")

@@ -199,9 +199,8 @@ func (l loot) acknowledged() (count int, last uint64) {
 	return count, last
 }
 
-// awaitList waits until the batches that acknowledged the keys have closed, and checks their signed lists.
-func (s *session) awaitList(ctx context.Context, keys loot) error {
-	_, last := keys.acknowledged()
+// awaitList waits until a batch has closed, and checks that the signed lists have the keys that were acknowledged.
+func (s *session) awaitList(ctx context.Context, keys loot, last uint64) error {
 	s.printf("%s", closing(s.Policy, last, s.now()))
 	updater, pause := s.revocations.updater, min(s.Policy.Period/4, 5*time.Second)
 	for s.blind() || updater.Verifier().View()[0].Number < last {

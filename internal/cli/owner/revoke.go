@@ -118,7 +118,7 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 		return "Nothing to do: the operators have already revoked its keys.", nil
 	}
 	s.printf("Acknowledged: %d keys are in batch %d, whether or not you wait.", listed, last)
-	if err := s.awaitList(ctx, keys); err != nil {
+	if err := s.awaitList(ctx, keys, last); err != nil {
 		return "", errors.Join(err, left)
 	}
 	return fmt.Sprintf("Batch %d has revoked %d keys, and all their certificates.", last, listed), left

@@ -85,6 +85,8 @@ func (e LeftError) Error() string {
 type recovery struct {
 	*Theft
 	session *session
+	// uncompacted is the last batch of a served certificate that lacks its compact form. It can be later than the revocations'.
+	uncompacted uint64
 
 	mu      sync.Mutex // held for the rest
 	keys    loot
@@ -121,7 +123,7 @@ func Recover(ctx context.Context, theft Theft) error {
 	}
 
 	session.printf("You may stop this now. The timer then adds the compact forms, which browsers need, at its next run after the close.")
-	if err := session.awaitList(ctx, r.keys); err != nil {
+	if err := session.awaitList(ctx, r.keys, max(last, r.uncompacted)); err != nil {
 		return errors.Join(err, left, unreloaded)
 	}
 	r.Say("Batch %d has revoked the keys.", last)
@@ -260,7 +262,10 @@ func (r *recovery) summarize(results []Result) (served int, err error) {
 		}
 		k := (&folder{dir: result.Dir}).pairIn(serverFile)
 		if k != nil && len(k.key) > 0 && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
-			served++
+			if served++; k.compact == nil {
+				batch, _ := r.Policy.BatchOfValidity(k.NotBefore, k.NotAfter)
+				r.uncompacted = max(r.uncompacted, batch)
+			}
 		}
 	}
 	for _, dir := range slices.Sorted(maps.Keys(left)) {

@@ -4,12 +4,17 @@ package owner_test
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 )
 
@@ -51,6 +56,7 @@ func TestStolenCommand(t *testing.T) {
 	defer running.Wait()
 	for name, story := range map[string]func(user){
 		"every key that a site has had": everyKey, "a shared key": sharedKey, "killed": killedRecovery, "a site that fails": failingSite, "an ACME client's": clientsKeys,
+		"a certificate that misses the close": lateCertificate,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { story(user{t, lab, t.TempDir()}) }) })
 	}
@@ -70,6 +76,23 @@ func everyKey(u user) {
 		u.Error("the server lacks the compact form")
 	}
 	u.want(u.revoke(false, "--key", "loot/account.key", "site.test/cert.pem"), "neither the certificate's key nor the account")
+}
+
+// The site answers only in a later batch than that of its revocation.
+func lateCertificate(u user) {
+	root, from := u.TempDir(), new(atomic.Int64)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Until(time.Unix(from.Load(), 0)))
+		http.FileServer(http.Dir(root)).ServeHTTP(w, r)
+	}))
+	u.Cleanup(server.Close)
+	u.check(u.lab.Sites.Point(sites.Host{Name: "late.test", HTTP: server.Listener.Addr().String()}))
+	u.request(true, "--webroot", root, "late.test")
+	u.awaitWindows(1, 1)
+	from.Store(u.lab.Policy.Close(u.lab.Policy.OpenBatch(time.Now())).Unix())
+	if u.stolen(0, "late.test"); u.command("verify", "--offline", "late.test/server.pem").Run() == nil {
+		u.Error("the server lacks the compact form")
+	}
 }
 
 func sharedKey(u user) {
