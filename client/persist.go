@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -30,5 +31,6 @@ func PersistValue(p *policy.Policy, account []byte) (string, error) {
 		return "", errors.New("the policy has no CAA identity for a record to name")
 	}
 	thumbprint, err := request.Thumbprint(account)
-	return p.CAAIdentities[0] + "; accounturi=" + cmp.Or(p.Operators[0].ACMEURL, p.Operators[0].URL) + "/acme/account/" + thumbprint, err
+	url := strings.TrimRight(cmp.Or(p.Operators[0].ACMEURL, p.Operators[0].URL), "/") + "/acme/account/" + thumbprint
+	return p.CAAIdentities[0] + "; accountdigest=" + request.AccountDigest("*", thumbprint, url), err
 }

@@ -93,3 +93,8 @@ func digest(b []byte) string {
 	sum := sha256.Sum256(b)
 	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 43), sum[:]))
 }
+
+// AccountDigest returns the accountdigest of a dns-persist-01 record. The domain "*" stands for any.
+func AccountDigest(domain, thumbprint, accountURL string) string {
+	return "sha-256/" + digest(append([]byte{byte(len(domain))}, domain+thumbprint+accountURL...))
+}

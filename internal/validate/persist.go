@@ -46,9 +46,7 @@ func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answ
 			}
 		}
 	}
-	missing := "this operator has no CAA identity for a record to name"
-	if value := checker.PersistValue(s.Account, wildcard); value != "" {
-		missing = "_validation-persist lacks the TXT record: " + value
-	}
+	// It suggests no value, since the owner would have that on one operator's word.
+	const missing = "_validation-persist lacks the TXT record with this CA's identity and the account's accountdigest"
 	return resolver.Answer{}, cmp.Or(unanswered, (&challenge.Failure{Problem: request.Unauthorized, Detail: cmp.Or(nearMiss, missing)}).FromCache(cached))
 }

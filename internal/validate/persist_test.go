@@ -27,8 +27,8 @@ func TestDNSPersist01(t *testing.T) {
 	} {
 		run(t, title, func(w *world) {
 			r := w.request(request.DNSPersist01, c.name)
-			w.zone(fmt.Sprintf(`_validation-persist.%s. 0 TXT "%s; accounturi=" "%s%s"`,
-				c.at, w.config.Identities(w.policy)[0], w.policy.Operators[1].URL+AccountPath+w.thumbprint(r), c.more))
+			w.zone(fmt.Sprintf(`_validation-persist.%s. 0 TXT "%s; accountdigest=" "%s%s"`,
+				c.at, w.config.Identities(w.policy)[0], request.AccountDigest(c.at, w.thumbprint(r), w.policy.Operators[1].URL+AccountPath+w.thumbprint(r)), c.more))
 			v, _ := w.start()
 			own, stranger := w.submit(v, r, urgent), w.submit(v, w.request(request.DNSPersist01, c.name), urgent)
 			w.expect(own, c.want)

@@ -4,7 +4,7 @@
 
 | Question | Choice | Not taken |
 |---|---|---|
-| Which form | Both. A record with both parameters is void, as the draft says. The challenge lists its issuers under both drafts' names | Either alone shuts out some clients |
+| Which form | `accountdigest`. The challenge lists its issuers under both drafts' names, so lego works if its owner adds a digest beside its record | Both, which came first. With `accounturi`, [one lying door gets the domain](../bugs/validation/a-door-dictated-a-persistent-record.md) |
 | An account has seven URLs | Any of them counts, as for CAA. A digest is compared with each | One shared URL, which no stock client would hash |
 | A parent's record | Each operator climbs from the name to the domain below a public suffix, private ones included | The client's `ancestorDomain`. It would be a field in each ask and stored order, and a native request has no room for it |
 | Nothing may be issued after `persistUntil` | The record must outlast a pass, which is eight hours | An end for each pass, in every store and in the endorsement |

@@ -6,6 +6,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strconv"
 	"strings"
@@ -14,8 +17,10 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func TestARecordServesUntilThreeOperatorsRefuseItsDomain(t *testing.T) {
@@ -23,20 +28,22 @@ func TestARecordServesUntilThreeOperatorsRefuseItsDomain(t *testing.T) {
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
 	o, addRecord := newOwner(t, lab, 1, "persist.test"), lab.Sites.URL()+"/v1/add-record"
 	validation := must(config.Load(lab.Operator(1).Config)).Validation
-	lego := []string{"-directory", o.directory, "-name", o.name, "-add-record", addRecord, "-resolver", validation.Resolver}
-	o.run(o.build("lego"), lego...)
-	o.verify(o.path("first.pem"), o.name, "any."+o.name)
-
-	request := []string{"request", "--policy", lab.PolicyPath, "--dns-persist", "--out"}
 	key := newKey()
 	account := o.write("account.key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})))
 	named := &policy.Policy{CAAIdentities: validation.CAAIdentities, Operators: lab.Policy.Operators} // The lab's own policy leaves them to its operators.
 	value := must(client.PersistValue(named, must(x509.MarshalPKIXPublicKey(key.Public()))))
-	o.run("curl", "-sSf", "-d", strconv.Quote(fmt.Sprintf(`_validation-persist.native.test. TXT "%s; policy=wildcard"`, value)), addRecord)
+	for _, domain := range []string{o.name, "native.test"} {
+		o.run("curl", "-sSf", "-d", strconv.Quote(fmt.Sprintf(`_validation-persist.%s. TXT "%s; policy=wildcard"`, domain, value)), addRecord)
+	}
+	lego := []string{"-directory", o.directory, "-name", o.name, "-add-record", addRecord, "-resolver", validation.Resolver, "-account", account}
+	o.run(o.build("lego"), lego...)
+	o.verify(o.path("first.pem"), o.name, "any."+o.name)
+
+	native := []string{"request", "--policy", lab.PolicyPath, "--dns-persist", "--out"}
 	sites := 0
 	try := func() ([]byte, error) {
 		sites++
-		return o.command(t.Context(), lab.Lantern, append(request, fmt.Sprint(sites), "--account", account, fmt.Sprintf("n%d.native.test", sites))...).CombinedOutput()
+		return o.command(t.Context(), lab.Lantern, append(native, fmt.Sprint(sites), "--account", account, fmt.Sprintf("n%d.native.test", sites))...).CombinedOutput()
 	}
 	refuseAt := func(operator int) {
 		path := lab.Operator(operator).Config
@@ -60,5 +67,42 @@ func TestARecordServesUntilThreeOperatorsRefuseItsDomain(t *testing.T) {
 		t.Errorf("with three refusing: %s", out)
 	} else {
 		t.Logf("%s", out)
+	}
+}
+
+func TestALyingDoorGetsNoCertificateByARecordThatItDictates(t *testing.T) {
+	t.Parallel()
+	lab, key := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)}), newKey()
+	takeOver(t, lab.Operator(1), operator.Parts{Public: nameAccount(must(request.Thumbprint(spki(key))))})
+	o := newOwner(t, lab, 1, "victim.test")
+	out, _ := o.command(t.Context(), o.build("lego"), "-directory", o.directory, "-name", o.name,
+		"-add-record", lab.Sites.URL()+"/v1/add-record", "-resolver", must(config.Load(lab.Operator(1).Config)).Validation.Resolver).CombinedOutput()
+	if !strings.Contains(string(out), "/acme/new-order") {
+		t.Fatalf("lego has not put its record up: %s", out)
+	}
+	account := o.write("liar.key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})))
+	out, err := o.command(t.Context(), lab.Lantern, "request", "--policy", lab.PolicyPath, "--dns-persist", "--out", "liar", "--account", account, "www."+o.name).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "no accounturi") {
+		t.Errorf("the door's own request ends with %v: %s", err, out)
+	}
+}
+
+// nameAccount has a front door tell each client that its account is another.
+func nameAccount(id string) func(http.Handler) http.Handler {
+	return func(door http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !strings.HasSuffix(r.URL.Path, "/new-account") {
+				door.ServeHTTP(w, r)
+				return
+			}
+			answer := httptest.NewRecorder()
+			door.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			if url := answer.Header().Get("Location"); url != "" {
+				w.Header().Set("Location", url[:len(url)-len(id)]+id)
+			}
+			w.WriteHeader(answer.Code)
+			_, _ = w.Write(answer.Body.Bytes())
+		})
 	}
 }

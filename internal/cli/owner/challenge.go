@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // DefaultDNSWait is the time that records get to reach all name servers, unless the owner says.
@@ -101,4 +102,13 @@ func (s *session) solver(c Challenge) (client.Solver, error) {
 		s.servers[c.Standalone] = server
 	}
 	return s.servers[c.Standalone].Handler.(client.Solver), nil
+}
+
+// persistValue leaves the owner to fill in the CA's identity, if the policy has none.
+func persistValue(p *policy.Policy, account []byte) string {
+	if len(p.CAAIdentities) == 0 {
+		p = &policy.Policy{CAAIdentities: []string{"CAA-IDENTITY"}, Operators: p.Operators}
+	}
+	value, _ := client.PersistValue(p, account) // The account has signed the request, so it has a thumbprint.
+	return value
 }

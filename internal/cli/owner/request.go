@@ -114,10 +114,8 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 	if err != nil {
 		return err
 	}
-	if value, err := client.PersistValue(s.client.Policy(), order.Request.Account); s.settings.DNSPersist && err == nil {
-		s.printf("Each name needs the record: _validation-persist.NAME TXT %q", value)
-	} else if s.settings.DNSPersist {
-		s.printf("If a name lacks its record, the operators will say what that must be.")
+	if s.settings.DNSPersist {
+		s.printf("Each name needs the record: _validation-persist.NAME TXT %q", persistValue(s.client.Policy(), order.Request.Account))
 	}
 	if order.Receipt != nil {
 		progress.waitFor(order.Receipt)

@@ -1,14 +1,14 @@
 package caa
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A dns-persist-01 record has the syntax of an issue record, and names this CA and its accounts as those do.
@@ -25,8 +25,8 @@ type Claim struct {
 	Until      time.Time // the last moment at which a certificate could come of it
 }
 
-// Persists reports why the value of a dns-persist-01 record does not allow a claim. It takes the accounturi of
-// the Baseline Requirements (section 3.2.2.4.22), and the accountdigest of draft-ietf-acme-dns-persist-04.
+// Persists reports why the value of a dns-persist-01 record does not allow a claim. As in draft-ietf-acme-dns-persist-04,
+// an accounturi voids it: a client has its URL from one front door, which could name an account of its own.
 func (c *Checker) Persists(value string, claim Claim) error {
 	if issuer, _, _ := strings.Cut(value, ";"); !c.isIdentity(strings.TrimSpace(issuer)) {
 		return ErrOthers
@@ -36,9 +36,9 @@ func (c *Checker) Persists(value string, claim Claim) error {
 	switch {
 	case !ok:
 		return errors.New("it is not written as a CAA issue value is")
-	case len(uris)+len(digests) != 1:
-		return errors.New("it must have one accounturi or one accountdigest")
-	case !p.allowsAccount(c.doors, claim.Account), len(digests) == 1 && !c.isDigest(digests[0], claim):
+	case len(uris) > 0 || len(digests) != 1:
+		return errors.New("it must have one accountdigest, and no accounturi; add what `lantern request --dns-persist` prints")
+	case !c.isDigest(digests[0], claim):
 		return ErrOthers
 	case len(policies) > 1 || len(ends) > 1:
 		return errors.New("it repeats a parameter")
@@ -58,23 +58,6 @@ func (c *Checker) Persists(value string, claim Claim) error {
 func (c *Checker) isDigest(digest string, claim Claim) bool {
 	return slices.ContainsFunc(c.doors, func(door string) bool {
 		url := door + AccountPath + claim.Account
-		return digest == accountDigest(claim.Domain, claim.Thumbprint, url) || digest == accountDigest("*", claim.Thumbprint, url)
+		return digest == request.AccountDigest(claim.Domain, claim.Thumbprint, url) || digest == request.AccountDigest("*", claim.Thumbprint, url)
 	})
-}
-
-func accountDigest(domain, thumbprint, url string) string {
-	sum := sha256.Sum256(append([]byte{byte(len(domain))}, domain+thumbprint+url...))
-	return "sha-256/" + base64.RawURLEncoding.EncodeToString(sum[:])
-}
-
-// PersistValue returns a record's value that would allow an account, or "" if the CA has no identity.
-func (c *Checker) PersistValue(account string, wildcard bool) string {
-	if len(c.identities) == 0 {
-		return ""
-	}
-	value := c.identities[0] + "; accounturi=" + c.doors[0] + AccountPath + account
-	if wildcard {
-		value += "; policy=wildcard"
-	}
-	return value
 }

@@ -31,12 +31,13 @@ func main() {
 		port      = flag.String("port", "", "port on which to answer http-01")
 		addRecord = flag.String("add-record", "", "URL at which to add a dns-persist-01 record, and obtain one wildcard by that")
 		resolver  = flag.String("resolver", "", "address at which to look that record up")
+		account   = flag.String("account", "", "file with the account's key, in the place of a new one")
 	)
 	if flag.Parse(); *directory == "" {
 		log.Fatal("-directory is required")
 	}
 	u := new(user)
-	client, err := u.register(context.Background(), *directory)
+	client, err := u.register(context.Background(), *directory, *account)
 	if err == nil && *addRecord != "" {
 		if err := obtainByRecord(context.Background(), client, u.account.Location, *name, *addRecord, *resolver); err != nil {
 			log.Fatal(err)
@@ -63,8 +64,19 @@ func (u *user) GetEmail() string                       { return "" }
 func (u *user) GetRegistration() *acme.ExtendedAccount { return u.account }
 func (u *user) GetPrivateKey() crypto.Signer           { return u.key }
 
-func (u *user) register(ctx context.Context, directory string) (*lego.Client, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func accountKey(file string) (crypto.Signer, error) {
+	if file == "" {
+		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	}
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return certcrypto.ParsePEMPrivateKey(data)
+}
+
+func (u *user) register(ctx context.Context, directory, keyFile string) (*lego.Client, error) {
+	key, err := accountKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
