@@ -87,9 +87,11 @@ func TestAdviceFollowsTheReason(t *testing.T) {
 }
 
 func TestNoRequestIsCalledSafeWhileIssuanceHasStopped(t *testing.T) {
-	f := newFixture(t, policy.Policy{})
-	page := (&consortium{Issuer: f.Issuer, failing: issuertest.Set(5, 6, 7)}).page(f.Store, 1)
-	wantText(t, submit(page, nil), 200, "Issuance has stopped", "may be forgotten", "!are kept")
+	synctest.Test(t, func(t *testing.T) { // or a slow machine outlasts the wait for health
+		f := newFixture(t, policy.Policy{})
+		page := (&consortium{Issuer: f.Issuer, failing: issuertest.Set(5, 6, 7)}).page(f.Store, 1)
+		wantText(t, submit(page, nil), 200, "Issuance has stopped", "may be forgotten", "!are kept")
+	})
 }
 
 func TestAStallShowsThoughEveryOperatorIsUp(t *testing.T) {
