@@ -56,6 +56,9 @@ Both of these were found by reading, and have only unit tests and the benchmark 
 - An operator that was back from a partition counted as reachable, though it was hundreds of slices behind. Every seal waited a tick for it, and it took in parcels that it could not endorse. From 16 slices behind, neither is so.
 - At 1,500 a second a page of the past is one slice. With one page in each round trip, a distant operator would hardly gain on the log. It now asks four peers for four pages at once.
 
+`BenchmarkTwoCatchUp` has only the seven cores, on three processors and links with no delay, at 1,500 a second. After a minute out, two operators caught up in 1.6 s.
+The p99 was 1.6 s while they were out, and 1.4 s afterwards. The live heap of all seven together was 184 MiB after 90,000 entries, and 289 MiB after 150,000 with the two back.
+
 ## Budgets
 
 With a third of keys ML-DSA we take an order with its proof to be 4 kB. At 6,400 a second the busiest door then sends 8 MB a second, and 12 with two out, and has two seconds of that unsettled.

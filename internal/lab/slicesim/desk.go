@@ -86,6 +86,10 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 			}
 		}
 		f := d.fileOf(s)
+		// This is audited here, since the order's own door may bind it between this yes and its leaving.
+		if mending := s.isOrder() && parcel.Door != s.door; mending && d.honest() && f.order.Bound && f.order != f.order.Bind(it) {
+			d.run.violate("endorsement", "operator %d says yes to %v from door %d with the stamp %d, and has %+v", d.number, s, parcel.Door, it.Stamp, f.order)
+		}
 		if f.evidence = true; s.isOrder() && parcel.Door == s.door {
 			f.order = was.Bind(it)
 		}

@@ -86,7 +86,9 @@ func (l *life) gather(u *pursuit) {
 		u.quorum = r.now
 	}
 	answered := passers | s.refuses | members&^l.summary.Up&^only(l.number)
-	if u.life == l || u.quorum != 0 && (members&^answered == 0 || r.now >= u.quorum+lastPasses) {
+	// A real door stops waiting a quarter of a period before the order expires. This one may not look for another second.
+	lastCall := s.Expired(r.newest, r.policy.OpenBatch(r.time().Add(time.Second+r.policy.Period/4)))
+	if u.life == l || u.quorum != 0 && (members&^answered == 0 || lastCall || r.now >= u.quorum+lastPasses) {
 		l.give(u, passers)
 	}
 }

@@ -77,7 +77,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 		return "its evidence is not on disk"
 	case s.isOrder() && e.Parcel.Door != s.door && len(s.entries) == 0:
 		return "the order is another door's, and has no entry"
-	case s.isOrder() && (f.order.Bound || e.Parcel.Door == s.door) && (!f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
+	case s.isOrder() && e.Parcel.Door == s.door && (!f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
 		return "its disk does not bind the order to that key and stamp"
 	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
 		return "the log has barred or granted it"
