@@ -25,7 +25,7 @@ func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
 		t.Skip("with under 25 GB free, other tests' files would move the shares")
 	}
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', lifetime = 20, cores = 2 }"})
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', lifetime = 20, cores = 2, capacity = 1_000_000 }"})
 	c, account := client.New(lab.Policy, client.Options{}), issuertest.NewKey()
 	submit := func(door int, r *request.Request) error {
 		_, err := send(t.Context(), client.NewOperator(lab.Operator(door).URL, http.DefaultClient), r)
