@@ -20,6 +20,8 @@ If a suspended machine's clock stands still, its door can overlook an end for 2 
 | The lease (4ec889fe), with checks that start before the next sync, and at most 50 ms between syncs where it was 100 (12d8ca91). They were not measured apart, and other parts changed between the two builds | Medians in `clean-acme`, with no link delay, on 10 or 11 cores, one run each: `newOrder`; challenge; the whole wait | 0.11; 0.31; 1.33 s | 0.03; 0.15; 0.95 s |
 | The guard against loops in bbolt's pages follows a mapping, where it read each page (aa2b364c) | `BenchmarkNewAccount`, three runs in turn, on three busy cores | 270, 498, 494 µs | 187, 179, 194 µs |
 
+With all of that day's changes, `seconds.toml` at 67 good requests a second, on 11 shared cores, had a median wait of 5.1 s at aa2b364c and 3.2 s at fa35a8b9. Each run left one order of 100 names at its challenges, 35 s after the load.
+
 ## Left as it was
 
 - The scan of all inquiries, four times a second, did not show in the profile at 440 orders a second.

@@ -80,7 +80,7 @@ func (d *Desk) Facts(_ *policy.Policy, it seal.Item) (f verdict.Facts) {
 
 // Grant binds the order to the item's key and stamp, and keeps the evidence that ties the request to its challenges.
 func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Verdict {
-	if err := d.testKeys(it.Request); err != nil {
+	if err := cmp.Or(d.testKey(it.Request.Key), d.testKey(it.Request.Account)); err != nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	var (
@@ -107,19 +107,19 @@ func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Ver
 	return request.Verdict{}
 }
 
-// testKeys has the slow test that the rules leave out. Each waits for others to join it, so the two run at once.
+// testKeys runs both tests at once, since each waits for others to join it.
 func (d *Desk) testKeys(r *request.Request) error {
-	var (
-		testing sync.WaitGroup
-		unfit   [2]error
-	)
-	for i, key := range [][]byte{r.Key, r.Account} {
-		if rules.IsRSA(key) {
-			testing.Go(func() { unfit[i] = d.orders.Validator.CheckKey(key) })
-		}
+	account := make(chan error, 1)
+	go func() { account <- d.testKey(r.Account) }()
+	return cmp.Or(d.testKey(r.Key), <-account)
+}
+
+// testKey has the slow test that the rules leave out. A repeat does not wait.
+func (d *Desk) testKey(key []byte) error {
+	if !rules.IsRSA(key) {
+		return nil
 	}
-	testing.Wait()
-	return cmp.Or(unfit[:]...)
+	return d.orders.Validator.CheckKey(key)
 }
 
 // Sync returns once all that Stamp and Grant have done is on disk. If that fails, its error is [verdict.ErrUnwritten].
