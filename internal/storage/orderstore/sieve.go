@@ -11,21 +11,27 @@ import (
 // each new order once, and the map is slow to find an absence. One in a hundred gets through at 5 million orders, and a third at 23.
 type sieve struct {
 	shelf shelf
-	words [1 << 20]atomic.Uint64
+	pages [1 << 12]atomic.Pointer[page] // each made at its first order
 }
 
+type page [1 << 8]atomic.Uint64
+
 // place needs no hash, since an ID is one. Whoever aims IDs at a word costs only a look in the map.
-func (f *sieve) place(id mtc.Hash) (word *atomic.Uint64, bits uint64) {
+func (f *sieve) place(id mtc.Hash) (_ *atomic.Pointer[page], word byte, bits uint64) {
 	for _, b := range id[4:8] {
 		bits |= 1 << (b % 64)
 	}
-	return &f.words[binary.BigEndian.Uint32(id[:])%uint32(len(f.words))], bits
+	return &f.pages[int(binary.BigEndian.Uint16(id[:]))%len(f.pages)], id[2], bits
 }
 
+// add is for the writer.
 func (f *sieve) add(sh shelf, id mtc.Hash) {
 	if f != nil && f.shelf == sh {
-		word, bits := f.place(id)
-		word.Or(bits)
+		at, word, bits := f.place(id)
+		if at.Load() == nil {
+			at.Store(new(page))
+		}
+		at.Load()[word].Or(bits)
 	}
 }
 
@@ -33,6 +39,6 @@ func (f *sieve) rulesOut(sh shelf, id mtc.Hash) bool {
 	if f == nil || f.shelf != sh {
 		return false
 	}
-	word, bits := f.place(id)
-	return word.Load()&bits != bits
+	at, word, bits := f.place(id)
+	return at.Load() == nil || at.Load()[word].Load()&bits != bits
 }
