@@ -112,6 +112,18 @@ func TestASecondSkipKeepsWhatTheFirstLeft(t *testing.T) {
 	s.checkClosed(o)
 }
 
+func TestHalfAFilledTileHidesNoSliceThatIsReplayed(t *testing.T) {
+	s, d := varied(t), newDisks(0)
+	o := s.open(d)
+	s.skip(o, 0)
+	logtest.Must(t, s.fill(o, len(s.entered(0))-100))
+	d[0] = newDisks(1)[0] // The recent slices are lost, and the gap with them.
+	o = s.open(d)
+	logtest.Must(t, o.Append(0, s.slices[0]))
+	s.check(o)
+	s.check(s.open(d))
+}
+
 func TestAGapEndsWhenItsBatchesExpire(t *testing.T) {
 	s := varied(t)
 	o := s.open(newDisks(0))

@@ -39,7 +39,7 @@ func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ erro
 
 // tileUpTo is Tile for the entries before an index, in the tile of the last. That may be unfinished.
 func (o *Origins) tileUpTo(end uint64) (before mtc.Hash, records []apply.Record, err error) {
-	if before, records, err = o.Tile((end - 1) / bundle.Width); records != nil || err != nil {
+	if before, records, err = o.Tile((end - 1) / bundle.Width); records != nil && records[0].Index%bundle.Width == 0 || err != nil {
 		return before, slices.DeleteFunc(records, func(r apply.Record) bool { return r.Index >= end }), err
 	}
 	runs, err := o.runsBefore(end, nil)
@@ -111,8 +111,10 @@ func (o *Origins) recordIn(runs []byte, index uint64) (apply.Record, error) {
 
 // runsAt returns those of an index's tile, or if that is unfinished, the last run that begins at the index or before.
 func (o *Origins) runsAt(index uint64) ([]byte, error) {
-	if tile, err := read(o.requests, kindTile.at(index/bundle.Width)); tile != nil || err != nil {
-		return tile[min(len(tile), mtc.HashSize):], err
+	if !o.isUnfinished(index) {
+		if tile, err := read(o.requests, kindTile.at(index/bundle.Width)); tile != nil || err != nil {
+			return tile[min(len(tile), mtc.HashSize):], err
+		}
 	}
 	for first := index; ; first-- {
 		run, err := read(o.recent, kindRun.at(first))
@@ -125,6 +127,14 @@ func (o *Origins) runsAt(index uint64) ([]byte, error) {
 			return run, nil
 		}
 	}
+}
+
+// isUnfinished reports whether an entry's tile is still growing. If recent was lost while a gap
+// was being filled, requests may have the end of that tile already.
+func (o *Origins) isUnfinished(index uint64) bool {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return max(o.loose.first, o.loose.end-o.loose.end%bundle.Width) <= index && index < o.loose.end
 }
 
 func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
