@@ -5,7 +5,7 @@
 **Causes.** Callers took 39% of an operator's CPU, and accepting them 15% more. Go runs goroutines in turn, so each step of a request waited behind hundreds of new connections.
 And many owners [were told that an included request was too old](../bugs/doors/included-request-called-too-old.md).
 
-**Change.** While over four goroutines wait for each core, the listener leaves new connections in the kernel's queue, for up to 20 ms at a time. It then takes eight for each core, so that work on old connections cannot shut out new ones.
+**Change.** While over four goroutines wait for each core, the listener leaves new connections in the kernel's queue. It still takes one for each millisecond of CPU that the process gets, so that work on old connections cannot shut out new ones.
 
 Both columns have the fix for "too old". The bursts ran side by side on eleven cores, with a first form of the change that took one connection after each wait. The others ran at 34ccefc4.
 
@@ -19,6 +19,10 @@ Both columns have the fix for "too old". The bursts ran side by side on eleven c
 | The same on three cores, of which the host took half. Both fail | 685 | 403 |
 
 So it helps where a crowd of connections is the load, and may cost something where the whole machine is short. An owner's repeated call also waits in that queue: in the burst, the median receipt took 19 s against 9 to 16.
+
+**The floor** was first counted in naps. On a busy ACME door a nap lasts a whole run queue, and owners timed out dialing. By the clock, 400 a second is all the CPU that a starved operator has.
+With the checker's probe on three cores, the burst issued 420, 725 and 629 with that floor, of which runs 65 to 461 expired after their turn. With the floor by CPU time it issued 660, 1,056 and 719, and none expired.
+Beside other scenarios on those cores, both issued under 150.
 
 **Wrong guess.** The first run with the change issued 152 against 953, and looked like a loss. Its log had more entries, which is how the other bug was found.
 

@@ -1,12 +1,12 @@
 package serve
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -85,17 +85,26 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 // awaitCPU leaves a crowd in the kernel's queue while the process is busy, so that it finishes what it has
-// begun. However busy it is, it takes about 400 connections a second for each core.
+// begun. However busy it is, it takes a connection for each millisecond of CPU that it gets.
 func (l *listener) awaitCPU() {
-	const perCore, leastPace, longest = 4, time.Second / 400, 20 * time.Millisecond
-	for began := time.Now(); l.turns <= 0; {
-		if l.turns = pace.CPURoom(perCore); l.turns <= 0 && time.Since(began) >= longest { // A busy process's naps are long.
-			l.turns = int(time.Since(began)/leastPace) * runtime.GOMAXPROCS(0)
-		} else if l.turns <= 0 {
-			time.Sleep(time.Millisecond)
+	const perCore, least = 4, 20
+	if l.turns <= 0 {
+		l.turns = pace.CPURoom(perCore)
+	}
+	for began := time.Duration(0); l.turns <= 0; {
+		began = cmp.Or(began, cpuTime())
+		time.Sleep(time.Millisecond)
+		if l.turns = int((cpuTime() - began).Milliseconds()); l.turns < least {
+			l.turns = pace.CPURoom(perCore)
 		}
 	}
 	l.turns--
+}
+
+func cpuTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // tune keeps the kernel from taking megabytes for a client that reads nothing. What is on its
