@@ -40,9 +40,7 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	if err := pair.load(); err != nil {
 		return nil, errors.Join(err, ln.Close())
 	}
-	// Small records would take a system call for each few kB of a certificate. ACME clients resume no session.
-	config := &tls.Config{GetCertificate: pair.get, DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true}
-	return &listener{Listener: ln, budget: b, tls: config}, nil
+	return &listener{Listener: ln, budget: b, tls: &tls.Config{GetCertificate: pair.get}}, nil
 }
 
 // A listener leaves new connections in the kernel's queue while the process is short

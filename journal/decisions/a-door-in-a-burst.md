@@ -1,0 +1,37 @@
+# A door in a burst, and past its limit
+
+**The problem.** On separate machines, `acme-hour`'s burst got 503s at `newAccount` and `newOrder`. And load beyond what the operators can do must not lower what they issue. Each figure here is from one run, on a busy machine.
+
+## The burst
+
+The run has a quarter of `acme-hour`'s burst, for operators of one core: 6,250 good requests in 20 s, 3,000 more in a minute, and as many bad. Operator 6 is slow, and none dies.
+It follows [shorter answers about accounts](../bugs/acme/door-that-is-behind-asks-more.md#the-third-attempt-read-less). The same run was not made without them.
+
+| Build | Refused, of 9,250 | Still under way 50 s after the load | Wait: median; p99 |
+|---|---|---|---|
+| Shortly before 5e7fddd3 | 0 | 8, with 430 names | 8.8; 30 s |
+| e7a99def, on a far busier machine | 0 | 9, with 735 names | 10.7; 63 s |
+
+## Past the limit
+
+`reissue` at 310 good orders a second, for 80 s, with seven operators on three cores and the lab on eight others. They can issue about 190 a second.
+
+The line stayed empty: the doors' own CPU was short, and thousands of calls waited at the entrance. Finalizes and downloads stood among the polls there, so work that was all but done timed out.
+They now have a standing of their own, with four times the turns of other calls under way.
+
+| | Before | After, at 2aa540e3 |
+|---|---|---|
+| Finalize, p99 for small accounts | 22.4 s | 9.8 s |
+| Download, p99 | 14.1 s | 3.8 s |
+| 503s at finalize | 27 | 0 |
+| Issued | 12,428 | 12,712 |
+
+**What is left.** In both runs the rate sank from 190 a second to about 110 in the second half. A door takes an order so that its stock client need not exit, and that costs a handshake, an account at seven operators and several calls before the line can hold it back.
+To refuse sooner would keep the rate, and lose a burst's owners. The lab also held its own owners up in these runs, for up to 2 s, so some of the fall may be its own.
+
+One more lead was not followed. Orders that are slow to be sealed count against the room of all doors together, so by arithmetic a door with a tenth of the load slows only when 20 s of its orders lag.
+
+## A door that is cut off
+
+It held each new account and order for 20 s before its 503. Over ten minutes that is 2.5% of small owners, and so decides their p99. After a minute it now refuses at once.
+Twenty seconds would be too soon: a restart can take that long, and its held calls are served.
