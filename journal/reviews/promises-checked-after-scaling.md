@@ -1,0 +1,1 @@
+# The promises, checked after the work on scale
