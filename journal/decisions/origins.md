@@ -1,5 +1,7 @@
 # What slices did, and the index that an endorser reads
 
+[Segments](requests-index-in-segments.md) have since replaced the keys in memory, and the table for each batch.
+
 **Problem.** Agreement remembers only a minute of slices. For anything older an endorser must know a request's entries, whether they are revoked, and the listed keys.
 A revocation needs the request behind an entry for 14 days, and a peer that is behind needs the slices themselves. Outcome lists are written at the close, which is too late for all of that.
 The write comes before an operator's signature, so it is in every certificate's wait.
