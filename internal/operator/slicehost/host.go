@@ -117,7 +117,8 @@ func Open(c Config) (*Host, error) {
 	if c.Equip != nil {
 		c.Equip(&h.tools)
 	}
-	h.view.Store(&View{Summary: h.summarize(), At: time.Now()})
+	summary := h.summarize()
+	h.view.Store(&View{Summary: summary, At: time.Now(), restored: summary.Applied})
 	return h, nil
 }
 

@@ -109,6 +109,9 @@ func (r Reading) unsigned() error {
 	if r.view.Recovering || r.view.Signed()+1 < r.view.Published { // After a start, the log has yet to take the signatures.
 		return ErrCatchingUp()
 	}
+	if r.view.Signed() < r.view.restored { // It may have had them before the start.
+		return ErrCatchingUp()
+	}
 	return ErrUnsigned
 }
 

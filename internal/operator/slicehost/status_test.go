@@ -156,3 +156,23 @@ func TestASignedEntryIsNotCalledUnsignedAfterAStart(t *testing.T) {
 		}
 	})
 }
+
+// A power cut can take the signatures on the last slice, whose entries the operator has called included.
+func TestTheLastSliceIsNotCalledUnsignedAfterAStart(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.obtain(1, 1)
+		r, before := o.requests(1)[0], o.node(1).View()
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		o.stop(1)
+		o.start(1)
+		n := o.node(1)
+		o.await("it has recovered", func() bool { return !n.View().Recovering })
+		started := *n.View()
+		started.Signatures, started.Published = before.Signatures, before.Published
+		_, err = slicehost.Read(n.store, func() *slicehost.View { return &started }, n.Origins()).Describe(r.ID(o.policy))
+		if !errors.As(err, new(*api.RetryError)) {
+			t.Errorf("it says %v", err)
+		}
+	})
+}

@@ -13,6 +13,8 @@ type View struct {
 	At time.Time
 	// unsignedAt is since when a decided slice has waited for its signatures while no other got them, or zero.
 	unsignedAt time.Time
+	// restored is the last slice that was decided before this life. Its entries may have been acknowledged.
+	restored uint64
 }
 
 // View returns the latest.
@@ -40,6 +42,7 @@ func (h *Host) Forgetful() bool { return h.View().Forgetful || h.store.LiveGaps(
 // look runs on the loop.
 func (h *Host) look() {
 	old, v := h.View(), &View{Summary: h.summarize(), At: time.Now()}
+	v.restored = old.restored
 	if v.Signed() < v.Applied {
 		if v.unsignedAt = old.unsignedAt; v.unsignedAt.IsZero() || v.Signed() > old.Signed() {
 			v.unsignedAt = v.At
