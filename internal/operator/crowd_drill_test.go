@@ -117,6 +117,18 @@ func fetch(t *testing.T, url string) {
 	}
 }
 
+// awaitView returns once a mirror has copied its first window.
+func awaitView(t *testing.T, url string) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		resp, err := http.Get(url + api.PathView)
+		must(t, err)
+		if resp.Body.Close(); resp.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	t.Fatal("the mirror has no view")
+}
+
 func TestCrowdsAtTheListeners(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '4s', lifetime = 15, cores = 2, mirrors = 1 }"})
@@ -126,6 +138,7 @@ func TestCrowdsAtTheListeners(t *testing.T) {
 	}
 	id := submit(t, lab, names...)
 	awaitCompact(t, lab, 1, id)
+	awaitView(t, lab.Mirrors[0].URL)
 
 	var silent []net.Conn
 	for _, url := range []string{lab.Operator(3).URL, lab.Operator(3).Admin} {
