@@ -225,6 +225,9 @@ func (s *site) beyondReach() (notes []string) {
 	if s.recorded != nil && s.recorded.Certificate != "" {
 		notes = append(notes, "the ACME client's account can revoke the new certificates. If its key is stolen too, deactivate it and register again")
 	}
+	if s.recorded != nil && s.recorded.DNSPersist {
+		notes = append(notes, "whoever has the old account's key can get certificates until you remove its _validation-persist records. A new account needs new ones, which lantern request --dns-persist prints")
+	}
 	files, _ := s.list("", ".pem") // The renewal reports the error.
 	if s.recorded != nil && len(s.recorded.Ordinary) > 0 || slices.ContainsFunc(files, func(file string) bool {
 		return !slices.Contains([]string{keyFile, certificateFile, standaloneFile, previousFile, serverFile}, file) && s.certificateIn(file) == nil && s.hasCertificate(file)

@@ -105,3 +105,11 @@ func TestATheft(t *testing.T) {
 		w.wantSaid("is not revoked", "has a stolen key", "anyone may write", "LEFT     missing", w.Account, "ordinary certificate", "0 of 1 sites")
 	})
 }
+
+func TestAPersistentRecordIsBeyondTheReachOfARecovery(t *testing.T) {
+	s := &site{folder: &folder{dir: t.TempDir()}}
+	s.recorded = &settings{Challenge: Challenge{DNSPersist: true}}
+	if notes := s.beyondReach(); len(notes) != 1 || !strings.Contains(notes[0], "_validation-persist") {
+		t.Errorf("its owner is told %q", notes)
+	}
+}
