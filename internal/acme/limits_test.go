@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/validate"
 )
 
 func TestTheManualHasEveryLimit(t *testing.T) {
@@ -100,5 +101,14 @@ func TestAClosedDoorSendsTheConsortiumsClientsToAnother(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "catching up"} })
 		want(2)
+	})
+}
+
+func TestARefusalAtFinalizeDoesNotBlameTheCSR(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.operator(1).server.Rules.(*validate.Rules).Refuse(must(validate.NewRefusals([]validate.Refusal{{Domains: []string{"a.test"}, Reason: "a court order"}})))
+		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeRejectedIdentifier, "a court order")
 	})
 }
