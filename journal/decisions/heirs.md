@@ -20,4 +20,6 @@ An endorser takes no stamp from another door, or a liar could bind the spare pas
 **Result.** In two runs of 3,000 good requests just after d537ef42, on eleven cores, no acknowledged order was found to be left. The first had 19 second entries.
 Four and two finalizes timed out. The one that we traced had been sent to the door as it died, and was never answered.
 
+A hopeless order that shares a parcel with one that gains is entered again with the same validators. The check of the promises saw up to four such entries.
+
 **Not covered.** Heirs keep nothing on disk, so an order is still left if all of them restart within those seconds. With `instant = false` there are none: a door then waits for every passer before it seals.

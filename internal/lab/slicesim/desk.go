@@ -80,6 +80,7 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 // Grant need not compare the order: a simulated task runs alone.
 func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if s := d.run.byID[it.ID]; s != nil && d.alive() {
+		s.atYes[d.number] = d.passes[s.order]
 		if s.placed != nil {
 			if _, err := d.orderer.Grant(order.NewCase(d.run.policy, it.Request), parcel.Door, it); err != nil {
 				return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}

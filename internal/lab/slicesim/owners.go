@@ -80,6 +80,8 @@ type site struct {
 	good      bool // it is owed a certificate, unless a revocation bars it
 
 	passed [maxOperators + 1]int64 // each operator's latest pass, whatever became of its disk
+	// atYes is the pass that each had at its latest yes. An older one can replace it before that yes leaves, if the clock goes back.
+	atYes [maxOperators + 1]int64
 	fate
 }
 

@@ -71,7 +71,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	switch {
 	case !passed:
 		return "it has not passed it"
-	case s.Revocation == nil && e.Clock.Sub(time.Unix(checked, 0)) > maxCheckAge:
+	case s.Revocation == nil && e.Clock.Sub(time.Unix(max(checked, s.atYes[l.number]), 0)) > maxCheckAge:
 		return "its check is too old"
 	case !f.evidence:
 		return "its evidence is not on disk"

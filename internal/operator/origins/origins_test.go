@@ -240,23 +240,32 @@ func TestOnlyASkipLeavesAGap(t *testing.T) {
 }
 
 func TestDamageIsNeverTakenForAbsence(t *testing.T) {
-	s, d := varied(t), newDisks(0)
-	o := s.open(d)
-	logtest.Must(t, o.Append(0, s.slices[:3]...))
-	id := s.slices[0].Change.Records[1].ID
-	names, _ := d[1].List()
-	damaged := 0
-	for offset := range int64(len(d[1].Snapshot()[names[0]])) / 16 {
-		d[1].Rot(names[0], 16*offset)
-		f, err := o.Find(id)
-		if errors.Is(err, wal.ErrDamaged) {
-			damaged++
-		} else if err != nil || len(f.Entries) != 1 || f.Entries[0].Index != 257 {
-			t.Fatalf("with byte %d damaged, the request has %+v: %v", 16*offset, f, err)
+	for table := range 2 {
+		s, d := varied(t), newDisks(0)
+		if table == 0 { // The records of an unfinished tile are in recent.
+			s = newStory(t)
+			s.slice(s.fresh(3)...)
 		}
-	}
-	if damaged == 0 {
-		t.Error("no damage was met")
+		o := s.open(d)
+		logtest.Must(t, o.Append(0, s.slices[:min(len(s.slices), 3)]...))
+		id := s.slices[0].Change.Records[1].ID
+		names, _ := d[table].List()
+		damaged := 0
+		for offset := range int64(len(d[table].Snapshot()[names[0]])) / 16 {
+			if d[table].Rot("", 0); table == 0 { // A record that has been read stays in memory.
+				o = s.open(d)
+			}
+			d[table].Rot(names[0], 16*offset)
+			f, err := o.Find(id)
+			if errors.Is(err, wal.ErrDamaged) {
+				damaged++
+			} else if err != nil || len(f.Entries) != 1 || f.Entries[0].Index != 257 {
+				t.Fatalf("with byte %d of table %d damaged, the request has %+v: %v", 16*offset, table, f, err)
+			}
+		}
+		if damaged == 0 {
+			t.Errorf("no damage was met in table %d", table)
+		}
 	}
 }
 
