@@ -4,9 +4,11 @@ Each entry below is one design decision: the problem, the options with their num
 Where only a part is superseded, the rest is current. The [manual](../README.md#documentation) describes today's product, and [experiments](experiments/) has the code of rivals that lost.
 Holds, lanes, reports, the tally and late answers are superseded by [the switch](decisions/the-switch.md), wherever an entry has them.
 
+The entries are in `decisions/`, `superseded/` and `reviews/`.
+
 ## Bugs
 
-Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its test and what the fix cost. Those that are open are in the
+[Each bug has a file](bugs/README.md), by area: how it showed, its cause, the fix, its test and what the fix cost. Those that are open are in the
 [known issues](../docs/reference/known-issues.md).
 
 ## The protocol
@@ -55,6 +57,33 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [simulating-both-doors](decisions/simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | Current |
 | [the-switch](decisions/the-switch.md) | The switch to slices | Current |
 | [upgrade-to-slices](decisions/upgrade-to-slices.md) | Moving a running consortium to slices | Current |
+
+## Scale and adoption
+
+| Entry | About | State |
+|---|---|---|
+| [a-cheaper-lab](decisions/a-cheaper-lab.md) | A cheaper lab, and one that knows when it is late | Current |
+| [a-door-in-a-burst](decisions/a-door-in-a-burst.md) | A door in a burst, and past its limit | Current |
+| [a-lease-on-the-accounts](decisions/a-lease-on-the-accounts.md) | A lease on the accounts | Current |
+| [choosing-a-source](decisions/choosing-a-source.md) | One way to choose a source | Current |
+| [dns-persist](decisions/dns-persist.md) | dns-persist-01 | Current |
+| [heirs](decisions/heirs.md) | Who mends a dead door's order | Current |
+| [large-batches-in-the-log](decisions/large-batches-in-the-log.md) | Proofs, names and evidence in batches of millions | Current |
+| [limits-and-customers](decisions/limits-and-customers.md) | Limits as rows, customers, and one URL | Current |
+| [native-overload](decisions/native-overload.md) | Finishing first in a native overload | Current |
+| [orders-in-a-map](decisions/orders-in-a-map.md) | Orders in an ordered map, shrunk to what the log lacks | Current |
+| [ordinary-certificates](decisions/ordinary-certificates.md) | A certificate that every visitor accepts | Current |
+| [readers-at-1500-a-second](decisions/readers-at-1500-a-second.md) | Readers at 1,500 entries a second | Current |
+| [refusals](decisions/refusals.md) | Refusing a domain or an account | Current |
+| [reissue-figures](decisions/reissue-figures.md) | Measuring a reissue | Current |
+| [renewing-many-sites](decisions/renewing-many-sites.md) | Renewing many sites | Current |
+| [requests-index-in-segments](decisions/requests-index-in-segments.md) | Requests are found through segments, and Pebble is only for orders | Current |
+| [seconds-under-load](decisions/seconds-under-load.md) | Seconds under load, and what a parcel costs | Current |
+| [stolen-keys](decisions/stolen-keys.md) | A stolen key is one command | Current |
+| [telling-a-monitor](decisions/telling-a-monitor.md) | Telling a monitor | Current |
+| [the-last-day](decisions/the-last-day.md) | The last day, on the status page | Current |
+| [validation-at-scale](decisions/validation-at-scale.md) | Validation at 1,900 and 8,000 orders a second | Current |
+| [what-an-order-costs-its-door](decisions/what-an-order-costs-its-door.md) | What an order costs its door | Current |
 
 ## Amendments and revocation
 
@@ -213,6 +242,13 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [review-of-the-readers-fixes](reviews/review-of-the-readers-fixes.md) | The owner's commands, mirrors, the status page, and whether a test got weaker | Current |
 | [review-of-the-switch](reviews/review-of-the-switch.md) | A second reading of the switch to slices | Current |
 | [review-of-the-upgrade](reviews/review-of-the-upgrade.md) | The pledges, held requests and their liars | Current |
+| [orders-and-stores-at-scale](reviews/orders-and-stores-at-scale.md) | Review: the orders' store, the accounts' lease and the requests' index | Current |
+| [promises-checked-after-scaling](reviews/promises-checked-after-scaling.md) | The promises, checked after the work on scale | Current |
+| [review-of-heirs-and-faster-slices](reviews/review-of-heirs-and-faster-slices.md) | Review of heirs and faster slices | Current |
+| [review-of-limits-and-stolen-keys](reviews/review-of-limits-and-stolen-keys.md) | Review of the door's limits, and of stolen keys | Current |
+| [review-of-who-gets-a-yes](reviews/review-of-who-gets-a-yes.md) | Review of who gets a yes, after the work on scale | Current |
+| [tests-changed-for-scale](reviews/tests-changed-for-scale.md) | Are the tests as strict as at 57a8f0d8? | Current |
+| [validation-and-the-proxy-read](reviews/validation-and-the-proxy-read.md) | The validator's changes and the proxy, read | Current |
 
 ## Speed
 

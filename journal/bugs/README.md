@@ -1,0 +1,507 @@
+# Bugs
+
+## ACME
+
+- [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
+- [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
+- [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
+- [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
+- [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
+- [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
+- [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
+- [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
+- [An ACME revocation got 200 and was never carried out](acme/acme-revocation-dropped.md)
+- [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
+- [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
+- [CI left out long orders, and orders at their last call](acme/ci-left-out-the-hard-orders.md)
+- [Confirmed contacts were lost, if the account had ever changed its key](acme/contacts-lost-after-key-change.md)
+- [One damaged order barred the way back](acme/damaged-order-bars-a-downgrade.md)
+- [With two down, one flipped bit got an acknowledged order rejected](acme/damaged-order-gets-no-verdict.md)
+- [A damaged order record was never fetched again, and `doctor` found nothing](acme/damaged-order-never-mended.md)
+- [An order with a receipt is issued after its account is deactivated (a limit)](acme/deactivated-accounts-order-is-issued.md)
+- [After a long outage, a deactivation stops an order that has its receipt (open)](acme/deactivation-stops-an-order-after-an-outage.md)
+- [A deaf door made an order `invalid` whose certificate verified in time](acme/deaf-door-calls-order-invalid.md)
+- [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
+- [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
+- [A change of contacts that had failed undid a newer one](acme/failed-update-undoes-contacts.md)
+- [A P-256 account key was refused because it "must be P-256"](acme/false-reason-for-a-key.md)
+- [Two first registrations of one key never agreed on its contacts](acme/first-contacts-never-agree.md)
+- [A former key still read its orders, under a made-up `kid`](acme/former-key-reads-orders.md)
+- [Going back to `e9294e5` lost finalized orders](acme/going-back-loses-orders.md)
+- [A revocation that a hung worker had sat on got 503 at the next](acme/hung-worker-fails-revocations.md)
+- [An order that was called `invalid` was issued](acme/invalid-order-is-issued.md)
+- [A key change got orders rejected whose finalize was accepted](acme/key-change-kills-orders.md)
+- [A key change gets an order rejected that waits for its fifth yes (narrowed, and a limit)](acme/key-change-rejects-a-stuck-order.md)
+- [After a long outage, a native request was rejected because its account had changed its key](acme/key-change-stops-a-native-renewal.md)
+- [A kill and a second key change closed an account for good](acme/kill-and-retry-closes-account.md)
+- [ACME could not revoke a large standalone certificate](acme/large-certificate-not-revocable.md)
+- [An operator that judged an order late called it `processing` for a period](acme/late-judge-says-processing.md)
+- [Orders' later names filled a door's challenges in flight](acme/later-names-fill-a-door.md)
+- [A liar could strip the pass that an operator with a lost disk needs](acme/liar-strips-passes.md)
+- [Long orders miss the close while one operator is down and one is slow (open)](acme/long-orders-miss-the-close.md)
+- [The loss of a worker's machine ends the clients that wait through it (open)](acme/lost-worker-machine-ends-waiting-clients.md)
+- [A lying door can close a stock client's account](acme/lying-door-closes-accounts.md)
+- [A lying door hands a stock client a certificate that does not verify (a limit)](acme/lying-door-hands-out-bad-certificate.md)
+- [An operator that missed a key change said a final no to the new key](acme/missed-key-change-rejects-orders.md)
+- [Moving an operator lost the last hour's ACME orders at its door](acme/move-strands-acme-orders.md)
+- [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
+- [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
+- [One operator down stopped ACME in a handover](acme/no-acme-in-a-handover.md)
+- [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
+- [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
+- [One flipped bit hid accounts, and passed the scrub and `doctor`](acme/one-bit-hides-accounts.md)
+- [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
+- [Other operators called an order `invalid` a whole batch early](acme/order-invalid-a-batch-early.md)
+- [An order in the log was `invalid`, at some operators only](acme/order-invalid-though-in-the-log.md)
+- [An orderly restart ended the ACME calls under way](acme/orderly-restart-ends-orders.md)
+- [A valid authorization could not revoke once its account had made 200 more orders](acme/orders-hide-an-authorization.md)
+- [An endorser tested RSA keys one by one](acme/orders-keys-were-tested-one-by-one.md)
+- [An operator that could not store ACME orders was healthy, and one flipped bit kept it so](acme/orders-never-reopen.md)
+- [Four faults that held orders up](acme/orders-that-faults-held-up.md)
+- [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
+- [A door that was paused failed its challenges before it read the passes](acme/paused-door-fails-challenges.md)
+- [With a full disk, a poll of another door's order got no answer](acme/poll-hangs-on-a-full-disk.md)
+- [An ACME order got its receipt and was then rejected, when one of five passers died](acme/receipt-with-too-few-yeses.md)
+- [Refused orders used up the account's limit](acme/refused-orders-use-up-the-limit.md)
+- [An order's `replaces` was missing at other front doors (narrowed, and open)](acme/replaces-missing-at-another-door.md)
+- [Orders that were made at once all replaced the same certificate](acme/replaces-twice.md)
+- [After a restart, a door brought all its certbots back in the same second](acme/restart-forgets-the-crowd.md)
+- [A door that was restored or killed called issued orders `invalid`](acme/restored-door-calls-order-invalid.md)
+- [After a lost disk, one address could fetch only 1,000 of its orders](acme/search-limit-hides-orders.md)
+- [A door's 28 s without a quorum ended stock clients at newOrder](acme/short-cut-ends-stock-clients.md)
+- [Waiting for a sixth pass let an order expire](acme/sixth-pass-uses-up-an-order.md)
+- [For up to a minute after a short cut, a door obeyed ended keys](acme/stale-door-obeys-ended-keys.md)
+- [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
+- [A live backup of `accounts.db` passed the scrub, and revived deactivated accounts](acme/torn-backup-revives-accounts.md)
+- [Two accounts could change to the same key](acme/two-accounts-one-key.md)
+- [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
+- [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
+- [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
+- [Four delays that tests had been moved off (open)](acme/waits-that-tests-were-moved-off.md)
+
+## Front doors
+
+- [One address could keep the listener full by seeming busy](doors/a-client-seems-busy.md)
+- [One lying operator could have any ACME revocation refused](doors/a-forged-ask-spoilt-a-revocation.md)
+- [A rejection in a handover showed five yeses](doors/a-rejection-with-five-yeses.md)
+- [A lying door could write evidence past its ration](doors/a-repacked-order-wrote-for-free.md)
+- [Absent owners held up new orders](doors/absent-owners-held-up-new-orders.md)
+- [After its clock had been ahead, a door never renewed its allowances](doors/allowance-stays-in-the-future.md)
+- [An address's part grew with the capacity](doors/an-addresss-part-grew-with-the-capacity.md)
+- [A door that was cut off kept saying `checking`](doors/cut-off-door-says-checking.md)
+- [Behind a proxy that writes ports in X-Forwarded-For, all clients were one source](doors/forwarded-address-with-a-port.md)
+- [A full listener cut off clients that were not silent](doors/full-listener-cuts-prompt-clients.md)
+- [An included request was called too old](doors/included-request-called-too-old.md)
+- [A full door closed connections that it had told clients to keep](doors/kept-connections-are-cut.md)
+- [A door that was behind called an included request rejected](doors/lagging-door-rejects-an-included-request.md)
+- [On a lossy path, late answers outlasted certbot's patience](doors/late-answers-on-a-lossy-path.md)
+- [Two liars that claimed room had the doors swamp two slow operators, and almost nothing was issued](doors/liars-room-swamps-the-fifth-validator.md)
+- [Submitting copies of a decision dropped an approval by new keys](doors/merge-drops-approvals.md)
+- [Native calls that waited for verdicts took the room of ACME's polls](doors/native-calls-crowd-out-polls.md)
+- [Newcomers wait behind providers](doors/newcomers-wait-behind-providers.md)
+- [A notice that ended between two batches missed later entries](doors/notice-ends-in-padding.md)
+- [A rebuilt door called an included request rejected](doors/rebuilt-door-rejects-an-included-request.md)
+- [`LanternRefusing` stayed at 0% while a door refused 93% of its requests](doors/refusing-alert-is-blind.md)
+- [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
+- [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
+- [An orderly restart cut a TLS handshake that paused for 750 ms](doors/stop-cuts-a-distant-handshake.md)
+- [An unused connection kept a stopping worker alive for 32 s](doors/unused-connection-keeps-worker.md)
+
+## The log and mirrors
+
+- [A full audit passed a source that withheld signatures at `/v1/windows/N`](log/audit-misses-withheld-signatures.md)
+- [The audit passed a forged tile, and another log's policy](log/audit-passes-tiles-and-policy.md)
+- [A full audit passed wrong entries that the source's tip called pruned](log/audit-skips-what-a-tip-calls-pruned.md)
+- [With large revocation lists, the audit passed a fork](log/audit-without-references.md)
+- [An honest mirror behind a cache that ignores the query was called wrong](log/cache-that-drops-the-query.md)
+- [`heads --chromium --follow` asked only the founders for batches](log/chromium-follow-stops-at-amendments.md)
+- [A damaged list or amendment froze an export for a day](log/damage-in-memory-served-files-froze-an-export.md)
+- [A running mirror never noticed a damaged record of an amendment](log/damaged-amendment-never-mended.md)
+- [A mirror's damaged batch stopped an export that had it](log/damaged-batch-stops-export.md)
+- [A disk that was away for a moment cost a mirror all its history](log/disk-away-erases-the-archive.md)
+- [Each empty batch in pruned history cost `watch --follow` another hour](log/empty-batches-multiply-a-watchs-wait.md)
+- [`--check-evidence` upheld a charge made of a true checkpoint](log/evidence-against-a-true-checkpoint.md)
+- [An export disowned the entries that its mirror had pruned](log/export-disowns-its-history.md)
+- [`lantern export` reported damage when the mirror pruned meanwhile](log/export-fails-when-the-mirror-prunes.md)
+- [A pruning mirror that filled its disk could never prune again](log/full-mirror-cannot-prune.md)
+- [A signature shown only to the auditor made honest mirrors stale](log/late-signature-makes-mirrors-stale.md)
+- [A running mirror that lost a folder stored nothing until it was restarted](log/lost-folder-stops-a-mirror.md)
+- [A mirror called entries that it lacked "pruned"](log/missing-entries-look-pruned.md)
+- [An operator that was down across its rotation never signed its old key's windows](log/old-key-misses-windows.md)
+- [One damaged window stopped a mirror's export](log/old-window-stops-an-export.md)
+- [One flipped bit stopped `export` for good](log/one-bit-stops-export.md)
+- [One bad byte made a full-history mirror delete the whole batch](log/one-byte-deletes-an-archived-batch.md)
+- [One failed call made a new archive say that it had pruned old batches](log/one-failure-makes-batches-look-pruned.md)
+- [One dripping reference held `audit` for 10 minutes](log/one-reference-holds-an-audit.md)
+- [A sound amendment record was logged as damaged](log/other-signatures-logged-as-damage.md)
+- [Overlapping exports took the heads back](log/overlapping-exports.md)
+- [A server that was behind called a revoked certificate "Valid"](log/page-behind-says-valid.md)
+- [The page said that receipts were kept while they were being rejected](log/page-calls-receipts-kept.md)
+- [The page told owners to open a port that was open](log/page-gives-the-wrong-advice.md)
+- [A search listed an expired entry with no mark](log/page-lists-an-expired-entry-unmarked.md)
+- [A rejected request showed "no, for now"](log/page-says-no-for-now-of-a-rejection.md)
+- [A mirror that was paused answered from the reports of before its pause](log/page-trusts-reports-from-before-a-pause.md)
+- [A passing read error erased a sound batch](log/passing-read-error-erases-a-batch.md)
+- [An archive could cut off a batch's file while it was being put back](log/reread-cuts-a-restored-batch.md)
+- [The scrub fell behind as the log grew](log/scrub-falls-behind-the-log.md)
+- [Over a slow link, the audit called a forked or stale source `ok`](log/slow-audit-passes-a-fork.md)
+- [The status page misled around a close, and in an outage](log/the-page-misleads-in-an-outage.md)
+- [`watch` gave up on a source that was working](log/watch-gives-up-on-a-distant-source.md)
+- [`watch --follow` skipped for good the batches that a mirror was still copying](log/watch-never-comes-back.md)
+- [After one hole, `watch --follow` skipped batches at a single failed call](log/watch-skips-at-one-failure.md)
+- [`watch --follow` skipped expired batches that a source had](log/watch-skips-what-an-archive-has.md)
+- [`watch --follow` stopped at an export's pruned batch, and skipped batches between two holes](log/watch-stops-at-an-exports-hole.md)
+- [`watch --follow` stopped for good at a pruned batch](log/watch-stuck-at-a-pruned-batch.md)
+
+## Operating
+
+- [A broken disk called itself healthy](operating/a-broken-disk-called-itself-healthy.md)
+- [A closed core crashed the operator](operating/a-closed-core-crashed-the-operator.md)
+- [A key's thief could keep it from being revoked](operating/a-deactivation-blocked-a-revocation-by-key.md)
+- [A fork left an operator healthy](operating/a-fork-leaves-an-operator-healthy.md)
+- [A leaver never signed the windows that it missed](operating/a-leaver-never-signs-what-it-missed.md)
+- [A repeated rotation overwrote keys in use](operating/a-repeated-rotation-overwrites-keys.md)
+- [`export --out s3://bucket/x` claimed success](operating/a-url-is-taken-for-a-path.md)
+- [An order that had ended with no entry became `processing` again](operating/an-invalid-order-was-processing-again.md)
+- [An overtaken rotation had no way on](operating/an-overtaken-rotation-had-no-way-on.md)
+- [An operator that could not open its accounts signed receipts](operating/closed-accounts-sign-receipts.md)
+- [After "A key is lost", `doctor` failed a right installation](operating/doctor-after-a-lost-key.md)
+- [`doctor` told a leaver to destroy keys that certificates still needed](operating/doctor-has-a-leaver-destroy-its-keys.md)
+- [`doctor` could make an operator's start fail](operating/doctor-makes-a-start-fail.md)
+- [`doctor` passed a disk that lacked live files](operating/doctor-misses-absent-files.md)
+- [`doctor` passed a live backup on which the operator could not start](operating/doctor-passes-a-live-backup.md)
+- [`doctor` passed settings on which the operator then exits](operating/doctor-passes-what-cannot-start.md)
+- [`doctor` told a departing operator to destroy keys that the log still needed](operating/doctor-says-destroy-keys.md)
+- [An early copy of a key file can sign for a second log](operating/early-copy-of-a-key.md)
+- [`lantern verify` dropped an empty `--view` or `--state`](operating/empty-view-accepts-revoked.md)
+- [`lantern evidence` called a true proof a bad signature](operating/evidence-after-a-rotation.md)
+- [`lantern evidence` convicted an operator by its retired key](operating/evidence-from-retired-keys.md)
+- [After an outage, `amend fetch` reported no amendments](operating/fetch-takes-silence-for-none.md)
+- [After going back to `e9294e5`, an operator with the shipped configuration did not start](operating/going-back-fails-on-the-shipped-config.md)
+- [A sync that hung took `/v1/health` and `/metrics` with it](operating/hung-sync-hides-health.md)
+- [A key hash in `blocked_keys` barred one form of the key](operating/key-hash-bars-one-form.md)
+- [`amend retired` passed on the operator's own copy](operating/keys-retired-on-their-own-copy.md)
+- [A kill forgot up to ten minutes of what each door had stored](operating/kill-forgets-rations.md)
+- [Large forks hid the evidence against a liar](operating/large-forks-hide-the-evidence.md)
+- [After a mass revocation, `status` said "no quorum"](operating/large-lists-time-status-out.md)
+- [An operator that missed its own rotation was locked out after an outage](operating/missed-rotation-locks-out.md)
+- ["Move an operator" shut the mover's door for a period, and then cut it off](operating/move-waits-a-period-too-long.md)
+- [An operator that moved was not dialled at its new address](operating/mover-not-dialled.md)
+- [`lantern observations` printed a lying door's name as it came](operating/observations-print-a-liars-name.md)
+- [With an old policy file, merging keeps an operator's retired approval and drops its good one](operating/old-policy-keeps-a-retired-approval.md)
+- [An operator without its new keys was counted as taking part](operating/operator-without-its-keys-takes-part.md)
+- [Commands chose the operators in force by the clock](operating/operators-chosen-by-the-clock.md)
+- [A `[[peer]]` table for a member that joined by amendment stopped the start](operating/peer-table-for-a-newcomer.md)
+- [An operator said `pending` for requests whose batch it served](operating/pending-behind-the-log.md)
+- ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)
+- [An operator locked itself out by deciding its own rotation first](operating/rotation-locks-out-by-deciding-first.md)
+- [`status --mirror` called a mirror with gaps ok](operating/status-passes-a-mirror-with-gaps.md)
+- [`status` exited with 0 while it held proof of a fork](operating/status-passes-a-proven-fork.md)
+- [`status` called a source `ok` though its view never came](operating/status-passes-a-source-with-no-view.md)
+- [After an outage, `status` said that batch 0 was never published](operating/status-says-batch-0.md)
+- [certbot, lego and dehydrated could not follow the manual to another operator](operating/stock-clients-cannot-switch-doors.md)
+- [An operator that could not write said that it had published nothing](operating/stopped-node-says-batch-zero.md)
+- [`amend submit` said that an amendment had expired, and the log then recorded it](operating/submit-says-expired.md)
+- [After a restart, an operator stopped telling of a submitted amendment](operating/submitted-amendment-forgotten.md)
+- [Errors in TOML files named a letter that was not there, or a Go field](operating/toml-errors-name-the-wrong-thing.md)
+
+## Owners' tools
+
+- [A `cert.pem` that could not be replaced never made `renew` exit with 3](owners/a-file-left-behind-is-never-urgent.md)
+- [On a full disk, `renew` dropped an interrupted request](owners/a-full-disk-drops-a-request.md)
+- [An ACL on `key.pem` opened the key to its group, and locked the server out](owners/acl-opens-a-key.md)
+- [An added name that failed its check kept `server.pem` on an old certificate](owners/added-name-freezes-server-pem.md)
+- [A site with no renewal.toml lost --reload](owners/adopted-site-loses-reload.md)
+- [A native client called seven times a second in an outage](owners/client-hammers-in-an-outage.md)
+- [One run with the clock ahead stopped a site's renewals](owners/clock-ahead-stops-renewals.md)
+- [A CSR for a new key locked browsers out for a day](owners/csr-for-a-new-key.md)
+- [A CSR for a new key replaces the working certificate at once (open)](owners/csr-key-change-skips-the-day.md)
+- [DNS records stayed up for good if a run ended just after its certificate](owners/cut-off-cleanup-leaves-records.md)
+- [One flipped bit in certs/ was copied over a sound server.pem](owners/damaged-copy-is-served.md)
+- [A dangling link in a site's directory made `renew` exit with 2](owners/dangling-link-fails-renew.md)
+- [Different DNS hooks ran at once](owners/different-hooks-overlap.md)
+- [One lying door kept a renewal of many sites to itself](owners/door-drips-receipts.md)
+- [A certificate passed for the answer to a later request](owners/earlier-certificate-answered-a-request.md)
+- [A request whose certificate had expired was awaited without end](owners/expired-request-is-resumed.md)
+- [A failed renew --force --new-key was never tried again](owners/failed-new-key-never-retried.md)
+- [`renew --force --new-key` did nothing, and exited with 0](owners/force-dropped-when-busy.md)
+- [A forced renewal that failed early was forgotten](owners/forced-renewal-is-forgotten.md)
+- [A Go server went on serving a revoked certificate](owners/go-server-serves-revoked.md)
+- [A Go server kept a certificate that was about to be revoked](owners/go-server-stays-for-a-planned-revocation.md)
+- [A DNS hook ran beside another's long call](owners/hook-beside-a-long-call.md)
+- [One DNS hook ran several times at once](owners/hook-with-two-paths.md)
+- [One site's hanging DNS hook kept every other site from renewing](owners/hung-dns-hook.md)
+- [A door that hung after `checking` cost the client 21 s](owners/hung-door-after-checking.md)
+- [One web root that hung stopped every other, and the run never ended](owners/hung-web-root.md)
+- [An installed site in the ACME client's own folder served what did not verify](owners/install-serves-what-it-refuses.md)
+- [A request that was interrupted while it was checked was never collected](owners/interrupted-request-is-not-collected.md)
+- [An interrupted request stopped a working site's renewals](owners/interrupted-request-stops-renewals.md)
+- [cert.pem and key.pem could disagree after a crash](owners/key-and-certificate-disagree.md)
+- [A private key was copied into a file that anyone could read](owners/key-copied-world-readable.md)
+- [`revoke draft --key-file` left compromised keys unrevoked](owners/key-file-leaves-keys-out.md)
+- [`key.pem` was not the key of `cert.pem` after a crash and a failed request](owners/key-parts-from-certificate.md)
+- [A certificate from a delayed batch was served at once](owners/late-batch-served-at-once.md)
+- [A leftover next.key destroyed the owner's key](owners/leftover-next-key.md)
+- [A change of key showed a linked key to every user](owners/linked-key-exposed.md)
+- [Beside a linked key, a server could not be let in](owners/linked-key-locks-the-server-out.md)
+- [A linked key was opened to a group that could not reach it](owners/linked-key-opens-to-a-group.md)
+- [A compromised key whose list had expired was asked for without end](owners/listed-key-forgotten.md)
+- [One renew by hand made the timer's --reload miss a change](owners/manual-renew-owes-no-reload.md)
+- [`revoke draft` took minutes over a file of many keys](owners/many-keys-take-minutes.md)
+- [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
+- [--new-key was dropped if cert.pem was missing](owners/new-key-dropped.md)
+- [A waiting next.key undid the permissions that let a server in](owners/new-key-drops-permissions.md)
+- [Adding a name took the old names down for a day](owners/new-name-skips-the-day.md)
+- [A refused directory never gave exit status 3](owners/no-alert-for-refused-directory.md)
+- [A renewal.toml with no dns_wait waited 0 s](owners/no-dns-wait-by-default.md)
+- [A run that reaches no operator does not move `server.pem` on (by design)](owners/offline-run-keeps-an-old-certificate.md)
+- [Moving from another CA with --new-key destroyed its key](owners/other-cas-key-destroyed.md)
+- [A paused operator held up `lantern request` for a minute after its certificate had come](owners/paused-operator-holds-up-the-owner.md)
+- [A kill in a change of key made a relative link absolute](owners/relative-key-link-made-absolute.md)
+- [A relative webroot or dns_hook started from the working directory](owners/relative-paths.md)
+- [A reload that had never worked raised no alarm](owners/reload-never-worked.md)
+- [A failing reload raised no alarm in a busy or refused directory](owners/reload-not-counted-when-busy.md)
+- [One `renew` ran a reload command twice](owners/reload-ran-twice.md)
+- [A revoked site's reload waited hours for another site](owners/reload-waits-for-other-sites.md)
+- [A renewal by an ordinary user locked the web server out of `server.pem`](owners/renew-locks-a-server-out.md)
+- [`renew` served a certificate whose negated key was listed](owners/renew-misses-negated-key.md)
+- [Under cron, a cut-off host expired while every run exited with 0](owners/renew-never-ends.md)
+- [`renew` took on more sites than it could store](owners/renew-runs-out-of-open-files.md)
+- [Once `key.pem` was listed, an interrupted `request` never resumed](owners/request-does-not-resume-after-a-listed-key.md)
+- [`request` cancelled a change of key that was owed](owners/request-drops-owed-key.md)
+- [`request` and `install` stopped at a fault in `certs/`](owners/request-stops-at-a-fault-in-certs.md)
+- [`lantern request` waited for a window that did not exist](owners/request-waited-for-a-window.md)
+- [After an amendment, a resumed request lost its certificate](owners/resume-drops-receipt.md)
+- [One failure of a repeated present dropped an issued certificate](owners/resume-runs-present-again.md)
+- [A name that was added again, and failed, kept `server.pem` from moving on](owners/returning-name-freezes-server-pem.md)
+- [revoke of a file with two certificates revoked one](owners/revoke-drops-second-certificate.md)
+- [revoke gave up in an outage, and the steps for a stolen key hid it](owners/revoke-gives-up-in-an-outage.md)
+- [`revoke --compromised DIRECTORY` passed over a certificate in silence](owners/revoke-skips-a-key.md)
+- [A run that reached no operator put a revoked certificate back in service](owners/revoked-certificate-served-again.md)
+- [A running Go server went on presenting a certificate that `renew` had set aside](owners/running-go-server-misses-a-revocation.md)
+- [A slip in renewal.toml left a revoked certificate in service, with no alert](owners/served-certificate-not-judged.md)
+- [`server.pem` moved on late](owners/server-pem-moves-on-late.md)
+- [server.pem got a certificate with no key](owners/server-pem-without-key.md)
+- [The steps for a stolen key could revoke the new key of sites that share one](owners/shared-new-key-is-revoked.md)
+- [Silent sites held up a large run](owners/silent-sites-hold-up-a-large-run.md)
+- [With a slow clock, `renew` called an expired certificate "not due" and exited with 0](owners/slow-clock-never-renews.md)
+- [A slow DNS hook kept other sites from being renewed](owners/slow-hook-starves-sites.md)
+- [With many DNS sites due, no request was ever sent in time](owners/slow-hooks-never-finish.md)
+- [After the steps for a stolen key, the thief could revoke each new certificate](owners/stolen-account-key-revokes.md)
+- [`lantern stolen` could end without the compact forms](owners/stolen-ends-a-batch-early.md)
+- [The steps for a stolen key missed the key of a dropped request](owners/stolen-key-of-a-dropped-request.md)
+- [On an installed site, the steps for a stolen key left the ACME client's newest key valid](owners/stolen-key-steps-miss-the-clients-key.md)
+- [The steps for a stolen key could leave the revoked certificate served](owners/stolen-key-steps-stop-short.md)
+- [The steps for a stolen key left the served key valid](owners/stolen-key-steps.md)
+- [A rebuilt certificate for a stranger's name was served](owners/strangers-certificate-served.md)
+- [A stray file made `renew` exit with 3](owners/stray-file-is-urgent.md)
+- [The manual's `watch` called the owner's own key unknown](owners/the-manuals-watch-called-an-own-key-unknown.md)
+- [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
+- [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
+- [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
+- [`watch --key` refused a provider's certificates](owners/watch-refuses-a-providers-certificates.md)
+- [A link in the web root gave only "path escapes from parent"](owners/web-root-link.md)
+- [A wildcard in place of every name was served at once](owners/wildcard-skips-the-day.md)
+- [With the newest certificate revoked, server.pem went to one that clients could not check](owners/young-stand-in.md)
+
+## Protocol
+
+- [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
+- [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
+- [A liar had its junk charged to honest doors](protocol/a-liar-spends-honest-doors-shares.md)
+- [One door's proofs stopped every receipt, and held up the close](protocol/a-liars-proofs-hold-up-the-close.md)
+- [A peer could queue 4 GiB, and keep its place among the archive's peers](protocol/a-peer-fills-the-queues.md)
+- [A door that had just started trusted withholders for five seconds](protocol/a-restarted-door-trusts-withholders.md)
+- [An amendment took an order's fifth passer](protocol/amendment-takes-a-fifth-passer.md)
+- [An entry could rest on CAA checks of 8 hours and 2 minutes](protocol/carried-yes-outlasts-its-hours.md)
+- [A yes given with the clock at 1970 split the tally](protocol/clock-at-1970-splits-the-tally.md)
+- [After an outage, a native request waited up to 30 s more](protocol/door-asks-late-after-an-outage.md)
+- [The doors stayed open after the core had stopped](protocol/doors-outlived-their-core.md)
+- [An operator that had been down was said to disagree](protocol/downtime-counts-as-disagreement.md)
+- [An entry that a departing operator signed is entered again](protocol/entered-twice-after-a-departure.md)
+- [After an outage, every overdue batch waited the whole patience](protocol/every-overdue-batch-waits.md)
+- [One early report made honest operators send each other the same parcels until the close](protocol/false-cost-refetches-parcels.md)
+- [A false start after an outage spent the patience of the real return](protocol/false-start-spends-the-patience.md)
+- [With two down, a flapping resolver or link stopped publication](protocol/flapping-stops-publication.md)
+- [A lying door could enter a held request after every operator had rejected it](protocol/held-request-packed-as-new.md)
+- [A hold that named a record made honest operators send it to each other until the close](protocol/hold-names-a-record.md)
+- [After a start, an operator called included requests pending](protocol/included-then-pending-after-a-start.md)
+- [A newcomer's outcome lists waited behind lanes that it did not need](protocol/lanes-hold-up-a-skip.md)
+- [After a power cut, the last slice's entries were pending again](protocol/last-slice-pending-after-a-power-cut.md)
+- [One operator could take a certificate's standalone form away](protocol/late-signature-takes-the-standalone-form.md)
+- [A request whose door had leapt over its batch got no answer, and stayed in memory for good](protocol/leapt-request-gets-no-answer.md)
+- [A liar took its yes back after the receipt](protocol/liar-takes-its-yes-back.md)
+- [Two liars swell the outcome lists (open)](protocol/liars-swell-the-lists.md)
+- [Two liars that claim room and say no got most receipts rejected](protocol/liars-that-say-no-break-receipts.md)
+- [After an outage of over 8 hours, a revocation that got 200 was rejected](protocol/long-outage-loses-a-revocation.md)
+- [An outage of over eight hours rejected requests that all seven had passed](protocol/long-outage-rejects-passed-requests.md)
+- [After a lost disk, a bare quorum gave no receipt until the close](protocol/lost-disk-and-bare-quorum.md)
+- [A parcel that the disk had lost counted as sound](protocol/lost-parcel-is-sound.md)
+- [Nine registrable names were refused as public suffixes](protocol/names-refused-as-suffixes.md)
+- [A newcomer that was short of CPU asked again for what was in line](protocol/newcomer-asks-again-for-what-is-in-line.md)
+- [After a lost quorum, certificates were issued on CAA checks of any age](protocol/old-caa-checks-after-a-lost-quorum.md)
+- [An operator's return after a long outage got good requests rejected](protocol/old-yes-ends-the-wait.md)
+- [An old yes hid its author's no, and a close waited for nothing](protocol/old-yes-hides-a-no.md)
+- [One liar's lane took 3.4 GiB of memory](protocol/one-lane-takes-gigabytes.md)
+- [One liar made every door say that the batch is full](protocol/one-liar-fills-every-batch.md)
+- [One liar got every good request rejected](protocol/one-liar-gets-good-requests-rejected.md)
+- [One liar stopped publication for as long as it liked](protocol/one-liar-stops-publication.md)
+- [An operator that lacked an old revocation list was healthy, and said yes to nothing](protocol/operator-without-a-list.md)
+- [Good requests were rejected after their receipts when three operators slowed down](protocol/operators-that-slow-down-break-receipts.md)
+- [An outage between the reports and the signatures issues on old CAA checks (open)](protocol/outage-after-the-reports.md)
+- [After an outage, passing noes rejected good requests at once](protocol/outage-cuts-off-the-retries.md)
+- [A long outage in a handover rejected acknowledged ACME orders](protocol/outage-in-a-handover.md)
+- [Some planted bugs were caught only by chance](protocol/planted-bugs-caught-by-chance.md)
+- [A restart took a liar's made-up revocations for pending ones](protocol/recall-takes-junk-revocations.md)
+- [Four gaps that sure yeses left](protocol/receipts-that-liars-still-break.md)
+- [Receipts were given while three resolvers were known to fail](protocol/receipts-with-failing-resolvers.md)
+- [A released client retries a site that one or two operators fail (open)](protocol/released-client-retries-a-failing-site.md)
+- [One liar made honest operators keep their wants for ever](protocol/repeated-answer-keeps-wants.md)
+- [A report just before a long outage cost a yes](protocol/report-before-a-long-outage-costs-a-yes.md)
+- [A restart ended the retries](protocol/restart-ends-the-retries.md)
+- [A restart in a handover waits for the newcomer](protocol/restart-in-a-handover-waits.md)
+- [An operator that kept restarting held up a close for good](protocol/restart-refills-the-budget.md)
+- [An operator holds a revocation that it cannot judge yet](protocol/revocation-held-without-a-verdict.md)
+- [A door with a slow clock gave a receipt on a yes that missed the reports](protocol/slow-door-counts-a-late-yes.md)
+- [A returning operator validated only part of the stranded entries](protocol/stranded-entries-after-a-restart.md)
+- [One stranded entry had a liar's whole lane proved at once](protocol/stranded-entry-unleashes-proofs.md)
+- [Junk in a liar's lane had its proofs checked outside the doors' turns](protocol/tallied-junk-skips-turns.md)
+- [A liar made the tally read a parcel for each entry](protocol/tally-rereads-parcels.md)
+- [The balancer ran out of ports](protocol/the-balancer-ran-out-of-ports.md)
+- [Two liars can fill a batch](protocol/two-liars-fill-a-batch.md)
+
+## Relying parties
+
+- [A file that a renewal had just moved was reported as a fault](relying-parties/a-moved-file-was-a-fault.md)
+- [One lying source stalled `lantern verify` for minutes](relying-parties/dripping-source-stalls-verify.md)
+- [A Go server preferred an expired certificate to one that was about to be revoked](relying-parties/expired-comes-before-leaving.md)
+- [No reader could use an export on a store that says 403 for a missing file](relying-parties/export-on-a-store-that-says-403.md)
+- [Two windows agreed, where a window and its slice conflicted](relying-parties/first-window-of-format-3-hides-a-fork.md)
+- [A Go client with a full disk refused a good certificate](relying-parties/full-disk-refuses-a-certificate.md)
+- [A Go server had nothing to present after a revocation, or kept presenting what was revoked](relying-parties/go-server-and-revoked-certificates.md)
+- [A Go server went back to a revoked certificate when a site had no other](relying-parties/go-server-falls-back-to-revoked.md)
+- [A Go server that was out of files for a moment forgot every site's certificates](relying-parties/go-server-forgets-its-sites.md)
+- [A compact certificate with an unknown signature made no verifier fetch its window](relying-parties/greased-certificate-fetches-no-window.md)
+- [After a late batch, an updater accepted a revoked certificate for five more minutes](relying-parties/late-batch-late-revocation.md)
+- [After a batch that was over ten minutes late, updaters accepted a revoked certificate for five more minutes](relying-parties/late-batch-waits-five-minutes.md)
+- [A listed key's negated point was certified, and stayed valid](relying-parties/negated-key-stays-valid.md)
+- [`--state` went back when two runs shared it](relying-parties/shared-state-goes-back.md)
+- [A slow clock refused a fresh standalone certificate, despite the window](relying-parties/slow-clock-refuses-a-fresh-certificate.md)
+- [One stale source kept a Go client on an old view for five minutes](relying-parties/stale-source-ends-a-round.md)
+- [One stall made `Selector.Watch` stop looking for a hundred times as long](relying-parties/stall-blinds-watch.md)
+- [After a suspend, a relying party kept its old view for up to an hour](relying-parties/suspend-delays-the-view.md)
+- [A window with the largest number hung its reader](relying-parties/window-numbers-wrap.md)
+
+## Revocation
+
+- [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
+- [The operators' decision gave up in an outage](revocation/decision-gave-up-in-an-outage.md)
+- [An account's former key could revoke for two more batches](revocation/former-key-revokes.md)
+- [Going back dropped an urgent notice without a word](revocation/going-back-drops-a-notice.md)
+- [A door on a slow link never got a large notice](revocation/large-notice-fills-a-link.md)
+- [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
+- [Nobody could revoke a certificate whose record three or four operators had lost](revocation/lost-records-block-a-revocation.md)
+- [Operators that missed a key change refused the new key's revocation for good](revocation/missed-key-change-rejects-revocations.md)
+- [Through ACME, a newer certificate let its account revoke for 6 batches, not 24](revocation/newer-certificate-revokes-for-six-batches.md)
+- [No notice could be given in a handover](revocation/no-notice-in-a-handover.md)
+- [A notice missed a request's later entry](revocation/notice-misses-a-later-entry.md)
+- [Two notices got the same rank, and operators served different ones for good](revocation/notices-of-one-rank.md)
+- [A mass revocation by the runbook took down sites that had renewed](revocation/planned-revocation-too-soon.md)
+- [Renewal information missed a revocation that was on its way](revocation/renewal-information-forgets.md)
+- [Renewal information called a certificate fine that verifiers refused for its negated key](revocation/renewal-misses-a-negated-key.md)
+- [An operator that had missed a notice gave the usual renewal time for five minutes](revocation/restart-misses-a-notice.md)
+- [The manual's way to revoke with no outage took a site down for hours](revocation/revoking-after-a-renewal.md)
+- [Slow signing used up a notice's wait](revocation/slow-signing-uses-up-a-notice.md)
+- [A rolling restart left a mass-revoked certificate valid](revocation/sweep-forgotten-at-restart.md)
+
+## Storage
+
+- [One liar made every operator lose a batch's outcomes](storage/a-batch-loses-its-outcomes.md)
+- [A flooded list's marks were deleted when no peer could replace them](storage/damaged-marks-are-deleted.md)
+- [The first operators to leave format 1 called fresh outcomes expired](storage/early-upgraders-call-outcomes-expired.md)
+- [Going back to `e9294e5` lost a flooded batch's outcomes](storage/going-back-loses-outcomes.md)
+- [Half a filled tile hid entries that were replayed](storage/half-a-tile-hid-replayed-entries.md)
+- [A peer that hung held up each flooded list for 20 seconds](storage/hanging-peer-stalls-flooded-lists.md)
+- [After a flood, a request that was never made was called rejected](storage/never-made-is-rejected.md)
+- [An operator of `e9294e5` never gets a flooded batch's outcomes (open)](storage/old-release-lacks-a-flooded-list.md)
+
+## Testing
+
+- [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
+- [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
+- [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
+- [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
+- [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
+- [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
+- [The lab excused stock clients that a door should have carried](testing/lab-excused-stock-clients.md)
+- [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
+- [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
+- [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
+
+## Upgrades
+
+- [A holder that learnt late of the other holds never checked the request](upgrades/a-hold-that-is-vouched-for-late.md)
+- [An operator said that it was ready after it had prevoted](upgrades/a-kept-ready-outlives-a-prevote.md)
+- [A power cut left an old log file where the new core reads](upgrades/a-moved-file-keeps-both-names.md)
+- [A request that had a receipt was called unknown](upgrades/a-receipt-was-unknown-during-adoption.md)
+- [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
+- [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
+- [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
+- [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
+- [What liars could do with the lists of held requests](upgrades/liars-and-held-requests.md)
+- [An order from before an upgrade was `invalid` while its slice was being signed](upgrades/order-invalid-while-its-slice-was-signed.md)
+- [The upgrade drill once stood still](upgrades/upgrade-drill-stood-still.md)
+
+## Validation
+
+- [One door could dictate a dns-persist-01 record](validation/a-door-dictated-a-persistent-record.md)
+- [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
+- [At a short period, a silent site was never rejected](validation/a-silent-site-is-never-rejected.md)
+- [A host with nginx's stock rate limit had good requests rejected](validation/bare-503-uses-up-attempts.md)
+- [A worker that could open no connection stayed `ok`, and took nearly all visits](validation/broken-worker-takes-all-visits.md)
+- [A stale CAA answer used up the TXT record's second look](validation/caa-uses-up-the-second-look.md)
+- [New challenges waited behind the last batch's](validation/challenges-behind-the-last-batch.md)
+- [A clock that was briefly ahead deleted every observation](validation/clock-deletes-observations.md)
+- [Damage to an observations file that ends with a zero passed for a power cut](validation/damage-before-a-final-zero.md)
+- [A flipped bit in an observations file could pass for a torn end](validation/damage-passes-for-a-torn-end.md)
+- [Four dead sites made all seven operators call themselves failing](validation/dead-sites-make-operators-failing.md)
+- [Deleting the notes hid all later ones of that batch](validation/deleted-notes-hide-later-ones.md)
+- [A lying door could fill its peers' memory with checks that it had dropped](validation/dropped-checks-stayed-queued.md)
+- [Names with an extra address escaped their host's pace](validation/extra-address-escapes-a-pace.md)
+- [The manual had a Go server watch certbot's folder, which takes the site down for some clients at each renewal](validation/go-server-on-certbots-folder.md)
+- [Three addresses that hung used up the visit](validation/hanging-addresses-hide-the-rest.md)
+- [Three gaps in the fixes for routers and shared hosts](validation/limits-of-the-host-rules.md)
+- [After a new link, a worker with no route was `ok` again and blamed good sites](validation/new-link-makes-a-worker-blame-sites.md)
+- [Observations recorded connections that were never tried](validation/notes-of-connections-never-tried.md)
+- [Three odd sites were refused without being told what to change](validation/odd-sites-get-vague-reasons.md)
+- [A host learned of its failing names one run at a time](validation/one-failing-name-at-a-time.md)
+- [One owner's silent names kept a shared host's other tenants waiting](validation/one-owner-fills-a-shared-host.md)
+- [One owner could hold every connection for DNS over TCP](validation/one-owner-holds-dns-over-tcp.md)
+- [Sites were blamed for an operator's own router or firewall](validation/own-router-blamed-on-sites.md)
+- [A permissive resolver got a certificate issued against a forged record](validation/permissive-resolver.md)
+- [A server that agreed on keys only by X25519MLKEM768 was rejected](validation/post-quantum-only-server.md)
+- [An operator said yes to an RSA key that it had not tested](validation/prime-modulus-on-others-word.md)
+- [A spare check that had just become urgent crashed an operator](validation/promoted-task-crashes-an-operator.md)
+- [A prompt site waited for silent ones](validation/prompt-site-waits-for-silent-ones.md)
+- [A resolver that came back without DNSSEC was believed until the next probe](validation/resolver-back-without-dnssec.md)
+- [A resolver that was down for 24 s was blamed on the sites](validation/resolver-outage-blamed-on-sites.md)
+- [Thirteen kinds of response that Chromium fetches were rejected](validation/responses-that-a-browser-fetches.md)
+- [A second address lifted the bound on a host's connections](validation/second-address-lifts-a-bound.md)
+- [Behind a CNAME, the second look was answered from the cache](validation/second-look-behind-a-cname.md)
+- [A stranger's own 429s throttled somebody else's host](validation/stranger-sets-a-hosts-pace.md)
+- [Silent sites with three addresses took every socket](validation/three-addresses-take-every-socket.md)
+- [After two minutes' outage of a zone, the shipped resolver stopped asking it](validation/zone-stays-dead-after-its-outage.md)
+
+## Workers
+
+- [A key that a worker had passed was tested again](workers/a-passed-key-was-tested-again.md)
+- [After a worker's link broke, up to half of its held polls got 503](workers/broken-link-refuses-held-polls.md)
+- [A busy worker failed its health check, and its calls then got `badNonce`](workers/busy-worker-fails-health-check.md)
+- [With one worker cut off, a restart of the core gave half of all ACME calls a 503](workers/cut-off-worker-refuses-in-a-restart.md)
+- [`doctor` passed a worker that believes a permissive resolver](workers/doctor-passes-an-old-worker.md)
+- [One client could hold twice a worker's `listen.memory_mib`](workers/held-polls-exceed-worker-memory.md)
+- [Behind a real HAProxy, one hung or cut-off worker ended many stock clients](workers/hung-worker-behind-haproxy.md)
+- [A `newAccount` that was repeated after a worker's loss crashed certbot](workers/repeated-new-account.md)
+- [One anonymous call stopped every native POST at a worker](workers/unread-body-stops-a-worker.md)
+- [`worker doctor` crashed once an amendment removed its operator](workers/worker-doctor-crashes-in-a-departure.md)
+- [With workers, a burst of finalize calls got 503](workers/workers-refuse-a-burst.md)
