@@ -94,7 +94,12 @@ func newForwarder(target *url.URL, log *slog.Logger) http.Handler {
 			r.Out.URL.RawQuery = r.In.URL.RawQuery // Nothing here reads it, so it needs no cleaning.
 			r.SetURL(target)
 			r.SetXForwarded()
+			r.Out.Header.Set("X-Real-IP", r.Out.Header.Get("X-Forwarded-For"))
 			r.Out.Host = r.In.Host
+			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") { // A tunnel of h2c would carry calls with any headers.
+				r.Out.Header.Del("Upgrade")
+				r.Out.Header.Del("Connection")
+			}
 		},
 		Transport: &http.Transport{
 			DialContext: (&net.Dialer{Timeout: headerTimeout}).DialContext, TLSHandshakeTimeout: headerTimeout,

@@ -59,6 +59,7 @@ func newWorld(t *testing.T) *world {
 		w.Header().Set("Content-Type", "text/plain")
 		fmt.Fprint(w, "web ", r.Header.Get("X-Forwarded-Proto"), "://", r.Host, r.RequestURI, " for ", r.Header["X-Forwarded-For"])
 	})
+	mux.HandleFunc("/headers", func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
 	mux.Handle("/echo", websocket.Handler(func(c *websocket.Conn) { _, _ = io.Copy(c, c) }))
 	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
 	t.Cleanup(w.web.Close)
@@ -127,6 +128,18 @@ func TestCallsReachTheWebServer(t *testing.T) {
 	w.expect("https://a.test/", "502 The site's web server does not answer")
 	for _, line := range []string{`handshakes_total{certificate="ordinary"} 6`, `handshakes_total{certificate="none"} 1`, `calls_total{code="421"} 4`, "names 1"} {
 		w.expect("http://a.test:7005/metrics", "\nlantern_proxy_"+line+"\n")
+	}
+}
+
+func TestAVisitorCannotSpeakForTheProxy(t *testing.T) {
+	w := newWorld(t)
+	conn, err := tls.Dial("tcp", w.Listen, &tls.Config{ServerName: "a.test", RootCAs: w.ca.Roots})
+	logtest.Must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "GET /headers HTTP/1.1\r\nHost: a.test\r\nX-Real-IP: 192.0.2.1\r\nUpgrade: h2c\r\nConnection: Upgrade, close\r\n\r\n")
+	answer, err := io.ReadAll(conn)
+	if got := string(answer); !strings.Contains(got, "X-Real-Ip: 127.") || strings.Contains(got, "h2c") {
+		t.Errorf("the web server got %q: %v", got, err)
 	}
 }
 
