@@ -139,8 +139,16 @@ func TestDoorKeepsItsStampAcrossARestartAndAClose(t *testing.T) {
 }
 
 func TestEndorserTakesOneDoorAndOneStamp(t *testing.T) {
+	t.Run("from the log", func(t *testing.T) { takesOneDoorAndOneStamp(t, true) })
+	t.Run("from its own store", func(t *testing.T) { takesOneDoorAndOneStamp(t, false) })
+}
+
+func takesOneDoorAndOneStamp(t *testing.T, shrinks bool) {
 	inInstantWorld(t, func(w *world) {
 		r := w.requests[w.finalized(w.owner(), "a.test").Request]
+		if !shrinks {
+			w.restartFrom(2, w.dirs[2])
+		}
 		w.nextBatch()
 		w.restartFrom(2, w.dirs[2])
 		time.Sleep(time.Minute)
