@@ -60,6 +60,11 @@ func TestFollowsTheOpenBatchThroughAnotherMirrorAndAChangeOfKeys(t *testing.T) {
 
 func TestNothingOfTheOpenBatchIsFetchedTwice(t *testing.T) {
 	t.Parallel()
+	t.Run("closed in place", func(t *testing.T) { fetchesNothingTwice(t, 900) })
+	t.Run("copied", func(t *testing.T) { fetchesNothingTwice(t, 1900) })
+}
+
+func fetchesNothingTwice(t *testing.T, closesWith int) {
 	l := instantLog(t)
 	var held atomic.Bool
 	source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -76,7 +81,7 @@ func TestNothingOfTheOpenBatchIsFetchedTwice(t *testing.T) {
 	c = logtest.Open(t, c.Dir, l.Policy(), logstore.Config{})
 	follow(t, c, withOpen, source)
 	grow(t, l, 600, c)
-	l.Append(900, logtest.Everyone)
+	l.Append(closesWith, logtest.Everyone)
 	awaitWhole(t, c, l)
 }
 
@@ -87,7 +92,7 @@ func TestTwoSourcesCannotHideOrChangeTheOpenBatch(t *testing.T) {
 	behind, fork := l.Fork(), l.Fork()
 	fork.Grow(600, logtest.Everyone)
 	lying := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, api.PathTiles) {
+		if strings.HasPrefix(r.URL.Path, api.PathTiles) || r.URL.Path == api.BundlesPath(1) {
 			fork.Handler.ServeHTTP(w, r)
 		} else {
 			l.Handler.ServeHTTP(w, r)
