@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -153,6 +154,7 @@ func (l *listing) claims() []claim {
 func (l *listing) read() (choices []*choice, _ error) {
 	faults := []error{l.err, l.settings}
 	keys := make(map[string]crypto.Signer)
+	var issuers [][][]byte // chains that are no site's
 	for _, path := range l.files {
 		_, err := userfile.Load(path, func(data []byte) (*choice, error) {
 			chain, secret, err := splitPEM(data)
@@ -171,10 +173,15 @@ func (l *listing) read() (choices []*choice, _ error) {
 				c.file, c.arrived, c.lastResort = path, userfile.Arrival(data), strings.HasSuffix(path, asideSuffix)
 				c.leaving = slices.Contains(l.marks, strings.TrimSuffix(strings.TrimSuffix(path, standaloneSuffix), ".pem")+leavingSuffix)
 				choices = append(choices, c)
+			} else if len(chain) > 0 && err == nil {
+				issuers = append(issuers, chain)
 			}
 			return c, err
 		})
 		faults = append(faults, err)
+	}
+	for _, c := range choices {
+		c.complete(issuers)
 	}
 	choices = slices.DeleteFunc(choices, func(c *choice) bool {
 		for _, key := range keys {
@@ -193,10 +200,11 @@ func (l *listing) read() (choices []*choice, _ error) {
 // splitPEM returns a file's certificates, and its key as a file of its own. It is no error to have neither, as a signing request does.
 func splitPEM(data []byte) (chain [][]byte, key []byte, _ error) {
 	blocks, err := userfile.Blocks(data, "CERTIFICATE", "PRIVATE KEY")
+	has := func(text string) bool { return bytes.Contains(data, []byte(text)) }
 	switch {
 	case len(data) == 0:
 		return nil, nil, errors.New("the file is empty")
-	case err != nil && (bytes.Contains(data, []byte("CERTIFICATE-----")) || bytes.Contains(data, []byte("PRIVATE KEY-----"))):
+	case err != nil && (!has("-----BEGIN ") || has("CERTIFICATE-----") || has("PRIVATE KEY-----")):
 		return nil, nil, err
 	}
 	for _, block := range blocks {
@@ -229,8 +237,25 @@ func siteChoice(chain [][]byte) (*choice, error) {
 		return nil, nil
 	}
 	c, err := newChoice(tls.Certificate{Certificate: chain})
-	if err != nil || len(c.Leaf.DNSNames) == 0 {
-		return nil, err
+	if err != nil || len(c.Leaf.DNSNames) > 0 {
+		return c, err
 	}
-	return c, nil
+	for _, der := range chain[1:] {
+		if later, err := x509.ParseCertificate(der); err == nil && len(later.DNSNames) > 0 {
+			return nil, fmt.Errorf("the certificate for %q must come before those of its CA", later.DNSNames)
+		}
+	}
+	return nil, nil
+}
+
+// complete gives an ordinary certificate that is alone in its file the first chain that vouches for it.
+func (c *choice) complete(issuers [][][]byte) {
+	for _, chain := range issuers {
+		if !c.ordinary || len(c.Certificate.Certificate) > 1 {
+			return
+		}
+		if issuer, err := x509.ParseCertificate(chain[0]); err == nil && c.Leaf.CheckSignatureFrom(issuer) == nil {
+			c.Certificate.Certificate = append(c.Certificate.Certificate, chain...)
+		}
+	}
 }

@@ -191,3 +191,31 @@ func TestASiteIsServedWhileOthersAreRead(t *testing.T) {
 		}
 	})
 }
+
+func TestOrdinaryFilesAsOwnersSaveThem(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ *policytest.CA, _ *mirrors) {
+		dir, whole, s, reports := t.TempDir(), sitetest.NewCA(t).Issue(t, site), new(mtctls.Selector), make(chan error, 9)
+		leaf, middle := whole.Certificate[0], whole.Certificate[1]
+		expect := func(fault string) {
+			t.Helper()
+			time.Sleep(time.Minute + time.Millisecond)
+			synctest.Wait()
+			if !reflect.DeepEqual(chainFor(s, site), whole.Certificate) {
+				t.Error("it does not serve the whole chain")
+			}
+			if len(reports) != min(len(fault), 1) || fault != "" && !strings.Contains((<-reports).Error(), fault) {
+				t.Errorf("want one report only for the fault %q", fault)
+			}
+		}
+		sitetest.Write(t, dir+"/another.pem", tls.Certificate{Certificate: sitetest.NewCA(t).Issue(t, site).Certificate[1:]})
+		sitetest.Write(t, dir+"/chain.pem", tls.Certificate{Certificate: [][]byte{middle}})
+		sitetest.Write(t, dir+"/site.pem", tls.Certificate{Certificate: [][]byte{leaf}, PrivateKey: whole.PrivateKey})
+		check(t, os.WriteFile(dir+"/dh.pem", []byte("-----BEGIN DH PARAMETERS-----\nAAAA\n-----END DH PARAMETERS-----\n"), 0o600))
+		check(t, s.Watch(t.Context(), func(err error) { reports <- err }, dir))
+		expect("")
+		sitetest.Write(t, dir+"/site.pem", tls.Certificate{Certificate: [][]byte{middle, leaf}, PrivateKey: whole.PrivateKey})
+		expect("must come before")
+		check(t, os.WriteFile(dir+"/site.pem", make([]byte, 1500), 0o600))
+		expect("found neither")
+	})
+}
