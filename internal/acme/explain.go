@@ -118,6 +118,8 @@ func diagnose(p *policy.Policy, findings []finding, passed policy.Set) (kind, hi
 		return typeUnauthorized, ""
 	case passed == 0:
 		return kind, ""
+	case kind == request.RejectedIdentifier.String():
+		return kind, "That is those operators' own decision, and no fault of the site's"
 	case kind == request.Connection.String() || kind == request.TLS.String():
 		return kind, fmt.Sprintf("The site is reachable from some operators' countries and not from %d others: look for geo-blocking or a firewall rule", failed)
 	case kind == request.DNS.String() || kind == request.CAA.String():

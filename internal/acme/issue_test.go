@@ -118,6 +118,15 @@ func TestFailedChallengeSaysWhatEachOperatorSaw(t *testing.T) {
 	})
 }
 
+func TestARefusalIsNotBlamedOnTheSite(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(2, 5, 6), request.Verdict{Problem: request.RejectedIdentifier, Detail: "case 7"}, time.Second)
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.refused(a.Validate(w.ctx, o, request.HTTP01), 400, "rejectedIdentifier", "case 7", "Passed at", "no fault of the site's")
+	})
+}
+
 func TestOutageIsNotBlamedOnTheOwner(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{Failures: 1}}, func(w *world) {
 		a := w.owner()
