@@ -115,7 +115,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 		return err
 	}
 	if s.settings.DNSPersist {
-		s.printf("Each name needs the record: _validation-persist.NAME TXT %q", persistValue(s.client.Policy(), order.Request.Account))
+		s.printf("%s", persistRecord(s.client.Policy(), order.Request.Account, s.settings.Names))
 	}
 	if order.Receipt != nil {
 		progress.waitFor(order.Receipt)
