@@ -59,7 +59,8 @@ hide an entry or learn the domains. A mirror close by makes it quick.
 
 Exit status:
   0  the log was searched to its end, and has no key that you did not list
-  1  it has a key that you did not list; only if any --site or --key is given
+  1  it has a key that you did not list, whatever else has failed; only with
+     --key, --keys-file or --site
   2  could not check: bad input, a hook that fails, or a log that cannot be read
      or is out of date`,
 		Annotations: map[string]string{failureStatus: "2"},
