@@ -116,7 +116,7 @@ func (w *world) obtain(c *acmeclient.Client, names []string) error {
 func TestBurstOfNewAccountsKeepsNoOwnerFromThePeers(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{NewAccounts: 1e6, Source: 1e6}}, func(w *world) {
 		a := w.owner()
-		defer w.readSlowly(30_000)()
+		defer w.readSlowly(1600)() // about 180 answers a second
 		var burst sync.WaitGroup
 		defer burst.Wait()
 		for range 3000 {

@@ -12,6 +12,11 @@ It follows [shorter answers about accounts](../bugs/acme/door-that-is-behind-ask
 | Shortly before 5e7fddd3 | 0 | 8, with 430 names | 8.8; 30 s |
 | e7a99def, on a far busier machine | 0 | 9, with 735 names | 10.7; 63 s |
 
+**At full size it still loses owners.** On separate machines of four cores, at a85e941d, the burst got about 1,075 answers of 503 at finalize, 838 of them at the busiest door. The small run does not show that.
+
+The cause is suspected, and not shown. A door slows its turns only for orders that have waited 4 s for a seal, and counts those against the room of all doors together. By arithmetic, one with a tenth of the load slows only when 20 s of its orders lag.
+So new challenges keep the CPU while finalizes queue. The next thing to try is to count a door's lag against its own recent turns.
+
 ## Past the limit
 
 `reissue` at 310 good orders a second, for 80 s, with seven operators on three cores and the lab on eight others. They can issue about 190 a second.
@@ -28,8 +33,6 @@ They now have a standing of their own, with four times the turns of other calls 
 
 **What is left.** In both runs the rate sank from 190 a second to about 110 in the second half. A door takes an order so that its stock client need not exit, and that costs a handshake, an account at seven operators and several calls before the line can hold it back.
 To refuse sooner would keep the rate, and lose a burst's owners. The lab also held its own owners up in these runs, for up to 2 s, so some of the fall may be its own.
-
-One more lead was not followed. Orders that are slow to be sealed count against the room of all doors together, so by arithmetic a door with a tenth of the load slows only when 20 s of its orders lag.
 
 ## A door that is cut off
 
