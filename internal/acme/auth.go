@@ -372,17 +372,17 @@ func (s *Server) findOrder(c *call) (*order.Order, error) {
 	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
 		return nil, notFound("that is not an order's URL")
 	}
-	o, err := c.untilSure(id, func(_ context.Context, id mtc.Hash) (*order.Order, error) { return s.Orders.Find(id) })
+	o, err := s.untilSure(c, id, func(_ context.Context, id mtc.Hash) (*order.Order, error) { return s.Orders.Find(id) })
 	switch {
 	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
 		if err := s.limits.seek(r); err != nil {
 			return nil, err
 		}
-		if o, err = c.untilSure(id, s.Orders.Seek); err == nil {
+		if o, err = s.untilSure(c, id, s.Orders.Seek); err == nil {
 			s.limits.found(r)
 		}
 	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
-		o, err = c.untilSure(id, s.Orders.Reassure)
+		o, err = s.untilSure(c, id, s.Orders.Reassure)
 	case err == nil && s.lacksStamp(r.Context(), o) && s.limits.seek(r) == nil:
 		if found, err := s.Orders.Seek(r.Context(), id); err == nil && found.Stamped { // Otherwise it ends with its lifetime.
 			s.limits.found(r)
@@ -396,9 +396,12 @@ func (s *Server) findOrder(c *call) (*order.Order, error) {
 }
 
 // untilSure repeats a look for an order while this operator or its peers cannot tell, and the client can wait.
-func (c *call) untilSure(id mtc.Hash, look func(context.Context, mtc.Hash) (*order.Order, error)) (*order.Order, error) {
+func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.Hash) (*order.Order, error)) (*order.Order, error) {
 	o, err := look(c.Context(), id)
 	if errors.Is(err, order.ErrUnsure) {
+		if s.hasLeft() { // Its peers may never answer again.
+			return nil, errLeft()
+		}
 		ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 		defer cancel()
 		for errors.Is(err, order.ErrUnsure) && c.pause() {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
 func TestDoorThatHasLeftSendsItsUnacknowledgedOwnersAway(t *testing.T) {
@@ -32,6 +34,22 @@ func TestDoorThatLeavesDuringAFinalizePromisesNothing(t *testing.T) {
 		w.sliceTime.Store(int64(time.Minute))
 		time.AfterFunc(time.Second, w.publish)
 		if w.refused(a.Finalize(w.ctx, o, newKey()), 503, typeServerInternal, "has left"); time.Since(began) > 2*time.Second {
+			t.Errorf("it kept its client for %v", time.Since(began))
+		}
+	})
+}
+
+func TestDoorThatHasLeftSeeksAnOrderOnlyOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.nextBatch()
+		o := w.ready(a, "a.test")
+		w.loseOrders()
+		w.amend(policytest.Evict(1), policytest.Admit(8))
+		w.skew.Store(int64(2 * w.policy.Period))
+		w.unindexed.Store(new(error(&api.RetryError{Reason: "it is cut off"})))
+		began := time.Now()
+		if w.refused(a.Finalize(w.ctx, o, newKey()), 503, typeServerInternal, "has left"); time.Since(began) > order.SeekWithin+2*time.Second {
 			t.Errorf("it kept its client for %v", time.Since(began))
 		}
 	})
