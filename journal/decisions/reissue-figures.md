@@ -33,3 +33,105 @@ Both filled the machine. In two of the newer runs almost nothing was issued for 
 
 1. **Do operators of 16 cores issue 1,500 a second, also while two are out for ten minutes, and do those two catch up under that load?** Under half of that rate takes about 29 of the 32 cores. The machines to be had have eight cores, so the least that answers it is two for each operator, and three for the owners, who should need about ten cores with their audit: 136 cores.
 2. **Does `acme-hour.toml` lose a good owner when each operator has four cores of its own?** On 32 cores its burst lost one to three, but there the operators and the lab took each other's CPU. The least is seven machines of four cores, and two of eight for the owners, whose burst takes about eight: 44 cores.
+
+## On separate machines
+
+Both ran once, at a85e941d, on virtual AMD EPYC machines with 4 GiB for each core. Their traffic went through tunnels that took some of their CPU, and such machines differ in speed by up to two times. Each operator's sites, and the relays that gave the links their delays, ran on its own machines. Every machine had `tcp_tw_reuse` set, and the ports from 17,000 to 65,000.
+
+### The reissue
+
+**The first attempt was stopped after five minutes.** Three machines were too few for the owners: two were full, and the doors had handed out about 407,000 certificates of the 480,000 due. They had also answered 39 calls with `serverInternal`. The guess of ten cores was wrong. With six machines the owners took about 15, and about 25 with the tunnels and the kernel.
+
+The second lasted 25 minutes, which was all the time that was left. The outage kept its ten minutes, across the close. Each operator had its core and one worker on one machine, and two workers on another. Each of the two had sites of its own, so the host that throttles allowed twice its rate.
+
+```sh
+lantern-lab node scenarios/reissue.toml --length 25m --distance --workers 3 --processes 2 \
+  --set consortium.cores=8 --set 'load.drain="150s"' \
+  --set 'event=[{action="partition",operators=[3],when="close",at="-12m",for="24m"},{action="power-cut",operators=[1],with_workers=true,when="close",at="-12m",for="24m"}]' \
+  --operators "$cores" --sites "$cores" --worker-hosts "$workers" --load "$owners" --here "$host" --start "$start" --dir out
+```
+
+| | |
+|---|---|
+| Issued | 2,318,628 of 2,325,000 |
+| A second: after the first minute; in the outage | 1,545; 1,548 |
+| In each 125 s | 1,492, 1,547, 1,553, 1,481, 1,607, 1,557, 1,555, 1,550, 1,447, 1,613, 1,549, 1,543 |
+| Lost | 6,372: 503 at newOrder 5,698, at newAccount 575, and at finalize 69; 25 at their challenges; and 5 whose clients ran out of polls after `processing`, which is `P4/unsettled` |
+| Good orders that became invalid before they were acknowledged | 658 |
+| Small accounts' wait: median; p99 | 4.2; 31.1 |
+| Providers' | 4.2; 26.8 |
+| All owners' at sound doors | 4.1; 9.8 |
+| Finalize to certificate there | 2.1; 3.4 |
+| Held back, other than providers before their orders | 6,462 answers of 503 |
+| Catching up: after the power cut; after the partition | 47; 41 |
+| Close to publication, of 1,156,657 entries, with two out | 0.92 |
+| Peak memory: a core; a worker | 2,468 MiB; 537 MiB |
+| The busiest operator's CPU-seconds: its core; its workers | 2,856; 7,249, which is 6.7 cores in all |
+| Bytes of disk for a certificate | 2,733: `recent` 935, `requests` 885, `observations` 380, `wal` 211, orders 179, accounts 79, log and names 64. Its key is about 555 of them |
+| The longest that the lab was late | 0.6 |
+
+So the rate holds, and both catch up, but the run fails its bounds. The report's examples of a 503 at newOrder and newAccount are from the two doors that had come back, and say that they are catching up. An owner moves its client only until 30 s after a fault, and they needed 41 and 47. That rule was left as it is.
+
+One core's memory was 1,147 MiB after a minute, 2,004 after eleven and 2,465 after eighteen. This run does not show that it stays within 4 GiB for a batch of 5.4 million. The lab's own processes stayed under 2 GiB whenever they were looked at, but those of the sites also grew.
+
+### `acme-hour.toml`
+
+It ran unchanged, with `--distance --processes 4`.
+
+| | |
+|---|---|
+| Issued | 249,237 of 250,000 |
+| Lost to a 503 at finalize | 761. The doors gave 1,075 such answers in the first minute, and two after it |
+| Lost otherwise | Two slow sites. One was still at its challenges. The other's order had said `processing`, and its client ran out of polls, which is `P4/unsettled` |
+| The wait: median; p99 | 5.9; 63 |
+| Finalize to certificate: median; p99 | 1.8; 9.3 |
+| Close to publication, of 249,999 entries | 0.39 |
+| Peak memory | 1,075 MiB |
+| The longest that the lab was late | 0.8 |
+
+So the answer is yes: it loses 763, where 7b43e8ed lost 5,760. The log had an entry for nearly every one of them, since the door went on after its 503. [The cause is suspected](a-door-in-a-burst.md#the-burst).
+
+## More on 32 cores
+
+**`seconds.toml` and `seconds-two-dead.toml`** ran at their full rate, with `--length 50s --set consortium.cores=4 --set 'load.drain="18s"'`. Ten minutes were not run. In the second the machine's host was busy: it kept the cores waiting for 505, 247 and 114 s in the older runs, and 238, 124 and 200 s in the newer.
+
+| `seconds` | 3a30c05f | c5a58945 |
+|---|---|---|
+| The wait: median | 4.38, 4.38, 4.34 | 3.32, 3.32, 3.35 |
+| Its p99 | 13.2, 13.1, 13.1 | 11.9, 11.9, 12.1 |
+| Finalize to certificate: median | 2.14, 2.12, 2.10 | 1.59, 1.59, 1.62 |
+| Its p99 | 3.49, 3.16, 3.35 | 2.46, 2.32, 2.75 |
+| Close to publication | 0.45, 0.41, 0.41 | 0.42, 0.40, 0.40 |
+| Unfinished at the end, of 20,000 | 37, 39, 40 | 34, 33, 34, with 60 names on average |
+| Peak memory, in MiB | 832, 831, 821 | 715, 726, 732 |
+
+| `seconds-two-dead` | 3a30c05f | a85e941d |
+|---|---|---|
+| The wait at sound doors: median | never, 7.4, 6.3 | 4.5, 3.7, 3.9 |
+| Its p99 | never, 17.7, 15.4 | 16.8, 12.7, 12.8 |
+| Finalize to certificate: p99 | 20.1, 8.5, 4.2 | 5.7, 3.6, 3.9 |
+| With no certificate at the end, of 20,000 | 13,148, 156, 92 | 121, 61, 53 |
+| Of those, lost to a 503 at finalize | 1,046, 1, 1 | 12, 1, 1 |
+| Of those, `P4/unsettled` | 223, 69, 19 | 8, 1, 1 |
+
+All twelve runs failed their bound of no loss.
+
+**CPU for a certificate** is that of all seven operators, in µs. The three scenarios ran side by side on 10, 12 and 10 cores, with `--set consortium.cores=2 --set 'consortium.period="20s"' --set 'load.spread=[0,0.85]'`, and 7,500 orders or 15,000 native requests. The old lab had [a patch for TLS](../experiments/tls-in-the-lab-of-7b43e8ed.patch). None was lost.
+
+| | 7b43e8ed | a85e941d | Ratio of medians |
+|---|---|---|---|
+| `clean-acme` | 13,064, 11,401, 11,489 | 10,376, 10,200, 10,216 | 0.89 |
+| The same with TLS | 14,661, 12,875, 12,940 | 11,225, 11,203, 11,208 | 0.87 |
+| `clean-http` | 6,065, 5,293, 5,348 | 5,758, 5,728, 5,787 | 1.08 |
+
+At 3a30c05f the ratios were 1.03, 0.98 and 1.18. Runs this short include the operators' start, and most orders are an account's first at their door.
+
+## Finding limits with few cores
+
+Eleven cores carried only a tenth of the reissue, so each limit was tried by itself at its full size.
+
+| Run | Found |
+|---|---|
+| One name, P-256 and no TLS, at 1,000 a second on 32 cores | A door that is cut off held every new owner for 20 s |
+| One door with all the orders, and two operators dead | [A limit of 230 a second](../bugs/workers/a-passed-key-was-tested-again.md). With the fix it issued all of 418 a second |
+| Four operators and ten names in each order, for 4,000 names a second | No limit in validation |
