@@ -249,6 +249,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [review-of-who-gets-a-yes](reviews/review-of-who-gets-a-yes.md) | Review of who gets a yes, after the work on scale | Current |
 | [tests-changed-for-scale](reviews/tests-changed-for-scale.md) | Are the tests as strict as at 57a8f0d8? | Current |
 | [validation-and-the-proxy-read](reviews/validation-and-the-proxy-read.md) | The validator's changes and the proxy, read | Current |
+| [adoption-from-the-manual](reviews/adoption-from-the-manual.md) | Adoption, from the manual alone | Current |
 
 ## Speed
 

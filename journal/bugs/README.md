@@ -22,6 +22,7 @@
 - [After a long outage, a deactivation stops an order that has its receipt (open)](acme/deactivation-stops-an-order-after-an-outage.md)
 - [A deaf door made an order `invalid` whose certificate verified in time](acme/deaf-door-calls-order-invalid.md)
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
+- [An evicted operator held a finalize until its owner gave up](acme/evicted-door-holds-a-finalize.md)
 - [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
 - [A change of contacts that had failed undid a newer one](acme/failed-update-undoes-contacts.md)
 - [A P-256 account key was refused because it "must be P-256"](acme/false-reason-for-a-key.md)
@@ -62,6 +63,7 @@
 - [A door that was paused failed its challenges before it read the passes](acme/paused-door-fails-challenges.md)
 - [With a full disk, a poll of another door's order got no answer](acme/poll-hangs-on-a-full-disk.md)
 - [An ACME order got its receipt and was then rejected, when one of five passers died](acme/receipt-with-too-few-yeses.md)
+- [Three operators' refusal was blamed on the site](acme/refusal-blamed-on-the-site.md)
 - [Refused orders used up the account's limit](acme/refused-orders-use-up-the-limit.md)
 - [An order's `replaces` was missing at other front doors (narrowed, and open)](acme/replaces-missing-at-another-door.md)
 - [Orders that were made at once all replaced the same certificate](acme/replaces-twice.md)
@@ -257,6 +259,8 @@
 - [A run that reaches no operator does not move `server.pem` on (by design)](owners/offline-run-keeps-an-old-certificate.md)
 - [Moving from another CA with --new-key destroyed its key](owners/other-cas-key-destroyed.md)
 - [A paused operator held up `lantern request` for a minute after its certificate had come](owners/paused-operator-holds-up-the-owner.md)
+- [The record that `--dns-persist` printed did not cover a wildcard](owners/printed-record-covers-no-wildcard.md)
+- [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
 - [A kill in a change of key made a relative link absolute](owners/relative-key-link-made-absolute.md)
 - [A relative webroot or dns_hook started from the working directory](owners/relative-paths.md)
 - [A reload that had never worked raised no alarm](owners/reload-never-worked.md)
@@ -299,6 +303,7 @@
 - [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
 - [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
 - [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
+- [A visitor could give the web server an address of its choice](owners/visitor-speaks-for-the-proxy.md)
 - [`watch --key` refused a provider's certificates](owners/watch-refuses-a-providers-certificates.md)
 - [A link in the web root gave only "path escapes from parent"](owners/web-root-link.md)
 - [A wildcard in place of every name was served at once](owners/wildcard-skips-the-day.md)
@@ -435,6 +440,7 @@
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
 - [The lab excused stock clients that a door should have carried](testing/lab-excused-stock-clients.md)
 - [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
+- [`ci/junk-overload` now and then breaks `P4/no-spare`](testing/no-spare-now-and-then.md)
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
 
