@@ -37,6 +37,7 @@ A real record was falsified in 22 ways, and each was caught by its own rule. The
 | f70f0f99 | Second | 2038 | All but `leases` | 10 | E |
 | 149b6e20 | Second | 1 | `heirs` | 2 | E |
 | b13ea306, with the fix | First, second | 2034, 2054 | `power`, `disks-hour` | 2 each | Nothing |
+| 55dd6577 | Both | 2131 | All 20, 16 at a time | 2 each, of 32 | [Six of the 20](#the-last-run) |
 
 ## What was found
 
@@ -58,6 +59,23 @@ The first checker still noted eight times, in `bare`, that "an order is forgotte
 | C | `order/kept` | An operator refused a repeated finalize for a name that it refuses. It says `badCSR` there. The rule now allows that |
 | D | `process/recovers` | Finding 4. The rule now allows that one fault |
 | E | `order/issued-everywhere` | Each order had only four honest passers left, after a refusal, a liar that never signs, and deaths. The rule now lets such an order wait. Findings 2 and 3 came from these |
+
+## The last run
+
+**It was not clean.** Nine of the first checker's 14 scenarios kept every rule, and five of the second's six. None showed a forged entry, two heads, or two keys for an order.
+The consortia were much slower than before: an empty close took 1.2 s. Sixteen of them shared one disk, and each was held to two cores. Which of those did it was not measured. Nothing here has been fixed.
+
+| Scenario | Broken | What is known |
+|---|---|---|
+| `two-liars` | An order was 404 at one operator, 1.4 s after it was `valid` at another | That operator heard its peers 2.5 s late, and answered in 0.16 s. A denial does not say which search it answers, so those for an earlier poll can end the next search. A cure must number the searches, and let no call rely on one that began before it |
+| `upgrade` | An issued order was `invalid` once, with "0 of 7 operators passed it". A granted revocation was `rejected` once, and then `expired` | Each was over 40 s old, at a period of 8 s, and its operator had lost its disk 4 and 9 s before. Not traced |
+| `upgrade` | `P1/wrongly-revoked`, 7 times | False alarm A |
+| `upgrade-pause` | Requests with receipts were rejected, and four acknowledged revocations were in no list | No entry came between the upgrade and the second close that was nearly on time, and a held request counts only until two are. That is the likely cause, and is not confirmed |
+| `hour` | Four acknowledged native requests had no certificate at the end | The one that was read had seven passes, and one entry with five validators, of which the liar never signed. It was not entered again in 26 s. Not traced |
+| `outage`, `pauses` | Over 300 good native requests each were unfinished at the end | After the last fault, the overdue closes took until the run was almost over |
+| `outage`, `upgrade-pause` | Every rule about the log | The checker built no copy of the log, and said so. These two runs say nothing about those rules |
+
+`bare` also noted 899 answers of 404. All but those for `/standalone` were for orders that were over two minutes old, at a period of 5 s.
 
 ## What was not checked
 
