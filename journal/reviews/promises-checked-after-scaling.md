@@ -38,6 +38,7 @@ A real record was falsified in 22 ways, and each was caught by its own rule. The
 | 149b6e20 | Second | 1 | `heirs` | 2 | E |
 | b13ea306, with the fix | First, second | 2034, 2054 | `power`, `disks-hour` | 2 each | Nothing |
 | 55dd6577 | Both | 2131 | All 20, 16 at a time | 2 each, of 32 | [Six of the 20](#the-last-run) |
+| 55dd6577 | First | 2131 | `outage`, `pauses`, `upgrade-pause` | 10 | A, once |
 
 ## What was found
 
@@ -76,6 +77,9 @@ The consortia were much slower than before: an empty close took 1.2 s. Sixteen o
 | `outage`, `upgrade-pause` | Every rule about the log | The checker built no copy of the log, and said so. These two runs say nothing about those rules |
 
 `bare` also noted 899 answers of 404. All but those for `/standalone` were for orders that were over two minutes old, at a period of 5 s.
+
+To tell slowness from a regression, `outage`, `pauses` and `upgrade-pause` were run once more, by themselves on ten cores, with the same programs and seed. An empty close took about 20 ms, and only false alarm A showed.
+That does not clear the findings above: a slow machine may cost time, and must not change an answer. The other three were not run again.
 
 ## What was not checked
 
