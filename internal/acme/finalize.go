@@ -2,6 +2,7 @@ package acme
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"net/http"
 	"time"
@@ -132,7 +133,7 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
 	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
 	r := o.Request(c.subject, proof.Marshal(s.Policy))
-	if verdict := s.Rules.Screen(r); verdict.Problem == request.RejectedIdentifier {
+	if verdict := cmp.Or(s.Rules.Refusal(nil, c.account.ID, c.account.Thumbprint), s.Rules.Screen(r)); verdict.Problem == request.RejectedIdentifier {
 		return nil, badRequest(typeRejectedIdentifier, "%s", verdict.Detail)
 	} else if !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)

@@ -41,7 +41,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	if no := s.Rules.Refusal(names, c.account.ID); !no.Yes() {
+	if no := s.Rules.Refusal(names, c.account.ID, c.account.Thumbprint); !no.Yes() {
 		return response{}, badRequest(typeRejectedIdentifier, "cannot certify %q: %s", names[no.Name], no.Detail)
 	}
 	if wishes.Replaces != "" { // The store shows an order only once it is on disk.

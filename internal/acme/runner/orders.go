@@ -47,7 +47,7 @@ type Orders struct {
 	began   time.Time
 	stored  *promise // of the next step
 	durable *promise // likewise, but it outwaits a failing disk
-	seeks   map[mtc.Hash]*search
+	seeks   map[uint64]*search
 	places  map[mtc.Hash]*place
 	unsent  []*order.Order // as of the start
 	watches map[mtc.Hash][]watch
@@ -59,7 +59,7 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 		Concluded: func(order.Conclusion) {}, Passed: func(request.ID, policy.Set) {},
 		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
 		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
-		seeks: map[mtc.Hash]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
+		seeks: map[uint64]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
 	}
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
 		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
@@ -367,9 +367,9 @@ func (s *Orders) endWaits(ready *order.Ready) {
 		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
-		s.seeks[sought.Order].claims = sought.Claims
-		s.seeks[sought.Order].settle(sought.Err)
-		delete(s.seeks, sought.Order)
+		s.seeks[sought.Number].claims = sought.Claims
+		s.seeks[sought.Number].settle(sought.Err)
+		delete(s.seeks, sought.Number)
 	}
 }
 

@@ -49,11 +49,10 @@ func (s *Orders) Doubts(o *order.Order) bool { return o.IsDoubtful(s.life) }
 func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	var sought *search
 	s.with(func(m *order.Machine) {
-		if s.seeks[id] == nil && !s.failing.Load() { // No question leaves while the disk fails.
-			s.seeks[id] = &search{promise: newPromise()}
-			m.Seek(id)
+		if !s.failing.Load() { // No question leaves while the disk fails.
+			sought = &search{promise: newPromise()}
+			s.seeks[m.Seek(id)] = sought
 		}
-		sought = s.seeks[id]
 	})
 	if sought == nil {
 		return nil, ErrFailing
@@ -76,7 +75,7 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	return s.Find(id)
 }
 
-// A search is shared by the calls for one order. Its claims are set before it is settled.
+// A search is one call's wait for the peers. Its claims are set before it is settled.
 type search struct {
 	*promise
 	claims []order.Found

@@ -103,9 +103,9 @@ func TestAStampIsBelievedOnlyFromEnoughPeers(t *testing.T) {
 	m, terms := c.operators[2].machine, c.draft(c.key, 0)
 	id := terms.Hash(c.policy)
 	for _, stamps := range [][3]uint64{{5, 6, 7}, {5, 6, 6}} {
-		m.Seek(id)
+		number := m.Seek(id)
 		for i, from := range []int{1, 3, 4} {
-			m.Receive(from, order.Found{Order: id, Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamp: stamps[i], Stamped: true}})
+			m.Receive(from, order.Found{Number: number, Order: id, Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamp: stamps[i], Stamped: true}})
 		}
 		if o := m.Ready().Orders[0]; !o.IsFinalized() || o.Stamped != (stamps[2] == 6) || o.Stamped && o.Stamp != 6 {
 			t.Errorf("told %v, it has %+v", stamps, o)
@@ -277,9 +277,9 @@ func TestOrderThatIsClearedDuringItsChallengeIsForgotten(t *testing.T) {
 func TestOnlyOperatorsInForceAreHeard(t *testing.T) {
 	c := newCast()
 	m, terms := c.operators[2].machine, c.draft(c.key, 0)
-	m.Seek(terms.Hash(c.policy))
+	number := m.Seek(terms.Hash(c.policy))
 	for _, from := range []int{3, 9} {
-		m.Receive(from, order.Found{Order: terms.Hash(c.policy), Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamped: true}})
+		m.Receive(from, order.Found{Number: number, Order: terms.Hash(c.policy), Terms: terms, Binding: order.Binding{KeyHash: mtc.Hash{1}, Stamped: true}})
 	}
 	if ready := m.Ready(); len(ready.Orders) > 0 {
 		t.Error("one that has left helped to give an order its key")

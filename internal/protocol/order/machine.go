@@ -121,7 +121,8 @@ type Machine struct {
 	door      door
 	pace      pace
 	checker   checker
-	seeks     []*seek
+	seeks     []*seek                     // oldest first
+	numbered  uint64                      // the last search or hearing
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
@@ -129,7 +130,7 @@ type Machine struct {
 // [Machine.Turn].
 func New(c Config) *Machine {
 	m := &Machine{
-		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
+		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}, recruits: map[recruit]int{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}

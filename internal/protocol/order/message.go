@@ -58,16 +58,18 @@ type Marked Mark
 
 // A Seek asks whether an order was finalized.
 type Seek struct {
-	Order mtc.Hash
+	Number uint64 // comes back in the answer
+	Order  mtc.Hash
 	// The rest is never sent. Entered is the order as the receiver's log has it, and Unsure says that the log cannot tell.
 	Entered *Order
 	Unsure  bool
 }
 
-// Found answers a Seek. If the peer knows of no such thing, all but Order is zero.
+// Found answers a Seek. If the peer knows of no such thing, all but Number and Order is zero.
 type Found struct {
-	Order mtc.Hash
-	Terms Terms
+	Number uint64
+	Order  mtc.Hash
+	Terms  Terms
 	Binding
 	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
 	Witnessed bool
@@ -123,11 +125,13 @@ func (m Marked) Write(w *wire.Writer) {
 
 func (s Seek) Write(w *wire.Writer) {
 	w.U8(kindSeek)
+	w.U64(s.Number)
 	w.Hash(s.Order)
 }
 
 func (f Found) Write(w *wire.Writer) {
 	w.U8(kindFound)
+	w.U64(f.Number)
 	w.Hash(f.Order)
 	f.Terms.write(w)
 	w.Hash(f.KeyHash)
@@ -173,9 +177,9 @@ func readMessage(r *wire.Reader) Message {
 	case kindMarked:
 		return Marked{r.U64()}
 	case kindSeek:
-		return Seek{Order: r.Hash()}
+		return Seek{Number: r.U64(), Order: r.Hash()}
 	case kindFound:
-		return Found{r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
+		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil

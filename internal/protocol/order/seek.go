@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ import (
 // and its stamp. That many peers must agree before either is believed, and 2f must
 // deny it before the order is called not finalized. An entry from before format 3 cannot be
 // found by its order, so one peer is enough if the log has an entry for what it says.
+//
+// A denial is true only of its moment. So each call has a search of its own, which hears only the answers to its own number.
 
 const (
 	// seekSettles is how long a denial may be due to a parcel that is on its way.
@@ -31,30 +34,33 @@ var ErrUnsure = errors.New("this operator cannot tell yet whether the order was 
 // Sought is the end of a search. Err is nil if the order is now stored as finalized,
 // and otherwise [ErrUnknown] or [ErrUnsure].
 type Sought struct {
-	Order mtc.Hash
-	Err   error
+	Number uint64
+	Order  mtc.Hash
+	Err    error
 	// Claims are what too few peers have said. One that the log bears out goes to [Machine.Adopt].
 	Claims []Found
 }
 
 type seek struct {
+	number uint64
 	order  mtc.Hash
 	began  time.Duration
 	denied policy.Set
 	claims map[int]Found // by peer
 }
 
-// Seek asks the other operators whether an order was finalized. A [Sought] follows.
-func (m *Machine) Seek(id mtc.Hash) {
-	if m.seekOf(id) < 0 {
-		s := &seek{order: id, began: m.now, claims: map[int]Found{}}
-		m.seeks = append(m.seeks, s)
-		m.askPeers(s)
-	}
+// Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
+func (m *Machine) Seek(id mtc.Hash) uint64 {
+	s := &seek{number: m.nextNumber(), order: id, began: m.now, claims: map[int]Found{}}
+	m.seeks = append(m.seeks, s)
+	m.askPeers(s)
+	return s.number
 }
 
-func (m *Machine) seekOf(id mtc.Hash) int {
-	return slices.IndexFunc(m.seeks, func(s *seek) bool { return s.order == id })
+// nextNumber counts up from Life, perhaps through zero, so that no answer to an earlier run is heard.
+func (m *Machine) nextNumber() uint64 {
+	m.numbered++
+	return m.numbered
 }
 
 // saying returns the peers whose claims pass a test.
@@ -69,28 +75,28 @@ func (s *seek) saying(test func(Binding) bool) (peers policy.Set) {
 
 // askPeers asks those that may have more to say.
 func (m *Machine) askPeers(s *seek) {
-	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{Order: s.order})
+	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{Number: s.number, Order: s.order})
 }
 
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
 	switch o, err := m.order(s.Order); {
 	case s.Entered != nil: // A quorum has taken the finalize.
-		m.send(from, s.Entered.found(true))
+		m.send(from, s.Entered.found(s.Number, true))
 	case err == nil && o.IsFinalized():
-		m.send(from, o.found(o.witnessed() == o.KeyHash))
+		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash))
 	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
-		m.send(from, Found{Order: s.Order})
+		m.send(from, Found{Number: s.Number, Order: s.Order})
 	}
 }
 
-func (o *Order) found(witnessed bool) Found {
-	return Found{o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
+func (o *Order) found(number uint64, witnessed bool) Found {
+	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
 }
 
 func (m *Machine) weigh(from int, f Found) {
-	i := m.seekOf(f.Order)
-	if i < 0 {
+	i, open := slices.BinarySearchFunc(m.seeks, f.Number, func(s *seek, n uint64) int { return cmp.Compare(int64(s.number-n), 0) })
+	if !open || m.seeks[i].order != f.Order {
 		return
 	}
 	s := m.seeks[i]
@@ -138,7 +144,7 @@ func (m *Machine) adopt(f Found) error {
 }
 
 func (m *Machine) endSeek(i int, sought Sought) {
-	sought.Order = m.seeks[i].order
+	sought.Number, sought.Order = m.seeks[i].number, m.seeks[i].order
 	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }

@@ -25,6 +25,7 @@ const (
 
 // A hearing asks the peers when an order was finalized with a key.
 type hearing struct {
+	number              uint64
 	keyHash             mtc.Hash
 	door                int
 	witnesses, answered policy.Set
@@ -47,9 +48,10 @@ func (m *Machine) cameFirst(o *Order, c *Case) (early, known bool) {
 	}
 	h, self := m.checker.hearings[c.Order], policy.Set(0).With(m.Self)
 	if door := o.door(); h == nil && m.checker.heardFor[door] < mostHearings {
-		m.checker.hearings[c.Order] = &hearing{keyHash: c.keyHash, door: door, answered: self, began: m.now}
+		number := m.nextNumber()
+		m.checker.hearings[c.Order] = &hearing{number: number, keyHash: c.keyHash, door: door, answered: self, began: m.now}
 		m.checker.heardFor[door]++
-		m.sendAll(m.members&^self, Seek{Order: c.Order})
+		m.sendAll(m.members&^self, Seek{Number: number, Order: c.Order})
 	}
 	if h == nil || h.keyHash != c.keyHash {
 		return false, false
@@ -60,7 +62,7 @@ func (m *Machine) cameFirst(o *Order, c *Case) (early, known bool) {
 
 func (m *Machine) hearWitness(from int, f Found) {
 	h := m.checker.hearings[f.Order]
-	if h == nil {
+	if h == nil || h.number != f.Number {
 		return
 	}
 	if h.answered = h.answered.With(from); f.Witnessed && f.KeyHash == h.keyHash {
@@ -80,7 +82,7 @@ func (m *Machine) reviewHearings() {
 		case m.now-h.began >= reviewEvery && m.now-h.began < SeekWithin:
 			for peer := range (m.members &^ h.answered).All() {
 				if asked[peer]++; asked[peer] <= mostQuestions {
-					m.send(peer, Seek{Order: id})
+					m.send(peer, Seek{Number: h.number, Order: id})
 				}
 			}
 		}

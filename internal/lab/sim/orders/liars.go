@@ -31,7 +31,9 @@ func (r *run) lie(liar, from int, orders []order.Message, accounts []account.Mes
 				}
 			}
 		case order.Seek:
-			r.falseFinding(m).Write(&reply.orders)
+			found := r.falseFinding(m)
+			found.Number = m.Number
+			found.Write(&reply.orders)
 		}
 	}
 	for _, m := range accounts {

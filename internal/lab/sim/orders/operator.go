@@ -37,7 +37,7 @@ type process struct {
 	nextStep time.Duration
 	stored   []func() // after the next step
 	tickets  map[account.Ticket]func(confirmed bool)
-	seeks    map[mtc.Hash][]func(error)
+	seeks    map[uint64]func(error)
 	asked    map[string]bool // by key and signer: whether a quorum has answered
 	pursued  map[request.ID]bool
 	doubted  policy.Set
@@ -95,7 +95,7 @@ func (o *operator) start() {
 			Timeout: period / 2, Up: o.up, Doubted: func() policy.Set { return o.doubted }, Busy: func() bool { return life%2 == 0 },
 		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
-		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){},
+		tickets: map[account.Ticket]func(bool){}, seeks: map[uint64]func(error){},
 		asked: map[string]bool{}, pursued: map[request.ID]bool{},
 	}
 	for _, id := range store.ids {
@@ -195,11 +195,8 @@ func (o *operator) actOnOrders(ready order.Ready) {
 		o.visit(check)
 	}
 	for _, sought := range ready.Sought {
-		waiting := o.seeks[sought.Order]
-		delete(o.seeks, sought.Order)
-		for _, then := range waiting {
-			then(sought.Err)
-		}
+		o.seeks[sought.Number](sought.Err)
+		delete(o.seeks, sought.Number)
 	}
 }
 
@@ -237,6 +234,5 @@ func (o *operator) confirm(propose func(*account.Machine) (account.Ticket, error
 
 func (o *operator) seek(id mtc.Hash, then func(error)) {
 	o.wake()
-	o.orders.Seek(id)
-	o.seeks[id] = append(o.seeks[id], then)
+	o.seeks[o.orders.Seek(id)] = then
 }
