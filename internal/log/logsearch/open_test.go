@@ -95,3 +95,18 @@ func TestAWatchThatFollowsReportsEachEntryOnce(t *testing.T) {
 	await(900, l.Append(900, logtest.Everyone).Size)
 	await(902, l.Grow(2, logtest.Everyone).Size)
 }
+
+// Five operators have a certificate's slice before its owner does, and two of those may lie.
+func TestTwoLiarsAndTwoThatLagHideNoKeysCertificate(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-time.Hour).Truncate(time.Second), Instant: true})
+	l.Append(3, logtest.Everyone)
+	sources := []string{l.Fork().URL, l.Fork().URL, l.Fork().URL, l.Fork().URL, l.URL}
+	l.Grow(5, logtest.Everyone)
+	log, err := OpenWith(l.Policy(), sources, nil)
+	logtest.Must(t, err)
+	for range 40 { // It asks in a random order.
+		if found, err := log.Newest(t.Context(), [][]byte{l.Author.Site(1, 2).Key}); err != nil || found[0] == nil {
+			t.Fatalf("the key is said to have none: %v", err)
+		}
+	}
+}
