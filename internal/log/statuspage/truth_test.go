@@ -95,12 +95,14 @@ func TestNoRequestIsCalledSafeWhileIssuanceHasStopped(t *testing.T) {
 }
 
 func TestAStallShowsThoughEveryOperatorIsUp(t *testing.T) {
-	f := newFixture(t, policy.Policy{})
-	page := (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(5, 6, 7)}).page(f.Store, 0)
-	wantText(t, submit(page, nil), 200, "Issuance has stalled", "waited 11 seconds")
-	wantText(t, submit(page, asking(f.pending.ID(f.Policy).String())), 200, "Issuance has stalled", "!within seconds")
-	page = (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(6, 7)}).page(f.Store, 0)
-	wantText(t, submit(page, nil), 200, "!Issuance has stalled", "Operator 6 says: requests have waited 11s")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, policy.Policy{})
+		page := (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(5, 6, 7)}).page(f.Store, 0)
+		wantText(t, submit(page, nil), 200, "Issuance has stalled", "waited 11 seconds")
+		wantText(t, submit(page, asking(f.pending.ID(f.Policy).String())), 200, "Issuance has stalled", "!within seconds")
+		page = (&consortium{Issuer: f.Issuer, waiting: issuertest.Set(6, 7)}).page(f.Store, 0)
+		wantText(t, submit(page, nil), 200, "!Issuance has stalled", "Operator 6 says: requests have waited 11s")
+	})
 }
 
 func TestAnExpiredEntryIsMarkedWhileTheLogStands(t *testing.T) {
