@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/sitetest"
 	"github.com/lantern-trust/lantern/mtctls"
 )
 
@@ -150,6 +151,27 @@ func TestACertificateThatIsLeavingComesBeforeAnExpiredOne(t *testing.T) {
 		got, err := selector.GetCertificate(&tls.ClientHelloInfo{ServerName: site, SupportedVersions: []uint16{tls.VersionTLS13}})
 		if check(t, err); !bytes.Equal(got.Certificate[0], leaving.Certificate[0]) {
 			t.Errorf("it serves the certificate that ends at %v; it is %v", got.Leaf.NotAfter, now)
+		}
+	})
+}
+
+func TestAFolderWithOnlyUnreadCertificatesIsReported(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ *policytest.CA, _ *mirrors) {
+		dir, reports := t.TempDir(), make(chan error, 10)
+		write := func(name, text string) { check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600)) }
+		c := sitetest.NewCA(t).Issue(t, site)
+		write("site.crt", string(certificatePEM(c)))
+		write("site.key", string(keyPEM(t, c)))
+		selector := new(mtctls.Selector)
+		check(t, selector.Watch(t.Context(), func(err error) { reports <- err }, dir))
+		if len(reports) != 1 || !strings.Contains((<-reports).Error(), "site.crt") {
+			t.Error("site.crt is passed over in silence")
+		}
+		write("renewal.toml", `ordinary = ["site.crt", "site.key"]`)
+		time.Sleep(time.Minute)
+		_, err := selector.GetCertificate(&tls.ClientHelloInfo{ServerName: site, SupportedVersions: []uint16{tls.VersionTLS13}})
+		if check(t, err); len(reports) > 0 {
+			t.Error(<-reports)
 		}
 	})
 }

@@ -42,6 +42,7 @@ type listing struct {
 	stamp               uint64 // changes when a file or a mark does
 	err                 error  // it may lack some
 	settings            error  // of settingsFile
+	unlisted            string // a certificate's file that is read only if settingsFile lists it
 }
 
 func listSite(dir string) *listing {
@@ -49,7 +50,9 @@ func listSite(dir string) *listing {
 	l.list(filepath.Join(dir, "certs"), nil)
 	if len(l.files)+len(l.marks) == 0 {
 		*l = listing{dir: dir}
-		l.list(dir, nil)
+		if l.list(dir, nil); len(l.files) == 0 && l.unlisted != "" && l.settings == nil && l.stat(l.unlisted).IsRegular() {
+			l.settings = fmt.Errorf("%s is not served: list it and its key under ordinary in %s, or end their names in .pem", l.unlisted, settingsFile)
+		}
 		return l
 	}
 	l.list(dir, copies)
@@ -64,6 +67,9 @@ func (l *listing) list(dir string, except []string) {
 		name := e.Name()
 		isPEM := strings.HasSuffix(name, ".pem") || strings.HasSuffix(name, asideSuffix)
 		isMark := strings.HasSuffix(name, leavingSuffix) || strings.HasSuffix(name, revokedSuffix)
+		if ext := filepath.Ext(name); ext == ".crt" || ext == ".cer" {
+			l.unlisted = filepath.Join(dir, name)
+		}
 		if name[0] == '.' || slices.Contains(except, name) || e.Type().IsRegular() && !isPEM && !isMark && name != settingsFile {
 			continue
 		}

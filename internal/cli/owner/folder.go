@@ -24,10 +24,11 @@ const (
 	nextKeyFile  = "next.key" // becomes keyFile when it has its certificate
 	settingsFile = "renewal.toml"
 	pendingFile  = "pending.json"
-	wishFile     = "renewal-due" // a renewal that was asked for by hand has yet to succeed
-	cleanupFile  = "cleanup-due" // a request that has its certificate, and may still have DNS records
-	reloadFile   = "reload-due"  // the server has yet to hear of a change
-	reloadedFile = "reloaded"    // the commands that have run since the last change
+	wishFile     = "renewal-due"  // a renewal that was asked for by hand has yet to succeed
+	cleanupFile  = "cleanup-due"  // a request that has its certificate, and may still have DNS records
+	reloadFile   = "reload-due"   // the server has yet to hear of a change
+	reloadedFile = "reloaded"     // the commands that have run since the last change
+	ordinaryFile = "ordinary.pem" // another CA's certificate, which was in certificateFile
 
 	keptDir = "certs" // every unexpired certificate, with its key
 	keysDir = "keys"  // every key that the directory has had

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -98,12 +100,25 @@ func (s *site) takeOver(ctx context.Context) error {
 		return err
 	}
 	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !s.isTheirs(certificateFile) {
-		if err := s.write(previousFile, certificatesOf(other)); err != nil {
+		if err := errors.Join(s.write(previousFile, certificatesOf(other)), s.keepOrdinary(other)); err != nil {
 			return err
 		}
 		s.printf("Note: the certificate that was here is copied to %s. Any key that is replaced goes to %s.", s.path(previousFile), s.path(keysDir))
 	}
 	return s.loadPending()
+}
+
+// keepOrdinary copies another CA's certificate, from a cert.pem that is about to be replaced, to
+// a file where the proxy and Go servers still find it. Its key goes with it, if that may be replaced too.
+func (s *site) keepOrdinary(text []byte) error {
+	der, _ := userfile.Certificate(text)
+	leaf, _ := x509.ParseCertificate(der)
+	if ours, _ := newKept(der); ours != nil || leaf == nil || len(leaf.DNSNames) == 0 || s.has(ordinaryFile) {
+		return nil
+	}
+	s.printf("Note: lantern proxy goes on serving the ordinary certificate, from %s.", s.path(ordinaryFile))
+	key := s.findKey(leaf.RawSubjectPublicKeyInfo, certificateFile, keyFile)
+	return errors.Join(s.writeSecret(ordinaryFile, append(certificatesOf(text), key...)), s.sync(""))
 }
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {

@@ -45,6 +45,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Hostname() == "" || target.User != nil {
 		return fmt.Errorf("--to %q: want the URL of your web server, such as http://127.0.0.1:8080, with no user name", c.To)
 	}
+	if _, err := net.LookupPort("tcp", target.Port()); err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
 	secure, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

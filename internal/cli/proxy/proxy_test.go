@@ -172,6 +172,7 @@ func TestBadSettings(t *testing.T) {
 	w := newWorld(t)
 	for want, c := range map[string]proxy.Config{
 		`--to "localhost:8080": want the URL`: {To: "localhost:8080"},
+		"--to: address 99999: invalid port":   {To: "http://127.0.0.1:99999", Listen: "443"},
 		"with no user name":                   {To: "http://me:secret@127.0.0.1"},
 		"--listen: listen tcp: address 443":   {To: w.To, Listen: "443"},
 		"--http: listen tcp " + w.HTTP:        {To: w.To, Listen: "127.0.0.1:0", HTTP: w.HTTP},
