@@ -33,9 +33,9 @@ type Open struct {
 }
 
 // NewestSlice returns a verified slice of a batch with which the log has more than size entries, and the source
-// that has it, or nil. It asks in order, takes the newest of the first answers, up to enough,
+// that has it, or nil. It asks in order, takes the newest that more sources show than may lie or lag,
 // and fails only if none answers. p must have the amendments of the window before the batch.
-func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64, enough int) (newest *window.SignedSlice, at *Client, _ error) {
+func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64, lagging int) (newest *window.SignedSlice, at *Client, _ error) {
 	type answer struct {
 		*window.SignedSlice
 		err error
@@ -58,7 +58,7 @@ func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch
 			newest, at = a.SignedSlice, source
 			known.Store(a.Size)
 		}
-		if heard++; heard >= enough {
+		if heard++; heard > p.Faults()+lagging {
 			break
 		}
 	}

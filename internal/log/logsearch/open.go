@@ -65,8 +65,8 @@ func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, known *
 		known = nil
 	}
 	from = max(from, mtc.DenseStart(before.End))
-	// Any quorum has an honest operator that had the slice before a certificate of it was given out.
-	slice, source, err := logclient.NewestSlice(ctx, l.ordered(), latest.Newest(l.policy), batch, from, l.policy.Quorum)
+	// A certificate is given out once a quorum has its slice, so the others may lag.
+	slice, source, err := logclient.NewestSlice(ctx, l.ordered(), latest.Newest(l.policy), batch, from, l.policy.Faults())
 	if slice != nil {
 		l.ahead.Store(source)
 		defer l.ahead.Store(nil)

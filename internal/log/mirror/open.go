@@ -71,7 +71,7 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 	} else {
 		c.known = nil
 	}
-	slice, _, err := logclient.NewestSlice(ctx, choose.Order(c.clients(), nil), c.store.Policy(), batch, size, c.store.Policy().Faults()+1)
+	slice, _, err := logclient.NewestSlice(ctx, choose.Order(c.clients(), nil), c.store.Policy(), batch, size, 0) // The next round makes up for one that lags.
 	if slice == nil {
 		return err
 	}
