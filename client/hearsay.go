@@ -45,7 +45,7 @@ const (
 
 func kindOf(status *api.Status, err error) claimKind {
 	switch {
-	case errors.Is(err, api.ErrExpired):
+	case errors.Is(err, api.ErrExpired), errors.Is(err, verify.ErrExpired):
 		return expired
 	case errors.Is(err, api.ErrUnknown):
 		return unknown

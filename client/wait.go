@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/verify"
 )
 
 const (
@@ -189,16 +188,21 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *api.Status, err error) (news bool, _ error) {
 	switch {
 	case status == nil:
+	case status.State == api.Included && status.Inclusion == nil && len(status.Certificate) == 0 && v.hasExpired(status.Batch):
+		err = api.ErrExpired
 	case status.State == api.Revoked:
 		if err = v.checkRevoked(ctx, source, w.req, status.Batch); err == nil {
 			w.revoked, w.outcome.Batch = true, *status.Batch
 		} else if status.Batch != nil && *status.Batch >= v.openBatch() {
 			err = nil // There is no list yet.
+		} else if v.hasExpired(status.Batch) {
+			err = api.ErrExpired // The list need be kept no longer.
+			break
 		}
 		return w.revoked || w.req.Revocation == nil, err
 	case status.Inclusion != nil || len(status.Certificate) > 0:
 		var ack Ack
-		if ack, err = v.proven(ctx, source, w.req, status); ack.Certificate != nil || err != nil && !errors.Is(err, verify.ErrRevoked) {
+		if ack, err = v.proven(ctx, source, w.req, status); ack.Certificate != nil || err != nil && kindOf(nil, err) == noClaim {
 			w.outcome.Certificate = ack.Certificate
 			return true, err
 		}
@@ -217,6 +221,11 @@ func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *
 		w.outcome.Err = nil
 	}
 	return news || isRetry(err), err
+}
+
+// hasExpired reports whether the certificates of a batch have.
+func (c *Client) hasExpired(batch *uint64) bool {
+	return batch != nil && *batch < c.openBatch() && c.Now().After(c.Policy().NotAfter(*batch))
 }
 
 // resend submits the requests whose entries stay short. Only a door that has a request

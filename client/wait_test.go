@@ -240,3 +240,22 @@ func TestWaitFindsTheOneDoorThatIsChecking(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitEndsIfTheCertificateExpiredUncollected(t *testing.T) {
+	for name, edit := range map[string]func(*api.Status) error{
+		"and is still served": func(*api.Status) error { return nil },
+		"and is pruned":       func(s *api.Status) error { s.Certificate, s.LastChancePassed = nil, true; return nil },
+	} {
+		simulate(t, name, func(t *testing.T, w *world) {
+			w.set(w.Serve(liar{Issuer: w.Issuer, status: edit}), 1, 2, 3, 4, 5, 6, 7)
+			r := w.acknowledged(t)
+			w.RunBatch(t.Context(), everyone)
+			time.Sleep(time.Until(w.Policy.NotAfter(0)) + time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err := w.client.Wait(ctx, r)[0].Err; !errors.Is(err, api.ErrExpired) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

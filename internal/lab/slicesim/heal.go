@@ -119,6 +119,9 @@ func (r *run) owed() (owed bool) {
 		}
 		ends := max(r.settled, r.handedOver, u.began, r.closeOf(r.endOf(u))) + 2*closeBound
 		due, isDue := r.dueAt(u)
+		if !isDue {
+			due, isDue = r.refusalDueAt(u)
+		}
 		switch {
 		case isDue && r.now > due:
 			r.violate("progress", "%v has waited at door %d since %v, with entries %v", u.site, u.door.number, r.owedSince(u), u.site.entries)
@@ -190,6 +193,16 @@ func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	}
 	// Only the close shows that an entry is short.
 	return r.closeOf(batch+1) + closeBound, batch+min(1, uint64(len(s.entries))) <= last
+}
+
+// refusalDueAt returns when a native request must have ended, if a revocation has barred it while its entries were short.
+func (r *run) refusalDueAt(u *pursuit) (_ time.Duration, must bool) {
+	s, barred := u.site, r.barredIn(u.site)
+	if !s.good || !s.isNative() || len(s.entries) == 0 || barred == 0 || r.cramped || r.wasSpoiled(u) || r.inHandover() || !r.alwaysInstant() {
+		return 0, false
+	}
+	due := max(r.owedSince(u), r.slice(barred).at) + 2*entryBound
+	return due, r.policy.OpenBatch(r.began.Add(due)) <= r.lastBatchOf(u)
 }
 
 // wasSpoiled reports whether the storm has used up a request's chances at a door: its three

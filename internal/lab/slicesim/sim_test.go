@@ -60,3 +60,12 @@ func TestSeedsReplayExactly(t *testing.T) {
 		t.Error("two seeds gave the same run")
 	}
 }
+
+// The digest covers every message and its time, so a change that is only for speed must keep it.
+func BenchmarkSeeds(b *testing.B) {
+	var digest uint32
+	for seed := uint64(1); b.Loop(); seed++ {
+		digest ^= Options{Amend: true, Revoke: true}.Run(seed, nil).Digest
+	}
+	b.Logf("digest %08x", digest)
+}

@@ -16,15 +16,7 @@ import (
 // It returns the first one's index, and the certificate.
 func (o *owner) obtainTwice() (uint64, *mtc.Certificate) {
 	o.Helper()
-	o.stop(6)
-	o.stop(7)
-	r := o.requests(1)[0]
-	o.mute.Store(1)
-	o.node(2).Submit(o.policy.Members(), r)
-	o.await("operator 1 has stopped", func() bool { return o.mute.Load() == 0 })
-	_ = o.halt(1) // It could not sign.
-	o.start(6)
-	o.start(7)
+	r := o.enterShort(o.policy.Members())
 	certificates, err := o.certify(2, o.policy.Members(), r)
 	logtest.Must(o, err)
 	c, err := mtc.ParseCertificate(certificates[0])

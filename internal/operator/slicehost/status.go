@@ -1,6 +1,7 @@
 package slicehost
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -144,6 +146,10 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	for i := 0; i < len(entries) && s.Certificate == nil && err == nil; i++ {
 		err = r.prove(s, entries[(preferred+i)%len(entries)], record.Request.Key)
 	}
+	var bar string
+	if s.Certificate == nil && s.MissingSigners != 0 && err == nil {
+		bar, err = r.bar(entries, record.Request.Key)
+	}
 	switch {
 	case errors.Is(err, logstore.ErrPruned):
 		s.Detail = "The certificate has expired, and this operator no longer keeps its entry."
@@ -154,6 +160,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		return nil, r.view.Closed()
 	case s.MissingSigners == 0:
 		s.Detail = "Waiting for the other operators to store the entry's signatures."
+	case bar != "":
+		s.LastChancePassed, s.Detail = true, "Too few of the entry's validators have signed it, and "+bar
 	case s.LastChancePassed:
 		s.Detail = "Too few of the entry's validators have signed it. Send a new request."
 	case !r.isClosed(entries[0].Batch) && !r.view.Policy.At(entries[0].Batch).Instant:
@@ -162,6 +170,24 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		s.Detail = "Waiting for more of the entry's validators to sign it."
 	}
 	return s, nil
+}
+
+// bar says which revocation keeps a request from another entry, or returns "".
+func (r Reading) bar(entries []origins.Entry, spki []byte) (_ string, err error) {
+	for _, form := range [][]byte{spki, revocation.Negated(spki)} {
+		key := mtc.Hash(sha256.Sum256(form))
+		listed := r.origins.Listed(key)
+		if !listed && r.latest != nil {
+			listed, err = r.store.KeyListed(key, r.latest.Number)
+		}
+		if listed && form != nil || err != nil {
+			return "its key has since been revoked as compromised. Make a new key.", err
+		}
+	}
+	if slices.ContainsFunc(entries, func(e origins.Entry) bool { return e.Revoked }) {
+		return "the entry has been revoked. Send a new request.", nil
+	}
+	return "", nil
 }
 
 func shown(e origins.Entry) api.Entry {

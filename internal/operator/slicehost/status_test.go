@@ -3,6 +3,7 @@ package slicehost_test
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
 )
 
@@ -175,4 +178,44 @@ func TestTheLastSliceIsNotCalledUnsignedAfterAStart(t *testing.T) {
 			t.Errorf("it says %v", err)
 		}
 	})
+}
+
+// enterShort gets a request an entry by operators 1 to 5, of which the first stops and does not sign.
+func (o *owner) enterShort(passers policy.Set) *request.Request {
+	o.stop(6)
+	o.stop(7)
+	r := o.requests(1)[0]
+	o.mute.Store(1)
+	o.node(2).Submit(passers, r)
+	o.await("operator 1 has stopped", func() bool { return o.mute.Load() == 0 })
+	_ = o.halt(1) // It could not sign.
+	o.start(6)
+	o.start(7)
+	return r
+}
+
+func TestAShortEntryThatIsBarredIsNotCalledWaiting(t *testing.T) {
+	for reason, byKey := range map[string]bool{"compromised": true, "entry has been revoked": false} {
+		test := func(t *testing.T, o *owner) {
+			r := o.enterShort(o.policy.Members() &^ policy.Set(0).With(6).With(7))
+			var index uint64
+			o.await("it is acknowledged", func() bool {
+				s, err := o.node(2).status(r.ID(o.policy))
+				if err == nil {
+					index = s.Entries[0].Index
+				}
+				return err == nil
+			})
+			site := o.sites
+			if byKey { // The request's own entry is not named.
+				index = o.obtain(2, 1).Index
+			}
+			_, err := o.ask(2, o.up(), sealtest.Revocation(o.policy, site, o.batch(), index, byKey).Request)
+			logtest.Must(t, err)
+			if s, err := o.node(2).status(r.ID(o.policy)); err != nil || !s.LastChancePassed || !strings.Contains(s.Detail, reason) {
+				t.Errorf("it says %+v, %v", s, err)
+			}
+		}
+		t.Run(reason, func(t *testing.T) { inCluster(t, test) })
+	}
 }

@@ -110,5 +110,11 @@ func (d *door) isStranded(t *ticket, batch uint64) bool {
 // An ACME order or a held request ends only by its stamp, so that every operator says the same of it.
 func (d *door) isHopeless(t *ticket) bool {
 	p := d.inForce()
-	return !t.isOrder() && !t.isLogged() && !t.Held && (p.Members()&^t.objectors()).Len() < p.Quorum
+	objectors := t.objectors()
+	for _, r := range t.reasons {
+		if t.isLogged() && r.Problem != request.BadPublicKey && r.Problem != request.AlreadyRevoked {
+			objectors &^= only(r.Operator) // Unless a revocation bars it, a late signature can still give it a certificate.
+		}
+	}
+	return !t.isOrder() && !t.granted && !t.Held && (p.Members()&^objectors).Len() < p.Quorum
 }
