@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -344,5 +345,23 @@ func TestARequestThatIsTooOldStillGetsItsCertificate(t *testing.T) {
 	results := decode[api.StatusResponse](t, call(door, api.PathRequests, submission(reqs...)), 200).Results
 	if results[0].Problem == nil || results[0].Problem.Type != api.TypeExpired || results[1].Status == nil || !results[1].Status.Settled() {
 		t.Errorf("got %+v", results)
+	}
+}
+
+// catchingUp is an issuer that cannot tell what the log has.
+type catchingUp struct{ *issuertest.Issuer }
+
+func (catchingUp) Statuses(context.Context, []request.ID) iter.Seq2[*api.Status, error] {
+	return func(yield func(*api.Status, error) bool) { yield(nil, &api.RetryError{Reason: "catching up"}) }
+}
+
+func TestADoorThatCannotTellCallsNoRequestExpired(t *testing.T) {
+	issuer := issuertest.New(t, policy.Policy{Instant: true})
+	reqs := issuer.Requests("included.test")
+	later := func() time.Time { return issuer.Policy.Close(reqs[0].Batch + issuer.Policy.Lifetime) }
+	door := frontdoor.New(issuer.Policy, issuer.Rules(), new(stillLine), catchingUp{issuer}, later)
+	results := decode[api.StatusResponse](t, call(door, api.PathRequests, submission(reqs...)), 200).Results
+	if problem := results[0].Problem; problem == nil || problem.Type != api.TypeTryLater {
+		t.Errorf("got %v", problem)
 	}
 }

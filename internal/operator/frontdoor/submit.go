@@ -185,8 +185,10 @@ func (d *door) recall(ctx context.Context, s *submission) {
 	for i, r := range s.refused {
 		ids[i] = r.id
 	}
-	for status := range d.statuses(ctx, ids) {
-		if status != nil && status.State != api.Rejected {
+	for status, err := range d.statuses(ctx, ids) {
+		if errors.As(err, new(*api.RetryError)) { // The log may have it.
+			s.results[s.refused[0].index].Err = api.NewProblem(err)
+		} else if status != nil && status.State != api.Rejected {
 			if status = status.Lean(); status.State == api.Pending {
 				status.RetryAfter = 1
 			}
