@@ -260,8 +260,10 @@ func (s *Server) authenticate(c *call) error {
 	}
 	tried := c.account.Thumbprint
 	wrong := s.verify(c, c.account.Key)
-	if wrong == nil {
+	if wrong == nil && c.URL.Path == pathNewOrder {
 		return s.checkNotListed(c)
+	} else if wrong == nil {
+		return nil
 	}
 	// The refusal is final, and this may be the account's new key.
 	if err := s.limits.seek(c.Request); err != nil {
@@ -279,7 +281,7 @@ func (s *Server) authenticate(c *call) error {
 // checkNotListed lets an account whose key is known to be compromised order nothing.
 // It may still revoke, change its key and be deactivated.
 func (s *Server) checkNotListed(c *call) error {
-	if c.URL.Path != pathNewOrder || s.Revoker.ScreenKey(c.account.Key).Yes() {
+	if s.Revoker.ScreenKey(c.account.Key).Yes() {
 		return nil
 	}
 	return badRequest(typeBadPublicKey, "the account's key has been revoked as compromised; change it, or register a new account")

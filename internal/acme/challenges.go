@@ -149,6 +149,9 @@ func (s *Server) concluded(c order.Conclusion) {
 		s.metrics.day.Rejected(o.ID[:])
 		s.limits.failed(o.Owner, o.Names[c.Name])
 	}
+	if o.IsReady() {
+		s.backlog.expect()
+	}
 	if failed || o.IsReady() {
 		s.Orders.Line.Note(line.Owner{Source: c.Source, Account: o.Owner}, !failed)
 	}

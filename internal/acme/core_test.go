@@ -75,8 +75,12 @@ func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer
 
 func (w *world) pack(ref seal.Ref, it seal.Item, news func(slicer.Answer)) (noes []slicer.Reason) {
 	var yeses policy.Set
-	w.locked(func() { w.requests[it.ID] = it.Request })
-	time.Sleep(time.Duration(w.sealTime.Load()))
+	var queue time.Duration
+	w.locked(func() {
+		queue = max(time.Until(w.lastSeal), 0) + w.sealGap
+		w.requests[it.ID], w.lastSeal = it.Request, time.Now().Add(queue)
+	})
+	time.Sleep(queue + time.Duration(w.sealTime.Load()))
 	for n := range w.policy.Members().All() {
 		if v, answered := w.endorse(n, ref, it); answered && v.Yes() {
 			yeses = yeses.With(n)

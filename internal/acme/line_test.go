@@ -22,16 +22,17 @@ import (
 
 // A desk stands in for every operator's line. It gives turns at once, unless it is shut.
 type desk struct {
-	mu        sync.Mutex
-	busy      bool
-	shut      bool
-	closed    error
-	expect    time.Duration
-	waiting   []*func(bool)
-	joins     int
-	notes     []bool
-	lag       int
-	standings map[string]line.Standing // by account
+	mu         sync.Mutex
+	busy       bool
+	shut       bool
+	closed     error
+	catchingUp bool
+	expect     time.Duration
+	waiting    []*func(bool)
+	joins      int
+	notes      []bool
+	lag        int
+	standings  map[string]line.Standing // by account
 	// stopped has when each operator that is down was last heard from.
 	stopped map[int]time.Time
 }
@@ -164,7 +165,7 @@ func TestClientThatHangsUpLeavesTheLineAtOnce(t *testing.T) {
 	})
 }
 
-func TestDoorThatIsCatchingUpMakesNoOrders(t *testing.T) {
+func TestDoorThatIsClosedMakesNoOrders(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "catching up", After: time.Second} })

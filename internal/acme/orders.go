@@ -91,7 +91,7 @@ func (s *Server) admit(c *call) error {
 			room       = serve.Tight
 		)
 		switch {
-		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
+		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < min(s.Policy.Period/2, 3*line.Patience):
 			reason = "this operator has no recent batch"
 		case closed != nil:
 			reason = closed.Reason

@@ -17,9 +17,13 @@ type outage struct {
 	first, last time.Time
 }
 
-// closed returns why no order could get an entry here, or nil, and whether that has long been so.
+// closed returns why this door takes no new order, or nil, and whether that has long been so. One that is
+// catching up takes them, and they wait in its line, where stock clients are patient.
 func (s *Server) closed() (why *api.RetryError, long bool) {
 	why, _ = errors.AsType[*api.RetryError](s.Issuer.Closed())
+	if s.Issuer.CatchingUp() {
+		why = nil
+	}
 	o, now := &s.outage, time.Now()
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -42,6 +42,8 @@ type Issuer interface {
 	Changed() <-chan struct{}
 	// Closed returns an *api.RetryError if no request could get an entry here just now.
 	Closed() error
+	// CatchingUp reports whether it is closed only until it has fetched what it missed, from a quorum that it can reach.
+	CatchingUp() bool
 
 	// Submit has the operators check revocations, and returns once the log has them.
 	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
@@ -105,6 +107,7 @@ type Server struct {
 	// Polls wait in the room for a close, and in the lobby for any slice or signature.
 	room, lobby waitingRoom
 	submissions submissions
+	backlog     *backlog
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
@@ -125,14 +128,15 @@ func NewServer(o Options) (*Server, error) {
 	}
 	s := &Server{
 		Options: o, nonces: nonces, limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
-		issuers: issuerCertificates(o.Policy),
-		held:    semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
+		issuers: issuerCertificates(o.Policy), backlog: newBacklog(),
+		held: semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}
 	s.SetLimits(o.Config)
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
 	s.porch = entrance{round: porchRound, trip: s.awaitAccounts, free: 1}
 	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
+	o.Orders.LimitReady(s.roomToFinalize)
 	return s, nil
 }
 

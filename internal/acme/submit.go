@@ -2,6 +2,7 @@ package acme
 
 import (
 	"bytes"
+	"container/list"
 	"maps"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ type submission struct {
 	issuing  sync.Mutex // The core may give news before Issue returns.
 	signer   []byte     // the account's key when it last finalized, if that was in this run
 	withdraw func()
+	place    *list.Element // in the backlog
 
 	mu      sync.Mutex
 	stage   slicer.Stage
@@ -108,6 +110,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		s.Orders.Settle(o.ID, nil)
 		return u
 	case u.withdraw == nil:
+		u.place = s.backlog.join()
 		u.lagging = time.AfterFunc(slowSeal, func() {
 			s.Orders.Line.Lag(len(u.names))
 			s.recruit(u)
@@ -138,8 +141,10 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 	if a.Stage <= u.stage || u.stage.Final() { // A core that was opened again begins again.
 		return
 	}
-	if u.stage == 0 && !u.lagging.Stop() {
-		s.Orders.Line.Lag(-len(u.names))
+	if u.stage == 0 {
+		if s.backlog.leave(u.place); !u.lagging.Stop() {
+			s.Orders.Line.Lag(-len(u.names))
+		}
 	}
 	for _, no := range a.Reasons {
 		u.reasons = append(u.reasons, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})

@@ -61,11 +61,14 @@ type world struct {
 	unindexed                         atomic.Pointer[error] // and every look-up by order
 	full                              atomic.Bool           // every disk, for orders
 	evidenceTime, sealTime, sliceTime atomic.Int64
-	doubted                           atomic.Uint64 // a policy.Set
-	unfit                             atomic.Bool   // every RSA key
-	revoker                           revoker
-	desk                              desk
-	till                              till
+	// sealGap is the least time from one seal to the next.
+	sealGap  time.Duration
+	lastSeal time.Time
+	doubted  atomic.Uint64 // a policy.Set
+	unfit    atomic.Bool   // every RSA key
+	revoker  revoker
+	desk     desk
+	till     till
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
@@ -341,6 +344,8 @@ func (w *world) Changed() <-chan struct{} {
 	defer w.mu.Unlock()
 	return w.changed
 }
+
+func (w *world) CatchingUp() bool { return with(&w.desk, func() bool { return w.desk.catchingUp }) }
 
 func (w *world) Closed() error { return with(&w.desk, func() error { return w.desk.closed }) }
 

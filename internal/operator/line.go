@@ -51,6 +51,13 @@ type clerk struct{ *Operator }
 
 func (c clerk) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge(claim) }
 
+func (c clerk) CatchingUp() bool {
+	v := *c.view()
+	behind := v.Recovering || v.Behind
+	v.Recovering, v.Behind = false, false
+	return behind && v.Closed() == nil
+}
+
 func (c clerk) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
 	return c.desk.Submit(ctx, revocations)
 }

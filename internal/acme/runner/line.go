@@ -63,3 +63,6 @@ func (s *Orders) vacate(id mtc.Hash) {
 		p.leave()
 	}
 }
+
+// LimitReady is [order.Machine.LimitReady]. room must not block.
+func (s *Orders) LimitReady(room func() int) { s.enter(func(m *order.Machine) { m.LimitReady(room) }) }

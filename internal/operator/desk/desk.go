@@ -160,7 +160,9 @@ func (d *Desk) Update(s slicer.Summary) {
 		d.credit, d.machine.Up = 0, 0
 		return
 	}
-	d.credit, d.fit = s.Credit()
+	if d.credit, d.fit = s.Credit(); s.Recovering || s.Behind {
+		d.credit = 0 // Its orders could not be finalized, and it may not know who the operators are.
+	}
 	d.machine.World = native.World{Policy: s.Policy, Batch: s.Batch, Up: s.Up, Able: s.Able()}
 	r, self := d.with.Rations, d.with.Self
 	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*ration.QuotaParts(s.Policy))

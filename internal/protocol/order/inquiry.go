@@ -46,8 +46,9 @@ type door struct {
 	outboxes  [policy.MaxOperator + 1]outbox
 	recruits  map[recruit]int // the name that each has been asked for
 
-	placed budget
-	lag    int // the sum of every [Ready.Lag]
+	readying readying
+	placed   budget
+	lag      int // the sum of every [Ready.Lag]
 	// promptAt is the start of the latest inquiry that a quorum passed without lagging. The
 	// operators were keeping up then, so earlier ones that lag do so by their sites' doing.
 	promptAt time.Duration
@@ -99,6 +100,8 @@ type inquiry struct {
 	// pass that makes a quorum.
 	overdue           time.Duration
 	concluded, scored bool
+	// awaitsRoom says that it has passed, and waits for [Machine.mayPass].
+	awaitsRoom bool
 	// missed are those that had no result when the name became valid, and have none yet.
 	missed policy.Set
 }
@@ -273,6 +276,7 @@ func (m *Machine) hasLagged(in *inquiry) bool {
 
 func (m *Machine) reviewInquiries() {
 	lag := 0
+	m.renewRoom()
 	m.door.inquiries = slices.DeleteFunc(m.door.inquiries, func(in *inquiry) bool {
 		if !in.concluded {
 			m.concludeIfEnough(in)
@@ -283,6 +287,8 @@ func (m *Machine) reviewInquiries() {
 		}
 		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++
+		} else if !in.concluded && in.awaitsRoom {
+			lag += len(in.byName)
 		}
 		over := m.learnFrom(in) && in.concluded
 		if over {
@@ -319,6 +325,9 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
 	)
+	if in.awaitsRoom = valid && waited < 2*patience && !m.mayPass(in); in.awaitsRoom {
+		return
+	}
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
 	}

@@ -1,0 +1,86 @@
+package acme
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// catchUpFor closes every door for a time, as one that has just come back.
+func (w *world) catchUpFor(d time.Duration) {
+	w.desk.set(func() { w.desk.closed, w.desk.catchingUp = &api.RetryError{Reason: "catching up"}, true })
+	time.AfterFunc(d, func() { w.desk.set(func() { w.desk.closed, w.desk.catchingUp = nil, false }) })
+}
+
+func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} })
+		for start := time.Now(); time.Since(start) <= longOutage; time.Sleep(time.Second) {
+			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cut off")
+		}
+		start := time.Now()
+		w.catchUpFor(time.Minute)
+		a = w.owner()
+		o := w.ready(a, "a.test")
+		if took := time.Since(start); took < time.Minute {
+			t.Errorf("the order was ready after %v, when it could not be finalized", took)
+		}
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+func TestAnAccountKeyThatTheDoorFindsListedOnceItHasCaughtUpFinalizesNothing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.catchUpFor(time.Minute)
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.revoker.listed = spki(a.Key)
+		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeBadPublicKey, "account's key")
+	})
+}
+
+func TestABurstWaitsAtItsChallengesAndNotAtFinalize(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.sealGap = 200 * time.Millisecond // 125 in a finalize's time
+		var (
+			owners sync.WaitGroup
+			lost   atomic.Int32
+		)
+		a := w.owner()
+		for i := range 200 {
+			o := must(a.NewOrder(w.ctx, fmt.Sprintf("site%d.test", i)))
+			owners.Go(func() {
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+				if a.Validate(w.ctx, o, request.DNS01) != nil || a.Finalize(w.ctx, o, newKey()) != nil {
+					lost.Add(1)
+				}
+			})
+		}
+		if owners.Wait(); lost.Load() > 0 {
+			t.Errorf("%d owners were lost", lost.Load())
+		}
+	})
+}
+
+func TestOrdersThatCannotBeSealedTakeNoRoomOnceOneHasOvertakenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog()
+		for range 10 * leastBacklog {
+			b.join()
+		}
+		if room := b.room(); room != 1 {
+			t.Errorf("behind them there is room for %d", room)
+		}
+		time.Sleep(2 * slowSeal)
+		if b.leave(b.join()); b.room() < leastBacklog {
+			t.Errorf("after one seal there is room for %d", b.room())
+		}
+	})
+}
