@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -70,12 +71,12 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 	if err != nil {
 		return err
 	}
-	extra := len(r.Marshal()) - accountBytes.unit
+	extra := len(r.Marshal()) - limit.AccountBytes.Unit
 	if (!r.Local || extra > 0) && s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Recall(thumbprint) }) == nil {
 		return nil
 	}
 	if !r.Local {
-		extra += accountBytes.unit // Nobody has paid here, and a liar can give this operator alone any number.
+		extra += limit.AccountBytes.Unit // Nobody has paid here, and a liar can give this operator alone any number.
 	}
 	if extra > 0 {
 		if err := s.charge(c, extra); err != nil {
@@ -90,11 +91,11 @@ func (s *Server) charge(c *call, size int) error {
 	if s.Accounts.IsShort() {
 		size *= priceWhenShort
 	}
-	return s.count(c, accountBytes, size)
+	return s.count(c, limit.AccountBytes, size)
 }
 
 // count charges the call's source, or the customer whose binding it has.
-func (s *Server) count(c *call, r *row, cost int) error {
+func (s *Server) count(c *call, r *limit.Row, cost int) error {
 	if c.customer != nil {
 		return s.limits.take(s.limits.charge(r, c.customer.holder(), c.customer.PerHour, cost))
 	}
@@ -198,7 +199,7 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	if err := checkContacts(in.Contact); err != nil {
 		return err
 	}
-	if err := s.count(c, newAccounts, 1); err != nil {
+	if err := s.count(c, limit.NewAccounts, 1); err != nil {
 		return err
 	}
 	if err := s.checkKey(c.message.Key); err != nil {
@@ -263,7 +264,7 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := checkContacts(contacts); err != nil {
 		return err
 	}
-	if err := s.count(c, accountChanges, 1); err != nil {
+	if err := s.count(c, limit.AccountChanges, 1); err != nil {
 		return err
 	}
 	if err := s.charge(c, contactWrites*sizeOf(nil, contacts)); err != nil {
@@ -330,7 +331,7 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	case len(c.account.Former) == account.MaxKeys-1:
 		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", account.MaxKeys)
 	}
-	if err := s.count(c, accountChanges, 1); err != nil {
+	if err := s.count(c, limit.AccountChanges, 1); err != nil {
 		return response{}, err
 	}
 	// Operators say no to what a former key has signed, so the orders that are being finalized here go first.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
 
@@ -114,7 +115,7 @@ func TestSourceIsChargedForTheBytesOfItsAccounts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{Limits: Limits{NewAccounts: allowed}}, func(w *world) {
-				for stored := 0; stored <= allowed*accountBytes.unit; {
+				for stored := 0; stored <= allowed*limit.AccountBytes.Unit; {
 					a, err := w.client(1).Register(w.ctx, newKey())
 					if err == nil {
 						_, err = a.Post(w.ctx, a.URL, pad, nil)
@@ -141,7 +142,7 @@ func TestSourcePaysForAccountsThatItsDoorMustPassOn(t *testing.T) {
 		w.stop(6)
 		w.stop(7)
 		var err error
-		for range accountBytes.unit/100 + 1 {
+		for range limit.AccountBytes.Unit/100 + 1 {
 			_, err = w.client(1).Register(w.ctx, key)
 		}
 		w.refused(err, http.StatusTooManyRequests, typeRateLimited, "bytes")
@@ -167,7 +168,7 @@ func TestFindingAnAccountThatAllHaveCostsNothing(t *testing.T) {
 		a, next := w.owner(), newKey()
 		w.ok(w.changeKey(a, next))
 		time.Sleep(time.Second)
-		for range seeks.usual + 1 {
+		for range limit.Seeks.Most + 1 {
 			must(w.client(2).Register(w.ctx, next))
 		}
 	})

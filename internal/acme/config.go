@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
@@ -29,13 +31,19 @@ type Config struct {
 	Overrides []Override `toml:"overrides,omitempty"`
 }
 
-// Limits are the settings of [rows].
+// Limits are the settings of [limit.ACME].
 type Limits struct {
 	Account     int `toml:"account,omitempty"`
 	Domain      int `toml:"domain,omitempty"`
 	Source      int `toml:"source,omitempty"`
 	NewAccounts int `toml:"new_accounts,omitempty"`
 	Failures    int `toml:"failures,omitempty"`
+}
+
+// of returns a row's rate, in its units.
+func (l Limits) of(r *limit.Row) int {
+	settings := map[string]int{"account": l.Account, "source": l.Source, "domain": l.Domain, "failures": l.Failures, "new_accounts": l.NewAccounts}
+	return cmp.Or(settings[r.Setting], r.Refill/r.Unit)
 }
 
 // An Override gives one account, customer, registered domain or range of sources a limit

@@ -11,21 +11,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/limit"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
 // rates are those of one configuration.
 type rates struct {
-	usual                        map[*row]int
+	usual                        map[*limit.Row]int
 	accounts, customers, domains map[string]Override
 	sources                      []Override // narrowest first
 }
 
 func (c Config) rates() *rates {
-	l := &rates{usual: map[*row]int{}, accounts: map[string]Override{}, customers: map[string]Override{}, domains: map[string]Override{}}
-	for _, r := range rows {
+	l := &rates{usual: map[*limit.Row]int{}, accounts: map[string]Override{}, customers: map[string]Override{}, domains: map[string]Override{}}
+	for _, r := range limit.ACME {
 		l.usual[r] = c.Limits.of(r)
 	}
 	for _, o := range c.Overrides {
@@ -66,14 +66,14 @@ func (s *Server) SetLimits(c Config) { s.limits.rates.Store(c.rates()) }
 // Weigh returns the turns and the disk that the overrides give an owner, at either door: its limit over the usual one.
 func (s *Server) Weigh(o line.Owner) line.Weights {
 	l := s.limits.rates.Load()
-	disk := func(own int) float64 { return float64(own) / float64(namesBySource.usual) }
+	disk := func(own int) float64 { return float64(own) / float64(limit.NamesBySource.Most) }
 	if own, special := s.limits.overrideOf(o.Account); special {
-		return line.Weights{Account: float64(own.PerHour) / float64(l.usual[namesByAccount]), Disk: disk(own.PerHour), Customer: own.Customer}
+		return line.Weights{Account: float64(own.PerHour) / float64(l.usual[limit.NamesByAccount]), Disk: disk(own.PerHour), Customer: own.Customer}
 	}
 	text, _, _ := strings.Cut(o.Source, "/")
 	address, _ := netip.ParseAddr(text) // without one, it is in no range
 	own := l.ofSource(address)
-	return line.Weights{Source: cmp.Or(float64(own)/float64(l.usual[namesBySource]), 1), Account: 1, Disk: disk(own)}
+	return line.Weights{Source: cmp.Or(float64(own)/float64(l.usual[limit.NamesBySource]), 1), Account: 1, Disk: disk(own)}
 }
 
 // overrideOf returns an account's own, or else its customer's.
@@ -86,21 +86,24 @@ func (l *limits) overrideOf(account string) (_ Override, found bool) {
 	return o, found
 }
 
+// prepositions stand in a refusal between what is counted and whose that is.
+var prepositions = map[limit.Party]string{limit.Account: "by", limit.Address: "from", limit.Domain: "under", limit.Name: "for"}
+
 // charge returns a cost to somebody, whose own rate may be zero. Its key is also how a refusal names it.
-func (l *limits) charge(r *row, whose string, own, cost int) limit.Charge {
+func (l *limits) charge(r *limit.Row, whose string, own, cost int) limit.Charge {
 	rate := min(cmp.Or(own, l.rates.Load().usual[r]), math.MaxInt32)
-	return limit.Charge{Key: r.counts + " " + string(r.of) + " " + whose, Cost: cost, PerHour: rate * r.unit}
+	return limit.Charge{Key: r.Counts + " " + prepositions[r.Each] + " " + whose, Cost: cost, PerHour: rate * r.Unit}
 }
 
-func (l *limits) bySource(r *row, from *http.Request, cost int) limit.Charge {
+func (l *limits) bySource(r *limit.Row, from *http.Request, cost int) limit.Charge {
 	return l.charge(r, sourceOf(from), l.rates.Load().ofSource(source.Address(from.RemoteAddr)), cost)
 }
 
 // seek charges for asking the other operators about an order or an account.
-func (l *limits) seek(r *http.Request) error { return l.take(l.bySource(seeks, r, 1)) }
+func (l *limits) seek(r *http.Request) error { return l.take(l.bySource(limit.Seeks, r, 1)) }
 
 // found undoes a seek. What was found is stored, and is not sought again.
-func (l *limits) found(r *http.Request) { l.table.Refund(l.bySource(seeks, r, 1)) }
+func (l *limits) found(r *http.Request) { l.table.Refund(l.bySource(limit.Seeks, r, 1)) }
 
 // newOrder charges for an order. It also refuses one that has failed too often,
 // or that could not be finalized. Each name counts scarcity times against its source.
@@ -111,9 +114,9 @@ func (l *limits) newOrder(r *http.Request, account string, names []string, scarc
 	}
 	var charges []limit.Charge
 	if own, special := l.overrideOf(account); special {
-		charges = append(charges, l.charge(namesByAccount, own.holder(), own.PerHour, len(names)))
+		charges = append(charges, l.charge(limit.NamesByAccount, own.holder(), own.PerHour, len(names)))
 	} else {
-		charges = append(charges, l.charge(namesByAccount, "account "+account, 0, len(names)), l.bySource(namesBySource, r, scarcity*len(names)))
+		charges = append(charges, l.charge(limit.NamesByAccount, "account "+account, 0, len(names)), l.bySource(limit.NamesBySource, r, scarcity*len(names)))
 	}
 	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
 	if i, wait := l.table.Check(all...); wait > 0 {
@@ -153,7 +156,7 @@ func overLimit(c limit.Charge, wait time.Duration) *problem {
 }
 
 func (l *limits) byFailure(account, name string) limit.Charge {
-	return l.charge(failures, name+" by account "+account, 0, 1)
+	return l.charge(limit.Failures, name+" by account "+account, 0, 1)
 }
 
 func (l *limits) byDomain(account string, names []string) (charges []limit.Charge) {
@@ -162,7 +165,7 @@ func (l *limits) byDomain(account string, names []string) (charges []limit.Charg
 	}
 	for _, name := range names {
 		domain := l.domain(name)
-		if c := l.charge(certificates, domain, l.rates.Load().domains[domain].PerHour, 1); !slices.Contains(charges, c) {
+		if c := l.charge(limit.Certificates, domain, l.rates.Load().domains[domain].PerHour, 1); !slices.Contains(charges, c) {
 			charges = append(charges, c)
 		}
 	}

@@ -3,7 +3,6 @@ package acme
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,17 +16,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
-
-func TestTheManualHasEveryLimit(t *testing.T) {
-	each := map[scope]string{perAccount: "account", perSource: "address", perDomain: "registered domain", perName: "name and account"}
-	var table strings.Builder
-	for _, r := range rows {
-		fmt.Fprintf(&table, "| %s | %s | %d | %s |\n", r.counts, each[r.of], r.usual*r.unit, strings.Replace("`"+r.setting+"`", "``", "none", 1))
-	}
-	if !strings.Contains(string(must(os.ReadFile("../../docs/owners/providers.md"))), "---|\n"+table.String()+"\n") {
-		t.Errorf("the table in docs/owners/providers.md must be:\n%s", &table)
-	}
-}
 
 var bighost = Override{Customer: "bighost", Key: strings.Repeat("k", 44), PerHour: 3}
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -119,7 +120,7 @@ func TestOrdersThatAreFoundUseUpNoSearches(t *testing.T) {
 		orders := []*acmeclient.Order{w.finalized(a, "a.test"), w.finalized(a, "b.test")}
 		w.nextBatch()
 		w.restartFrom(1, t.TempDir())
-		for range seeks.usual - 1 {
+		for range limit.Seeks.Most - 1 {
 			w.ok(w.operator(1).server.limits.seek(&http.Request{RemoteAddr: "192.0.2.1:4000"}))
 		}
 		for _, o := range orders {

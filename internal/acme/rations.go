@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/request"
@@ -36,13 +37,13 @@ func (s *Server) payForKey(c *call, key []byte) (err error) {
 // pay charges the call's source, or its account if that has a limit of its own. A limit on names
 // that is above the default raises the allowance in proportion.
 func (s *Server) pay(c *call, claim ration.Claim) (refund func(), _ error) {
-	perHour := s.limits.bySource(namesBySource, c.Request, 0).PerHour
+	perHour := s.limits.bySource(limit.NamesBySource, c.Request, 0).PerHour
 	claim.Payer = sourceOf(c.Request)
 	claim.Known = s.Orders.Line.Standing(line.Owner{Source: claim.Payer, Account: c.account.ID}) == line.Passed
 	if own, special := s.limits.overrideOf(c.account.ID); special {
 		claim.Payer, perHour = own.holder(), own.PerHour
 	}
-	claim.Weight = float64(perHour) / float64(namesBySource.usual)
+	claim.Weight = float64(perHour) / float64(limit.NamesBySource.Most)
 	refund, err := s.Issuer.Charge(claim)
 	if retry, ok := errors.AsType[*api.RetryError](err); ok {
 		p := newProblem(http.StatusTooManyRequests, typeRateLimited, "%s", retry.Reason)

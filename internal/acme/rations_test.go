@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 )
@@ -40,7 +41,7 @@ func (w *world) shutTill(shut bool) (last ration.Claim) {
 }
 
 func TestACMEPaysForWhatItLeavesOnTheDisk(t *testing.T) {
-	inWorld(t, Config{Limits: Limits{Source: 3 * namesBySource.usual}}, func(w *world) {
+	inWorld(t, Config{Limits: Limits{Source: 3 * limit.NamesBySource.Most}}, func(w *world) {
 		a, key, name := w.owner(), newKey(), strings.Repeat(strings.Repeat("a", 60)+".", 4)+"test"
 		other, o := w.ready(a, "a.test"), w.ready(a, name)
 		if c := w.shutTill(true); c.Bytes < 3*len(name)+usualKeySize || !c.Issues || c.Weight != 3 || c.Payer == "" {

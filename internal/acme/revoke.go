@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
@@ -54,7 +55,7 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	var keys []mtc.Hash
 	if reason == order.KeyCompromise && bytes.Equal(signer, cert.PublicKey) {
 		keys = append(keys, cert.KeyHash)
-		if err := s.limits.take(s.limits.bySource(keysRevoked, r, 1)); err != nil {
+		if err := s.limits.take(s.limits.bySource(limit.KeysRevoked, r, 1)); err != nil {
 			return response{}, err
 		}
 	}

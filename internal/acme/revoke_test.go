@@ -13,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -176,7 +177,7 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0]), "reason": order.KeyCompromise}
 		holder := &acmeclient.Account{Client: a.Client, Key: key}
-		for range keysRevoked.usual {
+		for range limit.KeysRevoked.Most {
 			must(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil))
 		}
 		w.refused(errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)), 429, typeRateLimited, "keys revoked")

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -99,7 +100,7 @@ func Open(o Options) (*Runner, error) {
 func newRunner(accounts *Accounts, orders *Orders) *Runner {
 	r := &Runner{Accounts: accounts, Orders: orders, Desk: &Desk{orders: orders}}
 	for i := range r.inboxes {
-		r.inboxes[i].room = semaphore.NewWeighted(inboxBytes)
+		r.inboxes[i].room = semaphore.NewWeighted(int64(limit.OrderInbox.Most))
 	}
 	return r
 }
@@ -136,9 +137,6 @@ const (
 
 // turn is how many messages a peer hands over before it queues for the machine again.
 const turn = 64
-
-// inboxBytes is how much of one peer's may wait for the orders before its stream does.
-const inboxBytes = 4 << 20
 
 // An inbox has one peer's packets for the orders, so that those for the accounts need not wait behind them.
 type inbox struct {

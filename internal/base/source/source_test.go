@@ -61,20 +61,3 @@ func FuzzForwardedFor(f *testing.F) {
 		forwarded("10.0.0.1:1", header)
 	})
 }
-
-func TestReserveIsForThoseWhoHaveLittle(t *testing.T) {
-	b := source.Budget{Common: 10, Reserve: 3, Little: 2}
-	flood, owner, other := source.Of("192.0.2.1:1"), source.Of("192.0.2.2:1"), source.Of("192.0.2.3:1")
-	for i, step := range []struct {
-		source.Source
-		n    int64
-		want bool
-	}{{flood, 10, true}, {flood, 1, false}, {owner, 2, true}, {owner, 1, false}, {other, 2, false}, {other, 1, true}} {
-		if b.Take(step.Source, step.n) != step.want {
-			t.Fatalf("step %d: taking %d for %v does not give %t", i, step.n, step.Source, step.want)
-		}
-	}
-	if b.Return(flood, 10); !b.Take(owner, 7) {
-		t.Error("what was returned cannot be taken")
-	}
-}

@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-)
 
-// An honest handshake takes 3 kB, and TLS itself would buffer a hundred times that.
-const maxHandshakeBytes = 16 << 10
+	"github.com/lantern-trust/lantern/internal/limit"
+)
 
 // A Stranger is a connection that may send only a handshake until it is known.
 type Stranger struct {
@@ -20,10 +19,10 @@ func (s *Stranger) Read(b []byte) (int, error) {
 	if s.Known.Load() {
 		return s.Conn.Read(b)
 	}
-	if s.read == maxHandshakeBytes {
-		return 0, fmt.Errorf("the handshake is over %d bytes", maxHandshakeBytes)
+	if s.read == limit.Handshake.Most {
+		return 0, fmt.Errorf("the handshake is over %d bytes", limit.Handshake.Most)
 	}
-	n, err := s.Conn.Read(b[:min(len(b), maxHandshakeBytes-s.read)])
+	n, err := s.Conn.Read(b[:min(len(b), limit.Handshake.Most-s.read)])
 	s.read += n
 	return n, err
 }

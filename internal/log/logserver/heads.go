@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	listener "github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -96,10 +97,14 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 // With too many waiting it returns at once, and the reader merely polls.
 func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait time.Duration) {
 	from := source.Of(r.RemoteAddr)
-	if !listener.MayHold(r.Context()) || !s.waiters.Take(from, 1) {
+	if !listener.MayHold(r.Context()) {
 		return
 	}
-	defer s.waiters.Return(from, 1)
+	release := s.waiters.Enter(from, limit.LastPolls)
+	if release == nil {
+		return
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
 	for ctx.Err() == nil {

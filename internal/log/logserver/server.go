@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -48,7 +49,7 @@ type Server struct {
 	mux   *http.ServeMux
 
 	heads, fresh, history *share
-	waiters               *source.Budget // of long polls
+	waiters               *limit.Room[source.Source] // of long polls
 
 	mu      sync.Mutex
 	current *snapshot
@@ -64,7 +65,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 		heads:   newShare("heads", quarter, limits.Readers),
 		fresh:   newShare("fresh", 2*quarter, limits.Readers),
 		history: newShare("history", quarter, limits.Readers),
-		waiters: &source.Budget{Common: int64(limits.Waiters - reserve), Reserve: int64(reserve), Little: 4},
+		waiters: &limit.Room[source.Source]{Size: int64(limits.Waiters), Common: int64(limits.Waiters - reserve)},
 	}
 	s.rush = newRush(s.fresh.bytes, limits.RushMiBPerSecond<<20, store.Latest())
 	s.handle(api.PathTip, s.serveHead(func(now *snapshot) *document { return now.tip }))

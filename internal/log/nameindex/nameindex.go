@@ -21,6 +21,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
@@ -49,7 +50,7 @@ func Open(dir string, on bool, store *logstore.Store, log *slog.Logger) (*Index,
 	if !on {
 		return nil, os.RemoveAll(dir)
 	}
-	return &Index{dir: dir, store: store, log: log, hints: rate.NewLimiter(hintsPerSecond, hintBurst), stale: make(chan struct{}, 1)}, nil
+	return &Index{dir: dir, store: store, log: log, hints: limit.Hints.Bucket(), stale: make(chan struct{}, 1)}, nil
 }
 
 func (x *Index) path(batch uint64) string { return filepath.Join(x.dir, strconv.FormatUint(batch, 10)) }

@@ -13,13 +13,8 @@ import (
 // Pattern is the [http.ServeMux] pattern under which to mount an Index.
 const Pattern = "GET " + api.PathNames + "/{name}"
 
-const (
-	// A hint costs a few milliseconds, so this keeps readers to a small share of one core.
-	hintsPerSecond = 20
-	hintBurst      = 100
-	// maxBundles is the most that a hint lists for one batch, in place of all.
-	maxBundles = 32
-)
+// maxBundles is the most that a hint lists for one batch, in place of all.
+const maxBundles = 32
 
 // Covering returns the names for which a certificate is good for name.
 func Covering(name string) [2]string {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/mtc"
@@ -22,12 +23,10 @@ import (
 // turns on one core, and have a budget of bundles that keeps them to a fraction
 // of it. Once that is spent, pages are short.
 const (
-	pageBundles      = 40_000 // ten million entries
-	shortPage        = 200
-	pageHits         = 20
-	bundlesPerSecond = 2_000
-	bundleBurst      = 9 * pageBundles // a full window
-	turnTimeout      = 3 * time.Second
+	pageBundles = 40_000 // ten million entries
+	shortPage   = 200
+	pageHits    = 20
+	turnTimeout = 3 * time.Second
 )
 
 var errBusy = errors.New("too many searches are running")
@@ -72,7 +71,7 @@ type searcher struct {
 func newSearcher(o Options) *searcher {
 	return &searcher{
 		store: o.Store, index: o.Names, revocation: o.revocation, pageBundles: pageBundles,
-		budget: rate.NewLimiter(bundlesPerSecond, bundleBurst), turn: make(chan struct{}, 1),
+		budget: limit.SearchBundles.Bucket(), turn: make(chan struct{}, 1),
 	}
 }
 

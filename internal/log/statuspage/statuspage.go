@@ -24,6 +24,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
@@ -35,10 +36,6 @@ import (
 const Pattern = "/{$}"
 
 const (
-	// A look-up costs a few milliseconds, so this keeps viewers to a small share
-	// of one core.
-	lookUpsPerSecond = 20
-	lookUpBurst      = 100
 	// lookUpCost is the memory of a large result.
 	lookUpCost = 96 << 10
 	// frontLife is how long all viewers share one rendering of the front page.
@@ -99,7 +96,7 @@ func New(o Options) *Page {
 		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*.html")),
 		allowed: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
 			"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
-		lookUps:  rate.NewLimiter(lookUpsPerSecond, lookUpBurst),
+		lookUps:  limit.LookUps.Bucket(),
 		history:  &history{store: o.Store},
 		searcher: newSearcher(o),
 	}

@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
@@ -353,12 +354,12 @@ func TestLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, policy.Policy{})
 		s := newSearcher(Options{Store: f.Store})
-		s.budget.ReserveN(time.Now(), bundleBurst)
+		s.budget.ReserveN(time.Now(), limit.SearchBundles.Most)
 		if found, err := s.search(t.Context(), "a.test", math.MaxUint64); err != nil || found.left > shortPage {
 			t.Errorf("with no budget, a search gives %+v, %v", found, err)
 		}
 		page := operatorPage(f.Issuer)
-		for range lookUpBurst {
+		for range limit.LookUps.Most {
 			submit(page, asking("?"))
 		}
 		wantText(t, submit(page, asking("?")), http.StatusTooManyRequests)

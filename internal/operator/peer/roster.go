@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -104,7 +105,7 @@ func (n *Network) newLink(number int, addresses []string) *link {
 	l := &link{Number: number, addresses: addresses, rpc: newSlot()}
 	l.retired, l.retire = context.WithCancel(context.Background())
 	l.client = n.newClient(l)
-	l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage), Native: newQueue(2 * MaxMessage)}
+	l.out = [classes]*queue{Control: newQueue(limit.Outbox.Most), Bulk: newQueue(limit.BulkOutbox.Most), ACME: newQueue(limit.Outbox.Most), Native: newQueue(limit.Outbox.Most)}
 	l.in = [classes]*slot{newSlot(), newSlot(), newSlot(), newSlot()}
 	return l
 }

@@ -87,7 +87,7 @@ type Host struct {
 	mended  chan struct{} // closed once the log has all that the origins have
 
 	urgent, bulk chan func() // the loop's inputs
-	queued       sync.Map    // a *semaphore.Weighted of queueBytes, by stream
+	queued       sync.Map    // a *semaphore.Weighted of limit.SliceInbox, by stream
 	calls        calls
 	complaints   [policy.MaxOperator + 1]rate.Sometimes // by peer: limits the log lines
 	jobs         sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -18,8 +19,6 @@ import (
 const (
 	// queueLength is enough for what peers send during a slow sync.
 	queueLength = 512
-	// queueBytes is the most that one peer's messages may have in each queue.
-	queueBytes = 2 * peer.MaxMessage
 	// callPause gathers calls, so that the core does not take a step for each request.
 	callPause = 2 * time.Millisecond
 )
@@ -98,7 +97,7 @@ func (h *Host) Receive(from int, raw []byte) {
 
 // postMessage is post for a message of that size. It waits while its stream has its fill.
 func (h *Host) postMessage(from stream, size int64, input func()) {
-	stored, _ := h.queued.LoadOrStore(from, semaphore.NewWeighted(queueBytes))
+	stored, _ := h.queued.LoadOrStore(from, semaphore.NewWeighted(int64(limit.SliceInbox.Most)))
 	room := stored.(*semaphore.Weighted)
 	if room.Acquire(h.ctx, size) == nil {
 		h.post(from.queue, func() {

@@ -3,6 +3,7 @@ package native
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
@@ -12,9 +13,8 @@ import (
 const (
 	// keepTime outlasts a request's way into the log, and its owner's calls at other doors.
 	keepTime = 10 * time.Minute
-	// resultBytes is the memory for the results that one door has asked for: a quarter of a million passes.
-	// One that goes too soon costs another check.
-	resultBytes, perResult = 48 << 20, 192
+	// perResult is the memory of a result, less its detail.
+	perResult = 192
 )
 
 // A Check is this operator's own validation of a request.
@@ -44,7 +44,7 @@ func (r *result) size() int { return perResult + len(r.verdict.Detail) }
 // An account is what one door has at this operator.
 type account struct {
 	door     int
-	checking budget
+	checking footprint
 	kept     []*result // oldest first
 	bytes    int       // of those
 }
@@ -194,7 +194,7 @@ func (m *Machine) keep(door int, r *result) {
 }
 
 func (m *Machine) forgetResults(a *account) {
-	for len(a.kept) > 0 && (a.bytes > resultBytes || a.kept[0].until <= m.now) {
+	for len(a.kept) > 0 && (a.bytes > limit.NativeResults.Most || a.kept[0].until <= m.now) {
 		r := shift(&a.kept)
 		a.bytes -= r.size()
 		if r.keepers &^= only(a.door); r.keepers == 0 && m.results[r.id] == r {

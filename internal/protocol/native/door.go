@@ -54,7 +54,7 @@ type inquiry struct {
 type door struct {
 	inquiries map[request.ID]*inquiry
 	timers    timers
-	spent     budget    // by those that are not yet included
+	spent     footprint // by those that are not yet included
 	failing   list.List // of those that too many operators have said no to so far, oldest first
 
 	unlogged   int // how many are not yet included

@@ -14,6 +14,7 @@ package native
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -145,15 +146,15 @@ func (m *Machine) send(whom policy.Set, message Message) {
 
 func only(operator int) policy.Set { return policy.Set(0).With(operator) }
 
-// A budget has the memory that one door's requests take while they are checked. Revocations with
+// A footprint is the memory that one door's requests take while they are checked. Revocations with
 // no challenge have a part of their own, which no site can keep full.
-type budget [2]int
+type footprint [2]int
 
 // peerBudget is what an operator gives each door. A door keeps to three quarters of it, since
 // its peers hear late of what has ended.
-var peerBudget = budget{96 << 20, 16 << 20}
+var peerBudget = footprint{limit.NativeChecks.Most, limit.NativeRevocations.Most}
 
-// A cost is some of one part of a budget.
+// A cost is some of one part of a footprint.
 type cost struct{ part, bytes int }
 
 func costOf(r *request.Request) cost {

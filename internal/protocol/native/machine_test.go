@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -317,11 +318,11 @@ func TestALiarPushesOutOnlyItsOwnResults(t *testing.T) {
 	pass(b.a)
 	b.Receive(2, b.a)
 	made := b.a
-	for n := range resultBytes/perResult + 10 {
+	for n := range limit.NativeResults.Most/perResult + 10 {
 		copy(made.ID[4:], fmt.Sprintf("%8d", n))
 		pass(made)
 	}
-	if !b.Pass(b.a.ID).Holds() || len(b.results) != resultBytes/perResult+1 {
+	if !b.Pass(b.a.ID).Holds() || len(b.results) != limit.NativeResults.Most/perResult+1 {
 		t.Errorf("%d results are kept, and the honest door's is %v", len(b.results), b.Pass(b.a.ID))
 	}
 }

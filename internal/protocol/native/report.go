@@ -5,12 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
 )
-
-// rejectionBytes is the memory for a door's rejections. An owner whose rejection has gone sends its request again.
-const rejectionBytes = 64 << 20
 
 // A Status is a door's account of a request that is pending or rejected there.
 type Status struct {
@@ -86,7 +84,7 @@ func (m *Machine) forgetRejections() {
 	for len(m.oldestFirst) > 0 {
 		r := m.oldestFirst[0]
 		id := r.status.ID
-		if m.rejectedBytes <= rejectionBytes && (m.now < r.until || id.CountsIn(m.Policy, m.Batch)) {
+		if m.rejectedBytes <= limit.Rejections.Most && (m.now < r.until || id.CountsIn(m.Policy, m.Batch)) {
 			return
 		}
 		if m.rejectedBytes -= shift(&m.oldestFirst).status.size(); m.rejected[id] == r {

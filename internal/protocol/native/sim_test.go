@@ -269,11 +269,11 @@ func (s *sim) checkNothingIsLeft() {
 		m := s.machines[n]
 		m.Batch = consortium.Lifetime
 		m.Advance(m.now + keepTime)
-		if len(m.inquiries)+len(m.timers)+m.failing.Len()+len(m.checks)+len(m.results) > 0 || m.lag != 0 || m.unlogged != 0 || m.spent != (budget{}) {
+		if len(m.inquiries)+len(m.timers)+m.failing.Len()+len(m.checks)+len(m.results) > 0 || m.lag != 0 || m.unlogged != 0 || m.spent != (footprint{}) {
 			s.Errorf("operator %d is left with %+v", n, m)
 		}
 		for _, a := range m.accounts {
-			if a.bytes != 0 || a.checking != (budget{}) {
+			if a.bytes != 0 || a.checking != (footprint{}) {
 				s.Errorf("operator %d is left with %+v", n, a)
 			}
 		}

@@ -36,7 +36,7 @@ type checker struct {
 	trials   map[mtc.Hash]*trial
 	hearings map[mtc.Hash]*hearing
 	// By front door: what it has made this operator store, its part of trying, and its hearings.
-	spent              [policy.MaxOperator + 1]budget
+	spent              [policy.MaxOperator + 1]credit
 	inFlight, heardFor [policy.MaxOperator + 1]int
 }
 

@@ -47,7 +47,7 @@ type door struct {
 	recruits  map[recruit]int // the name that each has been asked for
 
 	readying readying
-	placed   budget
+	placed   credit
 	lag      int // the sum of every [Ready.Lag]
 	// promptAt is the start of the latest inquiry that a quorum passed without lagging. The
 	// operators were keeping up then, so earlier ones that lag do so by their sites' doing.

@@ -24,6 +24,7 @@ import (
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
@@ -221,7 +222,7 @@ func TestACrowdOfLargeAnswersGivesWayToOtherSites(t *testing.T) {
 			})
 		}
 		all.Wait()
-		if stayed := crowd - int(cutOff.Load()); stayed*large*readFactor > roomSize || stayed < crowd/2 {
+		if stayed := crowd - int(cutOff.Load()); stayed*large*readFactor > limit.Visits.Most || stayed < crowd/2 {
 			t.Errorf("%d of %d visits stayed", stayed, crowd)
 		}
 	})

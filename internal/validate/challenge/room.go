@@ -8,12 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
-	// roomSize is the memory that all visits have between them, for what sites send.
-	roomSize = 512 << 20
 	// maxRead bounds what is read from one connection, below TLS, which would take
 	// some messages without end. It has room for Chromium's longest chain and a response.
 	maxRead = 100<<10 + maxResponseSize
@@ -77,7 +76,7 @@ func (s *stay) charge(cost int) error {
 	if !s.over {
 		r.add(s, cost)
 	}
-	for r.used > roomSize {
+	for r.used > limit.Visits.Most {
 		r.heaviest().end(errCutOff)
 	}
 	if s.over {

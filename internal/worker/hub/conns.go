@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 )
 
 // strangers is a listener whose connections may send little until they are known.
@@ -46,7 +47,7 @@ func (h *Hub) track(conn net.Conn, state http.ConnState) {
 		}
 	} else if isNew {
 		m, _ := h.roster.Load().Identify(new(conn.(*tls.Conn).ConnectionState()))
-		if release := h.connections.take(m.Name, 1, maxConns); release != nil {
+		if release := h.connections.Enter(m.Name, limit.WorkerConnections); release != nil {
 			h.conns.Store(conn, release)
 			conn.(*tls.Conn).NetConn().(*source.Stranger).Known.Store(true)
 		} else {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
@@ -51,7 +52,7 @@ type Hub struct {
 	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
 	guests, conns sync.Map
 
-	connections, attending, ownCalls, clientCalls quota
+	connections, attending, ownCalls, clientCalls limit.Room[string] // by name
 
 	mu    sync.Mutex
 	links []*Link
@@ -120,9 +121,9 @@ func Caller(ctx context.Context) credential.Member { return ctx.Value(callerKey{
 // It refuses a worker that has too many links.
 func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() error) error {
 	l := ctx.Value(callerKey{}).(Link)
-	release := h.attending.take(l.Name+" "+string(l.Role), 1, linksPerRole)
+	release := h.attending.Enter(l.Name+" "+string(l.Role), limit.WorkerLinks)
 	if release == nil {
-		return fmt.Errorf("%d workers are using the credential of %s; give each its own", linksPerRole, l.Name)
+		return fmt.Errorf("%d workers are using the credential of %s; give each its own", limit.WorkerLinks.Most, l.Name)
 	}
 	defer release()
 	l.Since, l.Trouble = time.Now(), trouble

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/files"
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
@@ -39,11 +40,11 @@ func TestStrangersHaveFewConnections(t *testing.T) {
 
 func TestAWorkerHasFewConnectionsAndLinks(t *testing.T) {
 	c := newCore(t, map[string][]credential.Role{"thief": both(), "other": both()})
-	for range maxConns {
+	for range limit.WorkerConnections.Most {
 		_, err := c.call("thief", "check")
 		check(t, err)
 	}
-	if _, links := c.Workers(); len(links) != linksPerRole {
+	if _, links := c.Workers(); len(links) != limit.WorkerLinks.Most {
 		t.Errorf("it has %d links", len(links))
 	}
 	if _, err := c.call("thief", "check"); err == nil {
@@ -54,7 +55,7 @@ func TestAWorkerHasFewConnectionsAndLinks(t *testing.T) {
 }
 
 func TestAnswersThatAWorkerDoesNotTakeAreChargedToIt(t *testing.T) {
-	for path, most := range map[string]int{"/clients": clientsMemory / callCost, "/check": maxOwnCalls, "/nowhere": maxOwnCalls} {
+	for path, most := range map[string]int{"/clients": clientsMemory / callCost, "/check": limit.WorkerCalls.Most, "/nowhere": limit.WorkerCalls.Most} {
 		t.Run(path, func(t *testing.T) {
 			c := newCore(t, map[string][]credential.Role{"thief": {credential.Serve}})
 			own, err := credential.Load(filepath.Join(c.dir, "thief"))

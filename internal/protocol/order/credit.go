@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -33,17 +34,17 @@ func maxTrying(p *policy.Policy) int {
 	return min(max(int(float64(p.Capacity)*10/p.Period.Seconds()), 1<<16), 1<<18)
 }
 
-// A budget is the time at which all that was spent will have been earned.
-type budget time.Duration
+// A credit is what one door has spent of its allowance.
+type credit struct{ spent limit.Debt }
 
-func (b *budget) spend(p *policy.Policy, now time.Duration, bytes int) {
+func (c *credit) spend(p *policy.Policy, now time.Duration, bytes int) {
 	periods := float64(bytes) / (bytesPerRequest * float64(min(p.Capacity, mostRequests)))
-	*b = budget(max(time.Duration(*b), now) + time.Duration(periods*float64(p.Period)))
+	c.spent = c.spent.Plus(now, time.Duration(periods*float64(p.Period)))
 }
 
 // debt is in periods.
-func (b *budget) debt(p *policy.Policy, now time.Duration) float64 {
-	return max(0, float64(time.Duration(*b)-now)/float64(p.Period))
+func (c *credit) debt(p *policy.Policy, now time.Duration) float64 {
+	return float64(c.spent.Owed(now)) / float64(p.Period)
 }
 
 // size returns what the terms take on the disk, where they are once.

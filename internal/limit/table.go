@@ -1,8 +1,3 @@
-// Package limit keeps hourly allowances for very many keys.
-//
-// It is the generic cell rate algorithm: a key's whole state is the moment at
-// which its allowance will be whole again, and a key whose allowance is whole
-// takes no memory.
 package limit
 
 import (
@@ -19,7 +14,7 @@ type Charge struct {
 	PerHour int
 }
 
-// A Table holds the allowances. It is safe for concurrent use.
+// A Table has hourly allowances for very many keys. One that is whole takes no memory. It is safe for concurrent use.
 type Table struct {
 	seed maphash.Seed
 	// Times count from here, so they follow the monotonic clock: a charge made
@@ -27,13 +22,13 @@ type Table struct {
 	start time.Time
 
 	mu      sync.Mutex
-	whole   map[uint64]int64 // by hash of the key, in nanoseconds
-	sweepAt int              // the size at which whole allowances are next dropped
+	whole   map[uint64]Debt // by hash of the key
+	sweepAt int             // the size at which whole allowances are next dropped
 }
 
 // NewTable returns a table in which every allowance is whole.
 func NewTable() *Table {
-	return &Table{seed: maphash.MakeSeed(), start: time.Now(), whole: make(map[uint64]int64)}
+	return &Table{seed: maphash.MakeSeed(), start: time.Now(), whole: make(map[uint64]Debt)}
 }
 
 // Check returns the index of the charge that has longest to wait before its
@@ -41,14 +36,14 @@ func NewTable() *Table {
 func (t *Table) Check(charges ...Charge) (int, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.check(int64(time.Since(t.start)), charges)
+	return t.check(time.Since(t.start), charges)
 }
 
 // Take is like Check, and if all the charges are affordable it makes them.
 func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	at := int64(time.Since(t.start))
+	at := time.Since(t.start)
 	if i, wait := t.check(at, charges); wait > 0 {
 		return i, wait
 	}
@@ -57,7 +52,7 @@ func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 		t.whole[key] = whole
 	}
 	if len(t.whole) >= t.sweepAt {
-		maps.DeleteFunc(t.whole, func(_ uint64, whole int64) bool { return whole <= at })
+		maps.DeleteFunc(t.whole, func(_ uint64, d Debt) bool { return d.Owed(at) == 0 })
 		t.sweepAt = max(1024, 2*len(t.whole))
 	}
 	return 0, 0
@@ -68,14 +63,14 @@ func (t *Table) Refund(c Charge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if key := maphash.String(t.seed, c.Key); t.whole[key] > 0 {
-		t.whole[key] -= c.time()
+		t.whole[key] -= Debt(c.time())
 	}
 }
 
-func (t *Table) check(now int64, charges []Charge) (worst int, wait time.Duration) {
+func (t *Table) check(now time.Duration, charges []Charge) (worst int, wait time.Duration) {
 	for i, c := range charges {
 		_, whole := t.after(now, c)
-		if w := time.Duration(whole-now) - time.Hour; w > wait {
+		if w := whole.Owed(now) - time.Hour; w > wait {
 			worst, wait = i, w
 		}
 	}
@@ -84,13 +79,13 @@ func (t *Table) check(now int64, charges []Charge) (worst int, wait time.Duratio
 
 // after returns c's key and when its allowance would be whole, had c been
 // made.
-func (t *Table) after(now int64, c Charge) (key uint64, whole int64) {
+func (t *Table) after(now time.Duration, c Charge) (key uint64, whole Debt) {
 	key = maphash.String(t.seed, c.Key)
-	return key, max(now, t.whole[key]) + c.time()
+	return key, t.whole[key].Plus(now, c.time())
 }
 
 // time returns how long the allowance takes to make up for c. A cost above the allowance
 // takes all of it, so that it is not refused for ever.
-func (c Charge) time() int64 {
-	return int64(time.Hour) / int64(c.PerHour) * int64(min(c.Cost, c.PerHour))
+func (c Charge) time() time.Duration {
+	return time.Hour / time.Duration(c.PerHour) * time.Duration(min(c.Cost, c.PerHour))
 }
