@@ -23,4 +23,5 @@ A run fails if a rule is `BROKEN`, or had no case and is `UNTESTED`. [`check.go`
 | `two-liars` | The same, with a second liar and a period of 10 s |
 | `disks`, `disks-hour` | One operator after another finds its accounts, orders, requests or whole disk lost, old or damaged |
 | `blackouts` | All six honest operators lose power as the end of a key is confirmed |
+| `latecomers` | An operator returns, with or without its disk, on slow or cut links, and is asked about requests and revocations that are past their lifetime |
 | `heirs` | Doors die with entries that lack a signature, and the last stays dead |

@@ -37,6 +37,8 @@ func check(events []event) *judge {
 	j.checkEntries()
 	j.checkKeys()
 	j.checkOrders()
+	j.checkRequests()
+	j.checkRevocations()
 	j.checkRefusals()
 	j.checkBindings()
 	j.checkSources()
@@ -155,6 +157,39 @@ func (j *judge) checkOrders() {
 	}
 }
 
+// checkRequests tests that no door takes back what one has acknowledged. One that lags may still say "pending".
+func (j *judge) checkRequests() {
+	answers := j.of("native", "revocation")
+	acknowledged := first(answers, func(e event) string { return when(e.Status == "included" || e.Status == "revoked", e.ID) })
+	for _, e := range answers {
+		if ack, ok := acknowledged[e.ID]; ok && e.From > ack.To && e.final() && e.Problem != "tryLater" && e.Status != "pending" {
+			j.expect(e.Kind+"/kept", e.Status == ack.Status && e.Batch == ack.Batch || e.Problem == "rejectedIdentifier" && j.refuses(e), e, ack)
+		}
+	}
+}
+
+func (j *judge) checkRevocations() {
+	byIndex, byName := func(e event) string { return fmt.Sprint(e.Index) }, func(e event) string { return e.Name }
+	listed, entries, rightful := first(j.of("listed"), byIndex), first(j.of("entry"), byIndex), first(j.of("owner revokes"), byName)
+	for index, e := range listed {
+		_, ok := rightful[entries[index].Name]
+		j.expect("list/by-right", ok, e, entries[index])
+	}
+	closed := uint64(len(j.of("closed")))
+	for _, e := range j.of("revocation") {
+		if _, ok := rightful[e.Name]; ok {
+			j.expect("revocation/owner-is-heard", e.Status != "rejected" && e.Problem != "unauthorized" && e.Problem != "malformed", e)
+		} else {
+			j.expect("revocation/stranger-is-not", e.Status != "revoked", e)
+		}
+		for _, entry := range j.entries[e.Name] {
+			if in, ok := listed[byIndex(entry)]; e.Status == "revoked" && e.Batch < closed {
+				j.expect("list/as-acknowledged", ok && in.Batch <= e.Batch, e, entry)
+			}
+		}
+	}
+}
+
 // passers returns, by name, the honest operators that saw its response, lived for another second, and are up at the end.
 func (j *judge) passers() map[string]uint64 {
 	var up uint64
@@ -229,16 +264,22 @@ func (j *judge) checkSources() {
 	}
 	roots := map[[2]uint64]string{}
 	announced := map[string]event{} // by source, since its start
-	for _, e := range j.of("checkpoint", "tile", "bundle", "start") {
+	for _, e := range j.of("checkpoint", "tile", "bundle", "inclusion", "start") {
 		if span := [2]uint64{e.Index, e.End}; e.ok() {
+			if e.Kind == "inclusion" {
+				span[0] = 0
+			}
 			if roots[span] == "" && e.End <= uint64(len(leaves)) {
-				roots[span] = hex.EncodeToString(root(leaves[e.Index:e.End]))
+				roots[span] = hex.EncodeToString(root(leaves[span[0]:e.End]))
 			}
 			j.expect("log/same-bytes", e.Hash == roots[span], e)
 		}
-		if e.Kind == "start" || e.Kind == "checkpoint" {
+		switch {
+		case e.Kind == "inclusion":
+			j.expect("entry/proof", e.End <= uint64(len(leaves)) && e.Index < e.End && climb(leaves[e.Index], e.Index, e.End, e.Proof) == e.Hash, e)
+		case e.Kind == "start" || e.Kind == "checkpoint":
 			announced[e.At] = e
-		} else if e.final() && e.End <= announced[e.At].End {
+		case e.final() && e.End <= announced[e.At].End:
 			j.expect("log/whole", e.ok(), e, announced[e.At])
 		}
 	}
@@ -252,6 +293,8 @@ func report(events []event) bool {
 		switch cases := j.broken[rule]; {
 		case len(cases) > 0:
 			fmt.Printf("BROKEN %s (%d of %d)\n    %s\n", rule, len(cases), j.weighed[rule], strings.Join(cases[:min(3, len(cases))], "\n    "))
+		case strings.HasPrefix(rule, "list/") && len(j.of("closed")) == 0:
+			fmt.Println("no batch closed for", rule)
 		case j.weighed[rule] == 0:
 			ok = false
 			fmt.Println("UNTESTED", rule)

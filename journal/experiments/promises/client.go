@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/hmac"
@@ -10,7 +9,6 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"encoding/pem"
@@ -150,43 +148,6 @@ func (e *event) read(body []byte) {
 		} else if fields["error"] != nil {
 			e.Detail = fmt.Sprint(fields["error"])
 		}
-	}
-}
-
-// native sends a request as docs/reference/api.md says, until it is settled or has had its tries.
-func (w *world) native(p *process, signer key, name string, tries int) {
-	message := func(label string, body ...[]byte) []byte {
-		return slices.Concat([]byte("lantern/v1 "+label+"\x00"), w.policy, slices.Concat(body...))
-	}
-	bytes16 := func(b []byte) []byte { return append(binary.BigEndian.AppendUint16(nil, uint16(len(b))), b...) }
-	subject, one := newKey(), []byte{0, 0, 0, 1}
-	batch := binary.BigEndian.AppendUint32(nil, uint32(time.Since(w.start)/w.period))
-	order := slices.Concat([]byte{1}, batch, []byte{1}, bytes16(signer.spki()), []byte{16}, []byte(rand.Text()[:16]), []byte{1, byte(len(name))}, []byte(name))
-	orderID := hash(message("order", order))
-	id := slices.Concat(batch, hash(message("request", orderID, hash(subject.spki()))))
-	signature := get(ecdsa.SignASN1(rand.Reader, signer.PrivateKey, hash(message("account", one, hash([]byte{0}, id)))))
-	request := slices.Concat(order, bytes16(subject.spki()), bytes16(slices.Concat(one, make([]byte, 4), bytes16(signature))))
-	w.respond(name, b64(hash([]byte("lantern/v1 token\x00"), orderID, []byte(name))), signer)
-	for range tries {
-		var answer struct {
-			Results [1]struct {
-				Status struct {
-					State   string
-					Entries [1]struct{ Index uint64 }
-				}
-				Problem struct{ Type, Detail string }
-			}
-		}
-		e := event{Kind: "native", Signer: signer.thumbprint(), Name: name, Key: subject.hash()}
-		w.note(event{Kind: "ask", Signer: e.Signer, Name: name, Key: e.Key})
-		body, _ := w.call(p, &e, "/v1/requests", get(json.Marshal(object{"requests": [][]byte{request}})))
-		_ = json.Unmarshal(body, &answer) // There may be no answer.
-		r := answer.Results[0]
-		e.Status, e.Index, e.Problem, e.Detail = r.Status.State, r.Status.Entries[0].Index, r.Problem.Type, r.Problem.Detail
-		if w.note(e); !slices.Contains([]string{"", "pending", "tryLater"}, cmp.Or(e.Status, e.Problem)) {
-			return
-		}
-		time.Sleep(time.Second)
 	}
 }
 

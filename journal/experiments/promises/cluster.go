@@ -31,7 +31,8 @@ type world struct {
 	responses sync.Map
 	names     atomic.Int64
 	ordersMu  sync.Mutex
-	orders    []*order // those that have been finalized
+	orders    []*order   // those that have been finalized
+	requests  []*request // those that have been acknowledged
 }
 
 type process struct {

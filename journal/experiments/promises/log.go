@@ -29,6 +29,47 @@ func root(leaves [][]byte) []byte {
 	return hash([]byte{1}, root(leaves[:split]), root(leaves[split:]))
 }
 
+// climb returns the root to which an inclusion proof leads. One of the wrong length leads to no true root.
+func climb(leaf []byte, index, size uint64, proof []string) string {
+	if size == 1 || len(proof) == 0 {
+		return when(size == 1 && len(proof) == 0, hex.EncodeToString(leaf))
+	}
+	split, last := uint64(1)<<(bits.Len64(size-1)-1), len(proof)-1
+	var children string
+	if index < split {
+		children = climb(leaf, index, split, proof[:last]) + proof[last]
+	} else {
+		children = proof[last] + climb(leaf, index-split, size-split, proof[:last])
+	}
+	return hex.EncodeToString(hash([]byte{1}, get(hex.DecodeString(children))))
+}
+
+// readLists notes each closed batch, and each index in its revocation list.
+func (w *world) readLists(p *process) {
+	for batch := uint64(0); ; batch++ {
+		var e event
+		if w.call(p, &e, fmt.Sprint("/v1/windows/", batch), nil); !e.ok() {
+			return
+		}
+		w.note(event{Kind: "closed", Batch: batch})
+		body, _ := w.call(p, &e, fmt.Sprintf("/v1/batches/%d/revocations", batch), nil)
+		if !e.ok() {
+			continue
+		}
+		list := bytes.NewBuffer(body[1:])
+		list.Next(32 * int(get(binary.ReadUvarint(list))))
+		for index := uint64(0); list.Len() > 0; index++ {
+			gap, length := get(binary.ReadUvarint(list)), uint64(1)
+			if index += gap / 2; gap%2 == 1 {
+				length = get(binary.ReadUvarint(list)) + 2
+			}
+			for end := index + length; index < end; index++ {
+				w.note(event{Kind: "listed", Batch: batch, Index: index})
+			}
+		}
+	}
+}
+
 func (w *world) checkpoint(p *process) event {
 	e := event{Kind: "checkpoint"}
 	if body, _ := w.call(p, &e, "/1/checkpoint", nil); e.ok() {

@@ -15,6 +15,9 @@ import (
 // accountLimit is the names that an account with no binding may order in an hour.
 const accountLimit = 100
 
+// ownersTries is how often an ordinary owner sends a native request. A thief or a refused account tries less, and revokes nothing.
+const ownersTries = 4
+
 type order struct {
 	account
 	door      *process
@@ -91,7 +94,7 @@ func (w *world) follow(o *order) {
 func (w *world) owner() {
 	domain := pick([]string{"a.test", "a.test", "a.test", "a.test", "a.test", "b.test", "b.test", "hidden.test", "one.test", "three.test"})
 	if rand.IntN(3) == 0 {
-		w.native(pick(append(w.ops[6:8:8], w.doors...)), newKey(), w.newName(domain), 4)
+		w.native(pick(append(w.ops[6:8:8], w.doors...)), newKey(), w.newName(domain), ownersTries)
 		return
 	}
 	p := pick(w.doors)

@@ -20,16 +20,19 @@ type event struct {
 	Signer string `json:",omitempty"` // the thumbprint of the account key
 	Name   string `json:",omitempty"` // each order and request has a name of its own
 	Key    string `json:",omitempty"` // the subject key's hash
+	ID     string `json:",omitempty"` // of a native request
 	Path   string `json:",omitempty"`
 
-	Code       int    `json:",omitempty"` // 0 if no answer came
-	Status     string `json:",omitempty"`
-	Problem    string `json:",omitempty"`
-	Detail     string `json:",omitempty"`
-	Body       string `json:",omitempty"` // a valid order, without the door's own address
-	Index, End uint64 `json:",omitempty"` // a place or range in the log
-	Hash       string `json:",omitempty"` // the root of that range
-	Validators uint64 `json:",omitempty"`
+	Code       int      `json:",omitempty"` // 0 if no answer came
+	Status     string   `json:",omitempty"`
+	Problem    string   `json:",omitempty"`
+	Detail     string   `json:",omitempty"`
+	Body       string   `json:",omitempty"` // a valid order, without the door's own address
+	Index, End uint64   `json:",omitempty"` // a place or range in the log
+	Hash       string   `json:",omitempty"` // the root of that range
+	Validators uint64   `json:",omitempty"`
+	Batch      uint64   `json:",omitempty"`
+	Proof      []string `json:",omitempty"` // from Index to Hash
 }
 
 func (e event) ok() bool { return e.Code/100 == 2 }

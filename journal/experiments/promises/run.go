@@ -72,6 +72,9 @@ func (w *world) startClients(ctx context.Context) {
 		go every(ctx, 30*time.Millisecond, func() { // Most probes go to a door that has just started.
 			if time.Now().Unix()-w.ops[p.op].started.Load() < 3 || rand.IntN(6) == 0 {
 				go w.probe(p)
+				if rand.IntN(2) == 0 {
+					go w.askAgain(p)
+				}
 			}
 		})
 	}
@@ -124,6 +127,7 @@ func (w *world) conclude() {
 	wg.Wait()
 	time.Sleep(time.Second) // for operator 1 to have all that any source has served
 	size = w.checkpoint(w.ops[1]).End
+	w.readLists(w.ops[1])
 	w.note(event{Kind: "log", End: size})
 	for i, entry := range w.wholeLog(w.ops[1], size) {
 		if len(entry) > 4 {

@@ -27,6 +27,7 @@ var (
 		"disks":      {period: 8 * time.Second, lifetime: 6, liars: oneLiar, faults: spoilAFolder},
 		"disks-hour": {period: time.Hour, lifetime: 3, liars: oneLiar, faults: spoilAFolder},
 		"blackouts":  {period: 20 * time.Second, lifetime: 6, liars: oneLiar, faults: blackOut},
+		"latecomers": {period: 5 * time.Second, lifetime: 6, liars: oneLiar, faults: returnLate},
 		"heirs":      {period: time.Hour, lifetime: 3, liars: map[int][]string{7: {"never-sign"}}, faults: killADoor, last: 4},
 	}
 )
@@ -75,6 +76,22 @@ func spoilAFolder(w *world, dice *rand.Rand, round int) {
 	undo()
 	w.awaitHealth(p, true)
 	time.Sleep(time.Second)
+}
+
+// returnLate brings an operator back, with or without its disk, to peers that it hears late or not at all.
+// Much of what it is then asked about is older than a request's lifetime.
+func returnLate(w *world, dice *rand.Rand, round int) {
+	p := w.ops[1+dice.IntN(6)]
+	undo := w.crash(p)
+	if round%2 == 0 {
+		w.spoil(p, ".", "lost")
+	}
+	time.Sleep(5 * time.Second)
+	heal := w.delay(p, []time.Duration{cut, time.Second, 300 * time.Millisecond}[dice.IntN(3)], 0, everyone...)
+	undo()
+	time.Sleep(6 * time.Second)
+	heal()
+	w.awaitHealth(p, true)
 }
 
 // blackOut cuts the power of every honest operator just as a key's end is confirmed.
