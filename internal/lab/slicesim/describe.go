@@ -6,6 +6,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/window"
@@ -63,6 +64,15 @@ func (r *run) describeEndorsement(e *seal.Endorsement) string {
 		return ""
 	}
 	return fmt.Sprintf(" %d=%b@%d,%v", e.Operator, e.Yes[0], e.Slice, e.Clock.Sub(r.began))
+}
+
+func (r *run) traceOrders(from, to int, packet []byte) {
+	if r.trace != nil {
+		messages, _ := order.Parse(packet) // Its receiver reports one that is bad.
+		for _, m := range messages {
+			r.tracef("%d→%d %T", from, to, m)
+		}
+	}
 }
 
 func describeTask(task slicer.Task) string {

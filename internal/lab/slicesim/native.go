@@ -61,6 +61,7 @@ func (l *life) check(s *site, say func(request.Verdict)) {
 	case s.slow.Has(l.number) && r.now < s.slowUntil:
 		l.after(s.slowUntil-r.now, func() { l.check(s, say) })
 	default:
+		r.tracef("%d passes %v", l.number, s)
 		l.pass(s, l.clock().Unix())
 		say(request.Verdict{Checked: l.clock().Unix()})
 	}

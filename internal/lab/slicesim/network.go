@@ -124,6 +124,7 @@ func (r *run) deliver(from, to int, raw []byte) {
 	case nativeKind:
 		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveNative(from, body) }) })
 	case orderKind:
+		r.traceOrders(from, to, body)
 		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveOrders(from, body) }) })
 	case pledgeKind:
 		for _, p := range r.processes {

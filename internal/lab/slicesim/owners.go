@@ -173,6 +173,9 @@ func (r *run) order() {
 
 // drawSite decides what operators find. A bare quorum is common, so that short entries are.
 func (r *run) drawSite(s *site) {
+	if r.calm {
+		return
+	}
 	f := r.policy.Faults()
 	s.slowUntil = r.now + r.MostlyShort(12*time.Second)
 	switch r.IntN(16) {

@@ -4,4 +4,4 @@
 |---|---|---|---|
 | 912104, `--amend --revoke`, at c1eeb27e | A yes rested on a check that was too old | The check was 26,436 s old, within the limit. The operator's clock had gone back, and the simulator put an older check in its place before the yes left | The auditor also knows the check as of the yes |
 | 69, `--revoke` | A yes to another door's parcel contradicted the order's stamp | The own door bound the order after that yes, and before it left | It is audited when it is given |
-| 920060, `--revoke`, at 38dcdf94 | An operator signed while it was recovering | It served its own old signature, which a peer had given back | Not mended. None of CI's seeds meets it |
+| 920060, `--revoke`, at 38dcdf94 | An operator signed while it was recovering | It served its own old signature, which a peer had given back | Recovery is audited where the key is used, as it also was before, and no longer where a signature is sent |
