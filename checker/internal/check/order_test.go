@@ -1,9 +1,13 @@
 package check
 
 import (
+	"maps"
+	"path"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
 )
 
 func TestOrders(t *testing.T) {
@@ -58,7 +62,40 @@ func TestOrders(t *testing.T) {
 			change(d.all("window"), "time", d.policy.Close(1).Add(life))
 		}
 	}
+	// lapses has an order that said "processing" get an answer at a batch's close. Unless it keeps its entry, its key is not the log's.
+	lapses := func(answer string, batch uint64, entered bool) func(*doctor) {
+		return func(d *doctor) {
+			request, ack := d.first("request", "site", d.ordered), d.first("ack", "site", d.ordered)
+			if !entered {
+				request, ack = maps.Clone(request), maps.Clone(ack)
+				request["site"], request["expect"], ack["site"] = 9999, "rejected", 9999
+				request.flip("key", 1)
+				var order format.Hash
+				must(0, order.UnmarshalText([]byte(path.Base(ack["order"].(string)))))
+				ack["id"] = d.policy.RequestID(0, order, format.Sum(request.bytes("key"))).String()
+				d.lines = append(d.lines, request, ack)
+				for _, l := range d.all("shown", "site", d.ordered) {
+					d.add("shown", l)
+					d.lines[len(d.lines)-1]["site"] = 9999
+				}
+				d.add("obtained", line{"site": 9999, "error": "the order is invalid", "time": d.policy.Close(1)})
+			}
+			ack["state"] = "processing"
+			l := line{"site": ack["site"], "operator": ack["operator"], "time": d.policy.Close(batch), "error": answer}
+			if answer == "rejected" {
+				l["error"], l["status"] = "", line{"id": ack["id"], "state": answer, "detail": "It has ended."}
+			}
+			d.add("status", l)
+		}
+	}
+	last := p.Lifetime(0) - 1
 	tryEach(t, []doctoring{
+		{"", "expired with no entry", lapses("expired", last, false)},
+		{"P4/forgotten", "expired a batch early", lapses("expired", last-1, false)},
+		{"P4/forgotten", "expired with an entry", lapses("expired", last, true)},
+		{"", "rejected for its age", lapses("rejected", 1, false)},
+		{"P4/no-reason", "rejected for its age a batch early", lapses("rejected", 0, false)},
+		{"P4/no-reason", "rejected for its age with an entry", lapses("rejected", 1, true)},
 		{"", "six passers", func(d *doctor) { passedBy(d, 6) }},
 		{"P4/no-spare", "five passers", func(d *doctor) { passedBy(d, 5) }},
 		{"P4/no-spare", "five passers of six that are sound", func(d *doctor) {
@@ -93,6 +130,27 @@ func TestOrders(t *testing.T) {
 		{"P4/order-hangs", "invalid too late", unsigned("the order is invalid", life+40*time.Second)},
 		{"P4/order-hangs", "no end", func(d *doctor) { d.drop("obtained", "site", d.ordered) }},
 	})
+}
+
+func TestOnlyAMissedNameExcusesASpare(t *testing.T) {
+	c := &checker{policy: newDoctor().policy}
+	acked := c.policy.Close(0)
+	early, late := acked.Add(-spareWait).UnixNano(), acked.UnixNano()
+	second := []int64{late, late, late, late, late, 0, 0}
+	for _, test := range []struct {
+		name    string
+		first   []int64
+		excused bool
+	}{
+		{"both missed the first name", []int64{early, early, early, early, early, 0, 0}, true},
+		{"one passed it", []int64{early, early, early, early, early, early, 0}, false},
+		{"nobody waited for them", second, false},
+	} {
+		s := &site{shown: slices.Concat(test.first, second), answers: answers{acked: acked}}
+		if got := c.allMissedAName(s, format.SetOf(6, 7)); got != test.excused {
+			t.Errorf("%s: excused is %v", test.name, got)
+		}
+	}
 }
 
 func TestCrashes(t *testing.T) {

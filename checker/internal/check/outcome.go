@@ -38,6 +38,14 @@ type answers struct {
 	// The most windows that an operator had published before it said that it was pending or rejected, or unknown.
 	outsideAfter, unknownAfter uint64
 	unknownTo                  format.Set // after its acknowledgement
+
+	// The operators that called it expired, or rejected it for its age alone. Either says that it has no entry.
+	expiredAt, lapsedAt format.Set
+}
+
+// mayHaveLapsed reports whether a request is an ACME order that was promised no entry, and is past a deadline.
+func (s *site) mayHaveLapsed(now, deadline time.Time) bool {
+	return s.isACME() && !s.valid && now.Add(skew).After(deadline)
 }
 
 // grounds are the operators that a status credits with each kind of verdict.
@@ -62,7 +70,10 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 			s.unknownTo |= format.SetOf(l.Operator)
 		}
 	case l.Error == "expired" && s.acknowledged && l.Time.After(s.acked) && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
-		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
+		s.expiredAt |= format.SetOf(l.Operator)
+		if t := s.id.FirstBatch(); !s.mayHaveLapsed(l.Time, c.policy.Close(t+c.policy.Lifetime(t)-1)) {
+			c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
+		}
 	case status == nil:
 		c.count("statuses that an operator would not give", 1)
 	case status.ID != s.id.String():
@@ -126,7 +137,10 @@ func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	// A liar may withhold its no, and a fault may keep one from the door.
 	unsure := c.policy.MembersAt(c.policy.OpenBatch(l.Time)) &^ c.faultless(s.sent, l.Time)
 	if g.blames&^c.liars == 0 || !c.someHonest(g.blames|unsure) {
-		c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
+		s.lapsedAt |= format.SetOf(l.Operator)
+		if !s.mayHaveLapsed(l.Time, c.policy.Close(s.id.FirstBatch()+1)) {
+			c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
+		}
 	}
 	if s.expect == "issued" {
 		c.violate("P4/good-rejected", "%v was rejected by operator %d, with noes from %v", s, l.Operator, g.no)
@@ -161,6 +175,12 @@ func (c *checker) checkOutcome(s *site) {
 	}
 	if s.acknowledged && (first > s.due || s.included == nil && !c.mayBeOpen(first)) {
 		c.violate("P4/unsettled", "%v was due by batch %d, and no operator said that it was included by then", s, s.due)
+	}
+	if s.expiredAt != 0 {
+		c.violate("P4/forgotten", "%v is in batch %d, and %v said that it had expired", s, first, s.expiredAt)
+	}
+	if s.lapsedAt != 0 {
+		c.violate("P4/no-reason", "%v is in batch %d, and %v rejected it for its age", s, first, s.lapsedAt)
 	}
 	if s.unknownAfter > first || s.unknownTo&s.signers != 0 {
 		c.violate("P4/forgotten", "%v is in batch %d, signed by %v, and was unknown to %v", s, first, s.signers, s.unknownTo)

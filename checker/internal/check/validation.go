@@ -89,9 +89,17 @@ func (c *checker) validated(s *site, by int64) format.Set {
 		return 0
 	}
 	set := c.policy.Everyone() &^ s.forbidden
-	for i, at := range s.shown {
-		if at == 0 || at > by {
-			set &^= format.SetOf(i%c.policy.Highest() + 1)
+	for shown := range slices.Chunk(s.shown, c.policy.Highest()) {
+		set &= shownBy(shown, by)
+	}
+	return set
+}
+
+// shownBy returns the operators that had one name's right answer by a time.
+func shownBy(shown []int64, by int64) (set format.Set) {
+	for i, at := range shown {
+		if at != 0 && at <= by {
+			set |= format.SetOf(i + 1)
 		}
 	}
 	return set
