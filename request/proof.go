@@ -68,7 +68,7 @@ func appendProof(count, index int, signature []byte, path []mtc.Hash) []byte {
 	proof := make([]byte, 0, 10+len(signature)+len(path)*len(mtc.Hash{}))
 	proof = binary.BigEndian.AppendUint32(proof, uint32(count))
 	proof = binary.BigEndian.AppendUint32(proof, uint32(index))
-	return appendHashes(appendBytes16(proof, signature), path)
+	return mtc.AppendHashes(appendBytes16(proof, signature), path)
 }
 
 func marshalKey(key crypto.PublicKey) ([]byte, error) {
@@ -202,13 +202,6 @@ func (v *Verifier) checkSignature(r *Request, signature []byte, count uint32, ro
 		return errors.New("the account's signature does not verify: the request was changed, or made for another policy file")
 	}
 	return nil
-}
-
-func appendHashes(dst []byte, hashes []mtc.Hash) []byte {
-	for i := range hashes {
-		dst = append(dst, hashes[i][:]...)
-	}
-	return dst
 }
 
 // splitHashes appends to dst the hashes that make up b.

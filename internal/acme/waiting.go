@@ -106,22 +106,13 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		default:
 			poll.news = s.lobby.join()
 		}
-		if s.published() != next || !known.untilClose && isClosed(changed) {
+		if s.published() != next || !known.untilClose && pace.IsClosed(changed) {
 			poll.news = ended()
 		}
 		out.held, poll.optional = poll, known.untilClose // Some clients sleep for minutes after any answer, so news of others is none.
 		return out, nil
 	}
 	return poll.look()
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 func ended() context.Context {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -122,10 +123,7 @@ func (ts *tickets) hear(answers []slicer.Answer) {
 	ts.hearing.Lock()
 	ts.answers = append(ts.answers, answers...)
 	ts.hearing.Unlock()
-	select {
-	case ts.stepped <- struct{}{}:
-	default:
-	}
+	pace.Wake(ts.stepped)
 }
 
 // deliver gives the queued answers to their listeners, with no lock held. It is for one goroutine.

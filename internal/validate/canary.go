@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
@@ -82,10 +83,7 @@ func (c *canary) excuses(ctx context.Context, f *challenge.Failure, since time.T
 	c.mu.Lock()
 	c.doubts, c.lastDoubt = append(c.doubts, doubt{f, since, excused}), time.Now()
 	c.mu.Unlock()
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	pace.Wake(c.wake)
 	select {
 	case is := <-excused:
 		return is

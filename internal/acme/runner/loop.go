@@ -32,10 +32,7 @@ func (l *loop) DiskFails() bool { return l.failing.Load() }
 
 // poke asks for a step.
 func (l *loop) poke() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	pace.Wake(l.wake)
 }
 
 // repeat calls step until ctx ends: after each poke, and when the wait that it

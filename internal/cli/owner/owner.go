@@ -52,7 +52,7 @@ type session struct {
 	servers map[string]*http.Server
 	// connections is how many each server may have; 0 means any number.
 	connections int
-	budget
+	fileShares
 }
 
 func newSession(ctx context.Context, o Options) (*session, error) {
@@ -60,7 +60,7 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server), budget: newBudget(files.OfProcess())}
+	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server), fileShares: newFileShares(files.OfProcess())}
 	s.standalones = &maker{printer: s.printer, what: standaloneFile, make: builder.Standalone}
 	s.compacts = &maker{printer: s.printer, what: "compact form", make: builder.Compact}
 	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP, Now: o.Client.Now}); err != nil {

@@ -47,9 +47,9 @@ type renewer struct {
 	tally   *tally
 	csrKey  []byte // the public key of CSR
 
-	budget  budget
-	reloads sync.WaitGroup
-	working chan struct{} // holds a token for each site whose files are in use, after the first look
+	fileShares fileShares
+	reloads    sync.WaitGroup
+	working    chan struct{} // holds a token for each site whose files are in use, after the first look
 
 	mu         sync.Mutex // held for the rest, the session's solvers, and Report
 	visits     []*visit   // that hold their locks beyond the first look
@@ -89,7 +89,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		v.err = err
 		r.leave(ctx, v)
 	})
-	r.session.connections, r.session.budget = r.budget.connections(len(dirs)), r.budget
+	r.session.connections, r.session.fileShares = r.fileShares.connections(len(dirs)), r.fileShares
 	stop := r.tally.show(len(dirs))
 	r.wave(ctx, dirs)
 	for len(r.putOff) > 0 {
@@ -106,8 +106,8 @@ func Renew(ctx context.Context, renewal Renewal) error {
 }
 
 func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
-	budget := newBudget(cmp.Or(renewal.openFiles, files.OfProcess()))
-	r = &renewer{Renewal: &renewal, budget: budget, working: make(chan struct{}, budget.parallel)}
+	fileShares := newFileShares(cmp.Or(renewal.openFiles, files.OfProcess()))
+	r = &renewer{Renewal: &renewal, fileShares: fileShares, working: make(chan struct{}, fileShares.parallel)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
 			return nil, err

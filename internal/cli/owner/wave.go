@@ -17,7 +17,7 @@ import (
 func (r *renewer) wave(ctx context.Context, dirs []string) {
 	r.visits = nil
 	var group errgroup.Group
-	group.SetLimit(r.budget.parallel)
+	group.SetLimit(r.fileShares.parallel)
 	for _, dir := range dirs {
 		group.Go(func() error { r.visit(ctx, dir); return nil })
 	}
@@ -61,7 +61,7 @@ func (r *renewer) postpone(v *visit) {
 func (r *renewer) hold(v *visit) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.visits) == r.budget.locks {
+	if len(r.visits) == r.fileShares.locks {
 		return false
 	}
 	r.visits = append(r.visits, v)

@@ -73,7 +73,7 @@ func TestSitesBeyondTheOpenFilesTakeTheNextBatch(t *testing.T) {
 func TestARenewalsSharesFitItsOpenFiles(t *testing.T) {
 	for _, limit := range []files.Limit{64, 256, 1024, 65536} {
 		for _, sites := range []int{1, 100, 100000} {
-			b := newBudget(limit)
+			b := newFileShares(limit)
 			if used := min(sites, b.locks) + b.connections(sites) + filesPerSite*(b.parallel+b.hooks); used > int(limit) {
 				t.Errorf("%d sites may take %d files of %d", sites, used, limit)
 			}

@@ -106,20 +106,11 @@ func (m *monitor) tell(ctx context.Context, searched <-chan struct{}) error {
 			continue
 		}
 		m.hookFailures.Add(1)
-		if failures++; failures >= lastTries && isClosed(searched) {
+		if failures++; failures >= lastTries && pace.IsClosed(searched) {
 			return fmt.Errorf("the hook has not been told of %d entries: %w", m.state.countUntold(), err)
 		}
 		m.note("warning: the hook failed for entry %d, and will be called again: %v", s.Index, err)
 		pace.For(ctx, min(minHookPause<<min(failures-1, 16), maxHookPause))
 	}
 	return nil
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/google/renameio/v2/maybe"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
@@ -254,10 +255,7 @@ func (s *state) enqueue(e logsearch.Sighting) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Untold = append(s.Untold, e)
-	select {
-	case s.enqueued <- struct{}{}:
-	default:
-	}
+	pace.Wake(s.enqueued)
 }
 
 func (s *state) oldestUntold() (e logsearch.Sighting, ok bool) {

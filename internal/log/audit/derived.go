@@ -24,7 +24,7 @@ func (e *exam) checkPolicy(ctx context.Context) error {
 		}
 		return err
 	})
-	if isAbsent(err) {
+	if logclient.IsAbsent(err) {
 		return nil
 	}
 	return err

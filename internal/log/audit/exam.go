@@ -262,7 +262,7 @@ func (e *exam) fetchCheckpoint(ctx context.Context) (c checkpoint, _ error) {
 	c.log, err = e.client.CheckCheckpoint(c.note, c.newest)
 	for err == nil && c.log.End > c.newest.Size { // A batch may have come since the tip, too.
 		next, missing := e.client.Window(ctx, c.newest.Number+1)
-		if isAbsent(missing) {
+		if logclient.IsAbsent(missing) {
 			break
 		} else if missing != nil {
 			return c, missing

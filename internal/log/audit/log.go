@@ -218,12 +218,8 @@ func (e *exam) servesTile(ctx context.Context, tree *tree, index uint64) bool {
 	return !isGone(err)
 }
 
-func isAbsent(err error) bool {
-	return errors.Is(err, logclient.ErrPruned) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
-}
-
-// isGone is isAbsent, unless the source says that it ought to have it.
-func isGone(err error) bool { return isAbsent(err) && !errors.Is(err, logclient.ErrNotYet) }
+// isGone is logclient.IsAbsent, unless the source says that it ought to have it.
+func isGone(err error) bool { return logclient.IsAbsent(err) && !errors.Is(err, logclient.ErrNotYet) }
 
 // expired reports whether batch n has left the source's window, as it may
 // have since the audit began.

@@ -34,7 +34,7 @@ func (e *exam) checkFirstBatch(ctx context.Context) error {
 	err := e.ask(ctx, func(ctx context.Context) (err error) {
 		if note, err = e.client.UncheckedCheckpoint(ctx); err == nil {
 			log, err = e.client.CheckCheckpoint(note)
-		} else if isAbsent(err) {
+		} else if logclient.IsAbsent(err) {
 			return nil
 		}
 		return err

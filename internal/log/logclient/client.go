@@ -164,3 +164,8 @@ func read[T any](body io.Reader, path string, limit int, check func([]byte) (T, 
 	}
 	return value, nil
 }
+
+// IsAbsent reports whether a source lacks what it was asked for. An export cannot say that it has pruned it.
+func IsAbsent(err error) bool {
+	return errors.Is(err, ErrPruned) || errors.Is(err, ErrMissing) || errors.Is(err, ErrForbidden)
+}

@@ -142,24 +142,13 @@ func checkWindow(p *policy.Policy, chain *window.Chain, n uint64, data []byte) (
 	return view[0], nil
 }
 
-// Checkpoint returns the size of the log that the source's checkpoint vouches
-// for. It must have the root of any of the windows that has that size.
-func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uint64, error) {
-	note, err := c.UncheckedCheckpoint(ctx)
-	if err != nil {
-		return 0, err
-	}
-	log, err := c.CheckCheckpoint(note, windows...)
-	return log.End, err
-}
-
 // UncheckedCheckpoint is for a caller that has yet to fetch the windows for CheckCheckpoint.
 func (c *Client) UncheckedCheckpoint(ctx context.Context) ([]byte, error) {
 	const lineSize, witnesses = 4 << 10, 100
 	return fetch(ctx, c, api.PathCheckpoint, (1+c.policy.Seats()+witnesses)*lineSize, unchecked)
 }
 
-// CheckCheckpoint is Checkpoint for one that has been fetched. It returns the whole log.
+// CheckCheckpoint returns the log that a checkpoint vouches for. It must have the root of any of the windows that has that size.
 func (c *Client) CheckCheckpoint(note []byte, windows ...*window.Signed) (mtc.Subtree, error) {
 	for _, w := range windows {
 		c.known.add(w.Chain(c.policy))

@@ -18,8 +18,8 @@ import (
 type wait map[int]int
 
 func (w wait) note(err error) {
-	if isAbsent(err) {
-		for k := range countOthers(err, isAbsent) + 1 {
+	if logclient.IsAbsent(err) {
+		for k := range countOthers(err, logclient.IsAbsent) + 1 {
 			w[k]++
 		}
 	}
@@ -28,7 +28,7 @@ func (w wait) note(err error) {
 // isGone reports whether a failure of ask says that a batch is gone. Every source must say that it is
 // pruned, since one that is out of reach may have it, or else we must have waited for as many that are.
 func (w wait) isGone(err error, patience int) bool {
-	return isPruned(err) && countOthers(err, isPruned) == 0 || isAbsent(err) && w[countOthers(err, isAbsent)] >= patience
+	return isPruned(err) && countOthers(err, isPruned) == 0 || logclient.IsAbsent(err) && w[countOthers(err, logclient.IsAbsent)] >= patience
 }
 
 // countOthers returns for how many sources a failure of ask is not of some kind.
@@ -41,11 +41,6 @@ func countOthers(err error, kind func(error) bool) int {
 }
 
 func isPruned(err error) bool { return errors.Is(err, logclient.ErrPruned) }
-
-// isAbsent reports whether some source lacks a batch. An export cannot say that it has pruned one.
-func isAbsent(err error) bool {
-	return isPruned(err) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
-}
 
 // skip moves the watch on to a later batch. Those between are tried again from the newest, as a mirror copies them.
 func (w *Watch) skip(to uint64) {

@@ -186,11 +186,17 @@ func TestReplacedKeysCannotVouchForALargerLog(t *testing.T) {
 	l.Append(0, logtest.Everyone)
 	l.Append(0, logtest.Everyone)
 	c, _ := logclient.New(unamended.URL, founding, nil)
-	if _, err := c.Checkpoint(t.Context(), l.Latest()); err != nil {
+	checkpoint := func() error {
+		note, err := c.UncheckedCheckpoint(t.Context())
+		logtest.Must(t, err)
+		_, err = c.CheckCheckpoint(note, l.Latest())
+		return err
+	}
+	if err := checkpoint(); err != nil {
 		t.Errorf("an old checkpoint: %v", err)
 	}
 	unamended.Append(1000, firstFive)
-	if _, err := c.Checkpoint(t.Context(), l.Latest()); !errors.As(err, new(*logclient.WrongError)) {
+	if err := checkpoint(); !errors.As(err, new(*logclient.WrongError)) {
 		t.Errorf("a new one: %v", err)
 	}
 }

@@ -70,10 +70,7 @@ func (x *Index) Bundles(batch uint64, head mtc.Subtree, names ...string) (bundle
 		_ = os.Remove(x.path(batch)) // If it stays, it is reported again.
 	}
 	if err != nil {
-		select {
-		case x.stale <- struct{}{}:
-		default:
-		}
+		pace.Wake(x.stale)
 	}
 	return bundles, err == nil
 }

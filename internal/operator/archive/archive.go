@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -222,7 +223,7 @@ func (a *Archive) holds(n uint64) error {
 		return nil
 	}
 	a.asked = &n
-	wake(a.toFetch)
+	pace.Wake(a.toFetch)
 	if g.lost {
 		return ErrGone
 	}
@@ -241,14 +242,7 @@ func (a *Archive) failedToRead(n uint64, err error) error {
 	if a.gaps[n] == nil && n >= a.floor {
 		a.Logger.Error("an archived outcome list is damaged, and will be fetched again", "batch", n, "error", err)
 		a.gaps[n] = &gap{damaged: !missing}
-		wake(a.toFetch)
+		pace.Wake(a.toFetch)
 	}
 	return ErrNotYet
-}
-
-func wake(loop chan struct{}) {
-	select {
-	case loop <- struct{}{}:
-	default:
-	}
 }

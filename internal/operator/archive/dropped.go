@@ -97,7 +97,7 @@ func (a *Archive) failedToReadMarks(n uint64, err error) error {
 	if !a.badMarks[n] {
 		a.Logger.Error("the marks of a flooded outcome list are damaged, and will be fetched again", "batch", n, "error", err)
 		a.badMarks[n] = true
-		wake(a.toMend)
+		pace.Wake(a.toMend)
 	}
 	return ErrNotYet
 }

@@ -60,7 +60,7 @@ func (a *Archive) copyUpTo(ctx context.Context, end uint64) error {
 		a.next = n + 1
 		if !held {
 			a.gaps[n] = new(gap)
-			wake(a.toFetch)
+			pace.Wake(a.toFetch)
 		}
 		a.mu.Unlock()
 	}

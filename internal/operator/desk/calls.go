@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/request"
@@ -231,7 +232,7 @@ func (d *Desk) queue(s seat) {
 		if d.line.Back(time.Now(), p); w.resting {
 			d.line.Pause(p)
 		}
-		d.turnsDue.raise()
+		pace.Wake(d.turnsDue)
 	default:
 		p.Names = len(r.Names)
 		d.join(p)

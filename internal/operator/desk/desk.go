@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -91,8 +92,8 @@ type Desk struct {
 	operator   Operator
 	with       Options
 	born       time.Time
-	turnsDue   signal
-	effectsDue signal
+	turnsDue   chan struct{}
+	effectsDue chan struct{}
 	complaints rate.Sometimes
 	meters
 
@@ -117,20 +118,10 @@ type Desk struct {
 	shut    chan struct{} // closed, and replaced, to let the held calls go
 }
 
-// A signal wakes one goroutine, however often it is raised.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // New returns a desk that does nothing until Run is called.
 func New(o Operator, with Options) *Desk {
 	d := &Desk{
-		operator: o, with: with, born: time.Now(), turnsDue: make(signal, 1), effectsDue: make(signal, 1),
+		operator: o, with: with, born: time.Now(), turnsDue: make(chan struct{}, 1), effectsDue: make(chan struct{}, 1),
 		complaints: rate.Sometimes{Interval: time.Minute}, meters: newMeters(),
 		record: line.NewRecord(accounts), checks: newChecks(), admitted: line.Recent{Span: line.Span}, finished: line.Recent{Span: line.Span},
 		turned: line.Recent{Span: line.Span}, rescued: line.Recent{Span: line.Span},
@@ -168,6 +159,6 @@ func (d *Desk) Update(s slicer.Summary) {
 	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*ration.QuotaParts(s.Policy))
 	d.allowance.Left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
 	if d.line.Len() > 0 {
-		d.turnsDue.raise()
+		pace.Wake(d.turnsDue)
 	}
 }

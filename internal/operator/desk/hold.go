@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
@@ -36,13 +37,13 @@ type call struct {
 	at       [done + 1]int
 	news     bool
 	// These are raised once there is news; once also nothing is in line; and once nothing is left to wait for.
-	some, through, over signal
+	some, through, over chan struct{}
 }
 
 func newCall(entries []frontdoor.Entry) *call {
 	c := &call{
 		entries: entries, results: make([]frontdoor.Result, len(entries)), progress: make([]progress, len(entries)),
-		some: make(signal, 1), through: make(signal, 1), over: make(signal, 1),
+		some: make(chan struct{}, 1), through: make(chan struct{}, 1), over: make(chan struct{}, 1),
 	}
 	c.at[inLine] = len(entries)
 	c.signal()
@@ -56,13 +57,13 @@ func (c *call) hasNews() {
 
 func (c *call) signal() {
 	if c.news {
-		c.some.raise()
+		pace.Wake(c.some)
 	}
 	if (c.news || c.brief) && c.at[inLine] == 0 {
-		c.through.raise()
+		pace.Wake(c.through)
 	}
 	if c.at[done] == len(c.entries) {
-		c.over.raise()
+		pace.Wake(c.over)
 	}
 }
 
@@ -112,7 +113,7 @@ func (all *seats) end(err error) {
 	for all.dropDismissed(); len(*all) > 0; *all = (*all)[1:] {
 		s := (*all)[0]
 		if s.inside && s.progress[s.index] != done { // It has not been acknowledged, so the whole call has failed.
-			s.over.raise()
+			pace.Wake(s.over)
 		}
 		s.results[s.index].Err = err
 		s.advance(done)

@@ -46,7 +46,7 @@ func (d *Desk) step(f func()) {
 	d.advance()
 	f()
 	d.takeNews()
-	d.effectsDue.raise()
+	pace.Wake(d.effectsDue)
 }
 
 func (d *Desk) advance() {

@@ -3,6 +3,7 @@ package desk
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -43,7 +44,7 @@ func (d *Desk) fallDue(p *place) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.overdue = append(d.overdue, p)
-	d.turnsDue.raise()
+	pace.Wake(d.turnsDue)
 }
 
 // rescue lets overdue orders in with no room, since their clients are about to give up. They take

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -105,7 +106,7 @@ func (d *Desk) nextTurns() (turns []*place) {
 		d.countUnused(p, 1)
 		d.turned.Add(now, p.Names)
 		if d.given, d.lastTurn, turns = d.given+p.Names, now, append(turns, p); len(turns) == turnsAtOnce {
-			d.turnsDue.raise()
+			pace.Wake(d.turnsDue)
 			break
 		}
 	}
@@ -131,7 +132,7 @@ func (d *Desk) letIn(turns ...*place) {
 			d.grant(p)
 		case !p.Value.calling() || !d.admit(p):
 			d.given -= p.Names
-			d.turnsDue.raise()
+			pace.Wake(d.turnsDue)
 			continue
 		}
 		names += p.Names
@@ -169,7 +170,7 @@ func (d *Desk) rest(p *place, rest time.Duration) {
 	d.given -= p.Names
 	d.turned.Add(time.Now(), -p.Names)
 	d.countUnused(p, -1)
-	d.turnsDue.raise()
+	pace.Wake(d.turnsDue)
 	if !p.Value.calling() {
 		return
 	}
@@ -185,7 +186,7 @@ func (d *Desk) rest(p *place, rest time.Duration) {
 		defer d.mu.Unlock()
 		if p.Value.resting = false; p.Waiting() && p.Value.calling() {
 			d.line.Back(time.Now(), p)
-			d.turnsDue.raise()
+			pace.Wake(d.turnsDue)
 		}
 	})
 }
@@ -195,7 +196,7 @@ func (d *Desk) join(p *place) {
 	if dropped := d.line.Join(time.Now(), p); dropped != nil {
 		d.drop(dropped)
 	}
-	d.turnsDue.raise()
+	pace.Wake(d.turnsDue)
 }
 
 // drop tells the owner of a place that the line has no room for it. It needs mu.

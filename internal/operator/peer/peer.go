@@ -76,7 +76,7 @@ type link struct {
 	addresses []string      // more than one around a move
 	failures  atomic.Uint32 // of dials, each of which gives the next address its turn
 	client    *http.Client
-	out       [classes]*queue
+	out       [classes]*outbox
 	in        [classes]*slot
 	rpc       *slot
 

@@ -333,7 +333,7 @@ func TestSilentStrangersKeepNoPeerOut(t *testing.T) {
 
 func TestQueueIsBounded(t *testing.T) {
 	it := item{msg: make([]byte, 1000)}
-	q := newQueue(3 * it.cost())
+	q := newOutbox(3 * it.cost())
 	for _, empty := range []func(){q.clear, func() { q.pop(); q.pop(); q.pop() }, func() {}} {
 		for range 5 {
 			q.push(it)

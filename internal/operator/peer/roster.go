@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -55,10 +56,7 @@ func (n *Network) Follow(p *policy.Policy, batch uint64, peers policy.Set, keys 
 			l.retire()
 		}
 	}
-	select {
-	case n.changed <- struct{}{}:
-	default:
-	}
+	pace.Wake(n.changed)
 	return nil
 }
 
@@ -105,7 +103,7 @@ func (n *Network) newLink(number int, addresses []string) *link {
 	l := &link{Number: number, addresses: addresses, rpc: newSlot()}
 	l.retired, l.retire = context.WithCancel(context.Background())
 	l.client = n.newClient(l)
-	l.out = [classes]*queue{Control: newQueue(limit.Outbox.Most), Bulk: newQueue(limit.BulkOutbox.Most), ACME: newQueue(limit.Outbox.Most), Native: newQueue(limit.Outbox.Most)}
+	l.out = [classes]*outbox{Control: newOutbox(limit.Outbox.Most), Bulk: newOutbox(limit.BulkOutbox.Most), ACME: newOutbox(limit.Outbox.Most), Native: newOutbox(limit.Outbox.Most)}
 	l.in = [classes]*slot{newSlot(), newSlot(), newSlot(), newSlot()}
 	return l
 }

@@ -114,7 +114,7 @@ func (n *Network) dialStream(ctx context.Context, l *link, c Class) (*tls.Conn, 
 }
 
 // send writes q's messages to conn until it dies or ctx ends.
-func send(ctx context.Context, conn *tls.Conn, q *queue, log *slog.Logger) error {
+func send(ctx context.Context, conn *tls.Conn, q *outbox, log *slog.Logger) error {
 	g, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { hangUp(conn) })
 	g.Go(func() error {
@@ -148,7 +148,7 @@ func send(ctx context.Context, conn *tls.Conn, q *queue, log *slog.Logger) error
 }
 
 // drain writes all that is queued, and flushes only then.
-func drain(w *bufio.Writer, q *queue, log *slog.Logger) error {
+func drain(w *bufio.Writer, q *outbox, log *slog.Logger) error {
 	for it, ok := q.pop(); ok; it, ok = q.pop() {
 		if it.load != nil {
 			if it.msg = it.load(); it.msg == nil {

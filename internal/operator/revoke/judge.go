@@ -142,10 +142,7 @@ func (j *Judge) enqueue(t task) {
 	j.mu.Lock()
 	j.queue = append(j.queue, t)
 	j.mu.Unlock()
-	select {
-	case j.wake <- struct{}{}:
-	default:
-	}
+	pace.Wake(j.wake)
 }
 
 // Run works until ctx ends, and then returns nil. It uses one core, whatever comes.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -212,10 +213,7 @@ func (h *Host) Do(f func(*slicer.Core)) {
 	defer h.calls.mu.Unlock()
 	if h.calls.waiting = append(h.calls.waiting, f); len(h.calls.waiting) == 1 {
 		time.AfterFunc(callPause, func() {
-			select {
-			case h.calls.ready <- struct{}{}:
-			default:
-			}
+			pace.Wake(h.calls.ready)
 		})
 	}
 }

@@ -36,10 +36,6 @@ type Outcome struct {
 // Barred reports whether the request was rejected although a quorum said yes.
 func (o Outcome) Barred(quorum int) bool { return o.State == Rejected && o.Yes.Len() >= quorum }
 
-// Stranded reports whether the line only keeps in view an earlier entry that was short of
-// signers. Its Yes is that entry's validators.
-func (o Outcome) Stranded() bool { return o.State == Waiting && !o.FirstChance }
-
 // A Finding is the operators' verdicts on a request. For an included one, Yes
 // is its entry's validators.
 type Finding struct {

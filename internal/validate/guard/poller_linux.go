@@ -99,18 +99,11 @@ func (p *poller) deliver(events []unix.EpollEvent) bool {
 	for _, event := range events {
 		if c := p.conns[event.Fd]; c != nil {
 			if event.Events&^unix.EPOLLOUT != 0 {
-				signal(c.readable)
+				pace.Wake(c.readable)
 			}
-			signal(c.writable)
+			pace.Wake(c.writable)
 		}
 	}
 	p.running = p.count > 0
 	return p.running
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

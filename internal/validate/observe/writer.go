@@ -67,10 +67,7 @@ func (w *Writer) Keep(yes Yes) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.yeses = append(w.yeses, yes); len(w.yeses) == 1 {
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		pace.Wake(w.wake)
 	}
 }
 

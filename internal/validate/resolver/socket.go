@@ -56,14 +56,7 @@ func (s *socket) release() {
 
 func (s *socket) close() {
 	s.pipe.close()
-	signal(s.stirred)
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	pace.Wake(s.stirred)
 }
 
 // register gives q an unpredictable ID that no waiting query for the same
@@ -118,7 +111,7 @@ func (s *socket) send(packets [][]byte) {
 		return
 	}
 	s.pipe.send(packets)
-	signal(s.stirred)
+	pace.Wake(s.stirred)
 	for range packets {
 		s.gauge.sample(s)
 	}
@@ -165,7 +158,7 @@ func (s *socket) deliver(packets [][]byte) {
 	s.mu.Unlock()
 	s.gauge.answered.Add(answered)
 	for _, wake := range s.waking {
-		signal(wake)
+		pace.Wake(wake)
 	}
 	s.waking = s.waking[:0]
 }

@@ -11,7 +11,7 @@ type gate struct {
 	running int // tasks in flight
 	working int // those of them that are not lingering
 	window  window
-	waiting queue
+	waiting triage
 	listed  bool // among the pool's ready gates
 	watched bool // likewise, its watched ones
 

@@ -22,7 +22,7 @@ type Pool struct {
 
 	mu       sync.Mutex
 	size     Size
-	arrivals queue
+	arrivals triage
 	gates    map[uint64]*gate
 	ready    []*gate // those with room and a queue, which take turns
 	watched  []*gate // those that have had a queue or a refusal, and are measured

@@ -141,20 +141,20 @@ const none = Unwanted
 // reviewed is how many spare tasks are asked again each time that one is chosen.
 const reviewed = 3
 
-// A queue yields urgent tasks before spare ones, and drops the unwanted.
-type queue struct {
+// A triage yields urgent tasks before spare ones, and drops the unwanted.
+type triage struct {
 	urgent groups
 	// A spare task may become urgent or unwanted under a load that never lets up,
 	// so all are asked again in rounds, which move them from unasked to spare.
 	spare, unasked groups
 }
 
-func (q *queue) empty() bool { return len(q.urgent)+len(q.spare)+len(q.unasked) == 0 }
+func (q *triage) empty() bool { return len(q.urgent)+len(q.spare)+len(q.unasked) == 0 }
 
-func (q *queue) push(it *item) { q.urgent.push(it) }
+func (q *triage) push(it *item) { q.urgent.push(it) }
 
 // choose settles which task pop will return, and returns its priority.
-func (q *queue) choose() Priority {
+func (q *triage) choose() Priority {
 	q.review()
 	for !q.empty() {
 		from, wanted := q.source()
@@ -169,7 +169,7 @@ func (q *queue) choose() Priority {
 }
 
 // weight returns that of the tasks that are not known to be spare.
-func (q *queue) weight() (total int) {
+func (q *triage) weight() (total int) {
 	for i := range q.urgent {
 		total += q.urgent[i].weight
 	}
@@ -177,13 +177,13 @@ func (q *queue) weight() (total int) {
 }
 
 // pop removes the task that was chosen.
-func (q *queue) pop() *item {
+func (q *triage) pop() *item {
 	from, _ := q.source()
 	return from.pop()
 }
 
 // source returns where the next task is, and the priority of those there.
-func (q *queue) source() (*groups, Priority) {
+func (q *triage) source() (*groups, Priority) {
 	switch {
 	case len(q.urgent) > 0:
 		return &q.urgent, Urgent
@@ -194,7 +194,7 @@ func (q *queue) source() (*groups, Priority) {
 }
 
 // sweep drops the unwanted, wherever they stand.
-func (q *queue) sweep() {
+func (q *triage) sweep() {
 	for _, g := range []*groups{&q.urgent, &q.spare, &q.unasked} {
 		for i := range *g {
 			(*g)[i].sweep()
@@ -203,7 +203,7 @@ func (q *queue) sweep() {
 	}
 }
 
-func (q *queue) review() {
+func (q *triage) review() {
 	if len(q.unasked) == 0 {
 		q.spare, q.unasked = q.unasked, q.spare
 	}
@@ -213,7 +213,7 @@ func (q *queue) review() {
 	}
 }
 
-func (q *queue) file(it *item, priority Priority) {
+func (q *triage) file(it *item, priority Priority) {
 	switch priority {
 	case Urgent:
 		q.urgent.push(it)

@@ -6,7 +6,7 @@ import (
 )
 
 func TestGroupsTakeTurnsAndThenTheirAccounts(t *testing.T) {
-	var q queue
+	var q triage
 	push := func(group uint8, accounts ...uint16) {
 		for _, account := range accounts {
 			q.push(&item{task: new(load), group: group, account: account})

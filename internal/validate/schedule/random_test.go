@@ -140,7 +140,7 @@ func checkPool(t *testing.T, p *Pool, live []*toss) (_ []*toss, gates int) {
 }
 
 // count checks a queue's order and weights, and returns how many tasks it has.
-func count(t *testing.T, q *queue) (tasks int) {
+func count(t *testing.T, q *triage) (tasks int) {
 	for _, c := range []groups{q.urgent, q.spare, q.unasked} {
 		for i, r := range c {
 			weight := 0

@@ -114,12 +114,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) raise() { pace.Wake(s) }
 
 // wait returns at a raise or a tick, and reports whether ctx is still live.
 func (s signal) wait(ctx context.Context, ticks <-chan time.Time) bool {

@@ -63,7 +63,6 @@ type Link struct {
 	credential.Member
 	Role    credential.Role
 	Address string
-	Since   time.Time
 	// Trouble, if set, says what keeps it from its work, or nothing.
 	Trouble func() string
 }
@@ -126,7 +125,7 @@ func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() err
 		return fmt.Errorf("%d workers are using the credential of %s; give each its own", limit.WorkerLinks.Most, l.Name)
 	}
 	defer release()
-	l.Since, l.Trouble = time.Now(), trouble
+	l.Trouble = trouble
 	h.change(func() { h.links = append(h.links, &l) })
 	defer h.change(func() { h.links = slices.DeleteFunc(h.links, func(other *Link) bool { return other == &l }) })
 	h.log.Info("a worker has come", "worker", l.Name, "to", l.Role, "address", l.Address)

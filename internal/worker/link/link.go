@@ -138,10 +138,7 @@ func (l *Link[In, Out]) Send(item *Out) {
 		l.fail(errors.New("the other end is not reading"))
 	default:
 		l.queued, l.spare = append(l.queued, append(l.spare, encoded...)), nil
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		pace.Wake(l.wake)
 	}
 }
 

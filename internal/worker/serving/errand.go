@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
@@ -152,10 +153,7 @@ func (d *Door) perform(l *link.Link[task, report], t *task) {
 		e.answer.Store(t.Answer)
 		e.finish()
 	case t.Park:
-		select {
-		case e.park <- struct{}{}:
-		default:
-		}
+		pace.Wake(e.park)
 	case t.Key != nil:
 		go func() { l.Send(&report{ID: t.ID, Signed: new(d.keys.learn(e.call.Body, t.Key))}) }()
 	}

@@ -41,8 +41,8 @@ var ErrFull = errors.New("this operator has made as many changes to accounts as 
 
 var errOverBudget = errors.New("the peer has sent too many new records in this period")
 
-// A budget is what has been spent, and when it was last renewed.
-type budget struct {
+// A spending is what has gone from each purse, and when they were last renewed. They refill all at once, where a rate would trickle.
+type spending struct {
 	since time.Duration
 	spent [policy.MaxOperator + 1][purses]uint64
 }

@@ -109,7 +109,7 @@ type Machine struct {
 	tickets  Ticket
 	copier   copier
 	lease    lease
-	budget   budget
+	budget   spending
 	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 

@@ -1,6 +1,10 @@
 package peer
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
 
 // An item is a message, or the means to load one.
 type item struct {
@@ -11,8 +15,8 @@ type item struct {
 // cost is the memory that the item is charged for while it waits.
 func (it item) cost() int { return 128 + len(it.msg) }
 
-// A queue holds the messages that wait for one stream.
-type queue struct {
+// An outbox holds the messages that wait for one stream.
+type outbox struct {
 	ready chan struct{} // holds a token if an item may be waiting
 
 	mu      sync.Mutex
@@ -21,9 +25,9 @@ type queue struct {
 	dropped int // for lack of room, since the last call of overflow
 }
 
-func newQueue(room int) *queue { return &queue{ready: make(chan struct{}, 1), room: room} }
+func newOutbox(room int) *outbox { return &outbox{ready: make(chan struct{}, 1), room: room} }
 
-func (q *queue) push(it item) {
+func (q *outbox) push(it item) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if it.cost() > q.room {
@@ -31,13 +35,10 @@ func (q *queue) push(it item) {
 		return
 	}
 	q.items, q.room = append(q.items, it), q.room-it.cost()
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	pace.Wake(q.ready)
 }
 
-func (q *queue) pop() (it item, ok bool) {
+func (q *outbox) pop() (it item, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.items) == 0 {
@@ -48,7 +49,7 @@ func (q *queue) pop() (it item, ok bool) {
 	return it, true
 }
 
-func (q *queue) clear() {
+func (q *outbox) clear() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, it := range q.items {
@@ -58,7 +59,7 @@ func (q *queue) clear() {
 }
 
 // overflow returns how many messages found no room since it was last called.
-func (q *queue) overflow() (n int) {
+func (q *outbox) overflow() (n int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n, q.dropped = q.dropped, 0

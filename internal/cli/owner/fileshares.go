@@ -11,20 +11,20 @@ const (
 	spareFiles    = 512 // that locks must leave, or half of a limit that is under twice this
 )
 
-// A budget shares out a renewal's open files. Of those that locks and hooks leave, half are for a
+// fileShares divides a renewal's open files. Of those that locks and hooks leave, half are for a
 // standalone server, a quarter for the sites being worked on, and a quarter for calls.
-type budget struct {
+type fileShares struct {
 	locks    int // that may be held at once
 	hooks    int // that may run side by side
 	spare    int
 	parallel int // sites
 }
 
-func newBudget(limit files.Limit) budget {
+func newFileShares(limit files.Limit) fileShares {
 	spare := min(spareFiles, int(limit)/2)
 	hooks := min(spare/2/filesPerSite, client.MaxParallelHooks)
-	return budget{locks: int(limit) - spare - hooks*filesPerSite, hooks: hooks, spare: spare, parallel: min(max(spare/4/filesPerSite, 1), parallelSites)}
+	return fileShares{locks: int(limit) - spare - hooks*filesPerSite, hooks: hooks, spare: spare, parallel: min(max(spare/4/filesPerSite, 1), parallelSites)}
 }
 
 // connections returns how many a standalone server may have. It gets the locks that no site needs.
-func (b budget) connections(sites int) int { return b.spare/2 + max(b.locks-sites, 0) }
+func (b fileShares) connections(sites int) int { return b.spare/2 + max(b.locks-sites, 0) }
