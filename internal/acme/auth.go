@@ -1,104 +1,15 @@
 package acme
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"errors"
-	"io"
-	"mime"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
-	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/request"
 )
-
-// A call is a client's signed request.
-type call struct {
-	*http.Request
-	signed  []byte // the body
-	message *jws.Message
-	// base is this front door's URL as the client signed it. Links lead back there, since after a
-	// move the other one may not answer yet.
-	base string
-	// deadline is when the client must have its answer, whatever that is.
-	deadline time.Time
-	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
-	outOfTurn bool
-	// customer is the one whose external account binding it has, if any.
-	customer *Override
-
-	account account.Account
-	payload []byte // set once the signature is verified; empty in a POST-as-GET
-	// names are those of the order in the path. subject is the key in a CSR that is good for them.
-	names   []string
-	subject []byte
-}
-
-// read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
-func (s *Server) read(r *http.Request) (*call, error) {
-	if !isJOSE(r.Header.Get("Content-Type")) {
-		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
-	}
-	limit := MaxBody(r.URL.Path)
-	body, err := readBody(r.Body, limit)
-	if errors.Is(err, serve.ErrBusy) {
-		return nil, err
-	} else if err != nil {
-		return nil, malformed("the body was cut short")
-	}
-	if len(body) > limit {
-		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", limit)
-	}
-	m, err := jws.ParseUpTo(body, limit)
-	fresh := m != nil && s.redeem(r, m.Nonce) // a nonce is spent once it has appeared
-	if err != nil {
-		return nil, badSignature(err)
-	}
-	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
-		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
-	}
-	if !fresh {
-		// acme.sh tries again only if it finds the first words.
-		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
-	}
-	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r)}
-	if err := s.enter(c); err != nil {
-		return nil, err
-	}
-	return c, nil
-}
-
-func isJOSE(contentType string) bool {
-	const jose = "application/jose+json"
-	if contentType != jose {
-		contentType, _, _ = mime.ParseMediaType(contentType)
-	}
-	return contentType == jose
-}
-
-// MaxBody returns the size of the longest call to a path.
-func MaxBody(path string) int {
-	if path == pathRevoke {
-		return order.MaxRevocationCall
-	}
-	return jws.MaxSize
-}
-
-func readBody(body io.Reader, limit int) ([]byte, error) {
-	if relayed, ok := body.(interface{ Bytes() []byte }); ok {
-		return relayed.Bytes(), nil
-	}
-	return io.ReadAll(io.LimitReader(body, int64(limit)+1))
-}
 
 func badSignature(err error) *problem {
 	switch {
@@ -138,13 +49,6 @@ func (s *Server) workerFor(c *call) func(key []byte) bool {
 		}
 	}
 	return nil
-}
-
-// pause waits a moment for the operator to recover, and reports whether it is
-// worth trying again. Many clients give up at the first 503.
-func (c *call) pause() bool {
-	const moment = 200 * time.Millisecond
-	return time.Until(c.deadline) > moment && serve.MayHold(c.Context()) && pace.For(c.Context(), moment)
 }
 
 // lookUp finds an account in this operator's own copy.
@@ -311,144 +215,4 @@ func (s *Server) asOwner(r *http.Request) (*call, error) {
 		return nil, unauthorized("the URL is another account's")
 	}
 	return c, err
-}
-
-// inOrder admits only the account of the order that the path names.
-func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler {
-	return func(r *http.Request) (response, error) {
-		c, err := s.read(r)
-		if err != nil {
-			return response{}, err
-		}
-		id, err := c.claimedAccount()
-		if err != nil {
-			return response{}, err
-		}
-		o, err := s.findOrder(c)
-		if err != nil {
-			return response{}, err
-		}
-		c.names = o.Names
-		if err := s.authenticateFor(c, id, o); err != nil {
-			return response{}, err
-		}
-		return h(c, o)
-	}
-}
-
-// authenticateFor checks that the call is signed by an order's account. While the
-// account cannot be had, the order's own key may still wait for its certificate,
-// which is public: a client that has waited for an hour must not be turned away.
-func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
-	err := s.findAccount(c, id)
-	lacking := isPassing(err) || err == nil && !c.account.Exists()
-	if lacking && o.IsFinalized() && s.mayStandIn(o, err == nil) && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if err := s.authenticate(c); err != nil {
-		return err
-	}
-	if c.account.ID == o.Owner {
-		return nil
-	}
-	if orderKey, _ := request.Thumbprint(o.Account); !c.account.Had(orderKey) { // without one it is nobody's
-		return unauthorized("the order is another account's")
-	}
-	return nil
-}
-
-// mayStandIn reports whether an order's key may do without the account that a call claims. The caller
-// chooses that, so what counts is what is known of the key's own.
-func (s *Server) mayStandIn(o *order.Order, claimIsFalse bool) bool {
-	orderKey, _ := request.Thumbprint(o.Account)
-	own, err := account.ByKey(s.Accounts, orderKey)
-	return err != nil || !own.Exists() || !claimIsFalse && own.Allows(orderKey) == nil
-}
-
-// findOrder returns the order in the path, if it was made here or is finalized.
-func (s *Server) findOrder(c *call) (*order.Order, error) {
-	r, id := c.Request, mtc.Hash{}
-	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
-		return nil, notFound("that is not an order's URL")
-	}
-	o, err := s.untilSure(c, id, func(_ context.Context, id mtc.Hash) (*order.Order, error) { return s.Orders.Find(id) })
-	switch {
-	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
-		if err := s.limits.seek(r); err != nil {
-			return nil, err
-		}
-		if o, err = s.untilSure(c, id, s.Orders.Seek); err == nil {
-			s.limits.found(r)
-		}
-	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
-		o, err = s.untilSure(c, id, s.Orders.Reassure)
-	case err == nil && s.lacksStamp(r.Context(), o) && s.limits.seek(r) == nil:
-		if found, err := s.Orders.Seek(r.Context(), id); err == nil && found.Stamped { // Otherwise it ends with its lifetime.
-			s.limits.found(r)
-			o = found
-		}
-	}
-	if err == nil && s.isGone(r.Context(), o) {
-		return nil, order.ErrUnknown
-	}
-	return o, err
-}
-
-// untilSure repeats a look for an order while this operator or its peers cannot tell, and the client can wait.
-func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.Hash) (*order.Order, error)) (*order.Order, error) {
-	o, err := look(c.Context(), id)
-	if errors.Is(err, order.ErrUnsure) {
-		if s.hasLeft() { // Its peers may never answer again.
-			return nil, errLeft()
-		}
-		ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
-		defer cancel()
-		for errors.Is(err, order.ErrUnsure) && c.pause() {
-			o, err = look(ctx, id)
-		}
-	}
-	return o, err
-}
-
-// lacksStamp reports whether an order may have ended by a stamp that this operator, which has not endorsed it, does not know.
-func (s *Server) lacksStamp(ctx context.Context, o *order.Order) bool {
-	return o.IsFinalized() && !o.Stamped && len(o.Unsent) == 0 && s.published() > o.Batch+1 && s.outcome(ctx, o) == outcome{}
-}
-
-// isGone reports whether an order has ended, and has no failure to show. One that was told
-// that it has expired must not turn valid.
-func (s *Server) isGone(ctx context.Context, o *order.Order) bool {
-	if o.Batch >= s.Orders.OldestLive() {
-		return false
-	}
-	if o.Batch < s.Orders.OldestKept() {
-		return true
-	}
-	return s.outcome(ctx, o).failure == nil
-}
-
-// decode reads the payload, which must be a JSON object. Unknown fields are
-// ignored, as RFC 8555 requires.
-func (c *call) decode(into any) error {
-	if string(c.payload) == "{}" { // as in every call that starts a challenge
-		return nil
-	}
-	if !bytes.HasPrefix(bytes.TrimSpace(c.payload), []byte("{")) {
-		return malformed("the payload must be a JSON object")
-	}
-	if err := json.Unmarshal(c.payload, into); err != nil {
-		return malformed("the payload: %.200v", err.Error())
-	}
-	return nil
-}
-
-// onlyRead refuses a call that is not a POST-as-GET.
-func (c *call) onlyRead() error {
-	if len(c.payload) > 0 {
-		return malformed("this resource can only be read: the payload must be empty")
-	}
-	return nil
 }

@@ -1,0 +1,127 @@
+package acme
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+)
+
+// A call is a client's signed request.
+type call struct {
+	*http.Request
+	signed  []byte // the body
+	message *jws.Message
+	// base is this front door's URL as the client signed it. Links lead back there, since after a
+	// move the other one may not answer yet.
+	base string
+	// deadline is when the client must have its answer, whatever that is.
+	deadline time.Time
+	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
+	outOfTurn bool
+	// customer is the one whose external account binding it has, if any.
+	customer *Override
+
+	account account.Account
+	payload []byte // set once the signature is verified; empty in a POST-as-GET
+	// names are those of the order in the path. subject is the key in a CSR that is good for them.
+	names   []string
+	subject []byte
+}
+
+// read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
+func (s *Server) read(r *http.Request) (*call, error) {
+	if !isJOSE(r.Header.Get("Content-Type")) {
+		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
+	}
+	limit := MaxBody(r.URL.Path)
+	body, err := readBody(r.Body, limit)
+	if errors.Is(err, serve.ErrBusy) {
+		return nil, err
+	} else if err != nil {
+		return nil, malformed("the body was cut short")
+	}
+	if len(body) > limit {
+		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", limit)
+	}
+	m, err := jws.ParseUpTo(body, limit)
+	fresh := m != nil && s.redeem(r, m.Nonce) // a nonce is spent once it has appeared
+	if err != nil {
+		return nil, badSignature(err)
+	}
+	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
+		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
+	}
+	if !fresh {
+		// acme.sh tries again only if it finds the first words.
+		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
+	}
+	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r)}
+	if err := s.enter(c); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func isJOSE(contentType string) bool {
+	const jose = "application/jose+json"
+	if contentType != jose {
+		contentType, _, _ = mime.ParseMediaType(contentType)
+	}
+	return contentType == jose
+}
+
+// MaxBody returns the size of the longest call to a path.
+func MaxBody(path string) int {
+	if path == pathRevoke {
+		return order.MaxRevocationCall
+	}
+	return jws.MaxSize
+}
+
+func readBody(body io.Reader, limit int) ([]byte, error) {
+	if relayed, ok := body.(interface{ Bytes() []byte }); ok {
+		return relayed.Bytes(), nil
+	}
+	return io.ReadAll(io.LimitReader(body, int64(limit)+1))
+}
+
+// pause waits a moment for the operator to recover, and reports whether it is
+// worth trying again. Many clients give up at the first 503.
+func (c *call) pause() bool {
+	const moment = 200 * time.Millisecond
+	return time.Until(c.deadline) > moment && serve.MayHold(c.Context()) && pace.For(c.Context(), moment)
+}
+
+// decode reads the payload, which must be a JSON object. Unknown fields are
+// ignored, as RFC 8555 requires.
+func (c *call) decode(into any) error {
+	if string(c.payload) == "{}" { // as in every call that starts a challenge
+		return nil
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(c.payload), []byte("{")) {
+		return malformed("the payload must be a JSON object")
+	}
+	if err := json.Unmarshal(c.payload, into); err != nil {
+		return malformed("the payload: %.200v", err.Error())
+	}
+	return nil
+}
+
+// onlyRead refuses a call that is not a POST-as-GET.
+func (c *call) onlyRead() error {
+	if len(c.payload) > 0 {
+		return malformed("this resource can only be read: the payload must be empty")
+	}
+	return nil
+}
