@@ -20,13 +20,35 @@ func (o *Operator) Logged(_ context.Context, id request.ID) (*api.Status, error)
 	if !ok {
 		return nil, slicehost.ErrCatchingUp()
 	}
-	status, err := r.Describe(id)
+	describe := r.Describe
+	if o.upgrade.Owes(id) {
+		describe = r.DescribeHeld
+	}
+	status, err := describe(id)
 	if status == nil && err == nil {
-		if status, err = o.upgrade.Status(id); errors.Is(err, api.ErrUnknown) {
-			err = r.Absence(id)
-		}
+		status, err = o.upgrade.Status(id)
+		status, err = unsliced(status, err, r.Absence(id))
 	}
 	return status, o.explain(err)
+}
+
+// unsliced weighs what an earlier release left of a request against what it means that the index lacks it.
+// An index that is behind may lack the slice that has changed all but a certificate or a revocation.
+func unsliced(left *api.Status, err, absence error) (*api.Status, error) {
+	stands := left != nil && (left.Certificate != nil || left.State == api.Revoked)
+	if errors.Is(err, api.ErrUnknown) || !stands && errors.As(absence, new(*api.RetryError)) {
+		return nil, absence
+	}
+	return left, err
+}
+
+// enteredBefore is [origins.Origins.Entered].
+func (o *Operator) enteredBefore(id request.ID, batch uint64) (bool, error) {
+	index := o.origins.Load()
+	if index == nil {
+		return false, slicehost.ErrCatchingUp()
+	}
+	return index.Entered(id, batch)
 }
 
 // entered is [slicehost.Reading.Order].

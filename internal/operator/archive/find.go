@@ -47,8 +47,8 @@ func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	if err != nil || slices.ContainsFunc(results, func(o Result) bool { return o.State != tally.Waiting }) {
 		return found, results, err
 	}
-	if len(results) > 0 { // It waited, and its last line is left out.
-		return nil, nil, ErrLapsed
+	if len(results) > 0 { // It waited, and its last line is left out, or slices began.
+		return found, nil, ErrLapsed
 	}
 	var doubt error
 	for n := id.Batch(); n < min(id.Batch()+p.At(id.Batch()).Lifetime, r.end()); n++ {

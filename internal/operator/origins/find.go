@@ -87,17 +87,30 @@ func (o *Origins) Find(id request.ID) (Found, error) { return o.find(id, o.Whole
 // FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has the entries whose requests are kept,
 // and may have forgotten a revocation. It fails with [ErrGap] while it cannot tell. p is the newest policy.
 func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
+	return o.FindThrough(id, id.Batch()+p.At(id.Batch()).Lifetime+1)
+}
+
+// FindThrough is [Origins.FindOld] for a request that has outlasted its lifetime, at most until a batch.
+func (o *Origins) FindThrough(id request.ID, last uint64) (Found, error) {
 	m := o.standing()
 	f, err := o.find(id, m.whole, math.MaxUint64)
 	if err != nil || f.Granted || id.Batch() >= m.whole {
 		return f, err
 	}
-	last := min(m.whole-1, id.Batch()+p.At(id.Batch()).Lifetime+1)
-	if m.lacks(id.Batch(), last) {
+	if last = min(m.whole-1, last); m.lacks(id.Batch(), last) {
 		return Found{}, ErrGap
 	}
 	old, err := o.find(id, 0, last)
 	return Found{Entries: append(old.Entries, f.Entries...)}, err
+}
+
+// Entered reports whether a request has an entry before a batch. It fails with [ErrBehind] or [ErrGap] while it cannot tell.
+func (o *Origins) Entered(id request.ID, before uint64) (bool, error) {
+	if o.standing().open < before {
+		return false, ErrBehind
+	}
+	f, err := o.FindThrough(id, before)
+	return len(f.Entries) > 0 && f.Entries[0].Batch < before, err
 }
 
 // find looks in the batches between two, both included.

@@ -65,7 +65,9 @@ func (with Tools) examine(t *slicer.Examine) error {
 			if v.Yes() {
 				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true
 			}
-			t.Verdicts[i][j] = v
+			if t.Verdicts[i][j] = v; held && with.Judged != nil {
+				with.Judged(it, v)
+			}
 		}
 	}
 	if !granted {

@@ -32,6 +32,8 @@ type Tools struct {
 	Keep func(evidence []byte)
 	// Held returns the stamp that a request has in a batch, if an earlier release held it. It may be nil.
 	Held func(id request.ID, batch uint64) (stamp uint64, held bool)
+	// Judged is told each verdict on such a request. It may be nil.
+	Judged func(seal.Item, request.Verdict)
 }
 
 // A Log is the operator's public log. A write is synced when it returns, and a repeat is harmless.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lantern-trust/lantern/api"
@@ -53,6 +54,16 @@ func Read(store *logstore.Store, view func() *View, index *origins.Origins) Read
 // Describe returns nothing if no slice has the request. What is final is given even while the core is recovering.
 func (r Reading) Describe(id request.ID) (*api.Status, error) {
 	found, err := r.origins.FindOld(r.view.Policy, id)
+	return r.describe(id, found, err)
+}
+
+// DescribeHeld is [Reading.Describe] for a request that an earlier release held, and so any batch may have.
+func (r Reading) DescribeHeld(id request.ID) (*api.Status, error) {
+	found, err := r.origins.FindThrough(id, math.MaxUint64)
+	return r.describe(id, found, err)
+}
+
+func (r Reading) describe(id request.ID, found origins.Found, err error) (*api.Status, error) {
 	switch {
 	case err != nil:
 		return nil, indexError{err}
@@ -138,7 +149,7 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	if err != nil {
 		return nil, indexError{err}
 	}
-	s.Names, s.LastChancePassed = record.Request.Names, r.view.Batch > id.Batch()+r.view.Policy.At(id.Batch()).Lifetime
+	s.Names, s.LastChancePassed = record.Request.Names, r.view.Batch > max(id.Batch()+r.view.Policy.At(id.Batch()).Lifetime, entries[0].Batch+1)
 	// A signature on another head makes an entry verify, but the public log then gives it no standalone form.
 	preferred := max(0, slices.IndexFunc(entries, func(e origins.Entry) bool {
 		return (e.Validators & r.store.WindowSigners(e.Batch)).Len() >= r.view.Policy.Quorum

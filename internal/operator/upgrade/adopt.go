@@ -65,11 +65,22 @@ func (u *Upgrade) mayAdopt(id request.ID) bool {
 	} else if a == nil {
 		return true
 	}
-	_, passed := u.lastChance(id.Batch())
+	_, passed := u.grace(id.Batch())
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	unheard := (a.members &^ a.heard).Len()
 	return unheard > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
+}
+
+// disowns reports whether a request that this operator does not hold can get its yes no longer.
+func (u *Upgrade) disowns(id request.ID) bool {
+	_, over := u.grace(id.Batch())
+	return over && u.hasOutlived(id, u.published()) && !u.mayAdopt(id)
+}
+
+// hasOutlived reports whether a request's own lifetime ends before a batch.
+func (u *Upgrade) hasOutlived(id request.ID, batch uint64) bool {
+	return batch >= id.Batch()+u.Log.Policy().At(id.Batch()).Lifetime
 }
 
 func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
@@ -142,6 +153,11 @@ func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
 		}))
 	}
 	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
+	for _, h := range whole {
+		if !a.Owes(h.id) && a.disowns(h.id) { // It may have told a peer so.
+			h.state = renounced
+		}
+	}
 	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
 		return err
 	}

@@ -1,8 +1,6 @@
 package upgrade_test
 
 import (
-	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,16 +21,7 @@ func TestAHeldRequestIsNotUnknownWhileThePeersListsAreOnTheirWay(t *testing.T) {
 		h := w.pass(w.hold("a", 1, 2, 3), 1, 2, 3)
 		w.leave(1, 2, 3)
 		w.start(w.operators[:3]...)
-		for _, o := range w.operators[:3] {
-			prompt, slow := w.peers[o.number].Load(), http.NewServeMux()
-			slow.HandleFunc("/", func(out http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "held") {
-					time.Sleep(8 * time.Second)
-				}
-				prompt.ServeHTTP(out, r)
-			})
-			w.peers[o.number].Store(slow)
-		}
+		w.delay("held", 8*time.Second)
 		emptied := w.operators[3]
 		if w.start(emptied); emptied.says(h) == unknown {
 			t.Error("an operator with an empty disk calls a request that has a receipt unknown")
@@ -84,12 +73,10 @@ func TestARequestSentInThePauseDoesNotWaitForItsHolders(t *testing.T) {
 		if other.Holds(h.ID) || !holder.Holds(h.ID) {
 			t.Fatal("the operators do not differ")
 		}
-		// Each stops saying yes when it would call the request rejected, or expired.
-		for _, want := range [][2]bool{{true, true}, {true, true}, {false, true}, {false, false}} {
+		// The other stops saying yes when it would call the request expired.
+		for _, want := range [][2]bool{{true, true}, {true, true}, {true, true}, {false, false}} {
 			for _, door := range []*operator{other, holder} {
-				if door == holder {
-					want[1] = want[0] // No slice would take what it packs too late.
-				}
+				want[0] = want[0] || door == holder
 				if got := [2]bool{holder.endorses(door, h), other.endorses(door, h)}; got != want {
 					t.Errorf("in batch %d, the holder and the other answer door %d with %v", w.open(), door.number, got)
 				}

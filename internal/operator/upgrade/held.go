@@ -26,9 +26,14 @@ type hold struct {
 	inherited bool // from this operator's own log, with the verdicts of every lane
 	tally.Finding
 	checked int64 // the date of this operator's yes
-	// state is Waiting until its last batch has closed, and then Rejected, or Included if the log has its outcome.
+	// state is Waiting, perhaps renounced, and at last Rejected, or Included if the log has its outcome.
 	state tally.State
 }
+
+// renounced is the state of a hold for which no yes of this operator has counted, or ever will.
+const renounced tally.State = 100
+
+func (h *hold) isSettled() bool { return h.state != tally.Waiting && h.state != renounced }
 
 // hear adds a verdict. An operator's yes beats its no.
 func (h *hold) hear(operator int, v request.Verdict) {
@@ -56,7 +61,9 @@ func (h *hold) learn(other *hold, operators policy.Set) {
 // merge adds what a newer copy has.
 func (h *hold) merge(newer *hold) *hold {
 	h.Request, h.holders, h.inherited = newer.Request, h.holders|newer.holders, h.inherited || newer.inherited
-	h.checked, h.state = max(h.checked, newer.checked), cmp.Or(h.state, newer.state)
+	if h.checked = max(h.checked, newer.checked); !h.isSettled() {
+		h.state = cmp.Or(newer.state, h.state)
+	}
 	h.learn(newer, newer.holders)
 	return h
 }

@@ -210,6 +210,7 @@ func TestAnOutageAfterTheFirstEntryCostsNoReceipt(t *testing.T) {
 			}
 			w.closeSlices(0, entered...)
 		}
+		w.closeSlices(0) // The second's entry may be short until then.
 		w.start(w.operators[3])
 		for _, o := range w.operators {
 			if o.says(first) == "rejected" || o.says(second) == "rejected" || o.says(bad) != "rejected" || o.counts(bad) || o.counts(second) {

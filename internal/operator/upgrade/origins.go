@@ -13,11 +13,9 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// Origins adds the entries of formats 1 and 2 to the core's index. Run reads the last index that was given.
+// Origins adds the entries of formats 1 and 2 to the core's index.
 func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins {
-	both := &origins{sliced, u, sync.OnceValue(u.mayRepeat)}
-	u.index.Store(both)
-	return both
+	return &origins{sliced, u, sync.OnceValue(u.mayRepeat)}
 }
 
 // origins takes any failure of the archive for a gap: that mends itself, and must not stop the core.

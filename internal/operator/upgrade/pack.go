@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -96,16 +97,13 @@ func (k *packer) take(queue *[]request.ID) (ids []request.ID) {
 }
 
 func (k *packer) turn(ctx context.Context, id request.ID) {
-	if _, passed := k.lastChance(id.Batch()); passed {
-		return
-	}
 	h, unread := k.owed(id)
 	results, unknown := k.results(id)
 	switch {
 	case unread != nil || unknown != nil:
 		pace.For(ctx, retryPause)
 		k.add(&k.due, id)
-	case h == nil || slices.ContainsFunc(results, k.isFinal):
+	case h == nil || h.state != tally.Waiting || slices.ContainsFunc(results, k.isFinal):
 	case k.pass(h).Holds() || seal.Item{Request: h.Request}.IsOrder():
 		k.issue(ctx, h)
 	case !k.pass(h).Known:
@@ -168,6 +166,7 @@ func (k *packer) checkAll(ctx context.Context) {
 }
 
 func (k *packer) check(ctx context.Context, h *hold, answered func()) {
+	k.yeses.update(h.id, func(s *stance) { s.checked = k.published() })
 	k.validator.Submit(validate.Job{
 		ID: h.id, Request: h.Request, Door: k.Self,
 		Need: func() validate.Need {
@@ -180,6 +179,8 @@ func (k *packer) check(ctx context.Context, h *hold, answered func()) {
 			answered()
 			if k.holdings.fresh.Store(h.id, v); v.Yes() {
 				k.add(&k.due, h.id)
+			} else if v.Final && v.Problem == request.ServerInternal {
+				k.add(&k.resting, h.id)
 			}
 		},
 	})

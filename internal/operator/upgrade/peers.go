@@ -21,6 +21,7 @@ const (
 	pathStart    = "/upgrade/start"
 	pathHeld     = "/upgrade/held"     // all IDs
 	pathRequests = "/upgrade/requests" // the holds that have the IDs in the call
+	pathStances  = "/upgrade/stances"  // a byte for each ID in the call
 )
 
 const (
@@ -77,6 +78,7 @@ func (u *Upgrade) Register(mux *http.ServeMux) {
 	})
 	mux.HandleFunc("POST "+pathHeld, u.serveHeld)
 	mux.HandleFunc("POST "+pathRequests, u.serveRequests)
+	mux.HandleFunc("POST "+pathStances, u.serveStances)
 }
 
 // peers returns the other members, and those who were before the last amendment.

@@ -1,8 +1,7 @@
 package upgrade
 
 import (
-	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,125 +13,74 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// After a pause or an outage the overdue batches close empty. So a held request counts until a batch of format 3
-// has both opened and closed on time, and is rejected then. Every operator reads that from the windows.
+// Held returns the stamp that a held request has in a batch. While that cannot be told it is
+// one that has yet to come, with which a request is neither endorsed nor rejected.
 //
 // The core's index answers only for the batches from a request's stamp on, and an item counts only in that
 // batch and the next. So the stamp follows the open batch, for as long as no batch before it has the request.
-
-// chances remembers how far the windows have been read.
-type chances struct {
-	mu       sync.Mutex
-	next     uint64 // the first that has not
-	punctual int    // how many in a row before it closed on time
-	taken    roll
-}
-
-func closedOnTime(p *policy.Policy, w *window.Window) bool {
-	return time.UnixMilli(w.Closing.Time).Sub(p.Close(w.Number)) < min(time.Minute, p.Period/4)
-}
-
-// lastBefore returns the held requests' last batch if that is before the open one, and else the open
-// one. It returns false if the log lacks a window that would tell.
-func (u *Upgrade) lastBefore(open uint64) (_ uint64, known bool) {
-	c, first := &u.chances, u.begun.Load().Batch
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.next = max(c.next, first); c.punctual < 2 && c.next+uint64(2-c.punctual) <= open; c.next++ {
-		w, err := u.Log.Window(c.next)
-		if err != nil {
-			return open, false
-		}
-		if c.punctual++; !closedOnTime(u.Log.Policy(), w.Window) {
-			c.punctual = 0
-		}
-	}
-	if c.punctual < 2 || open < c.next {
-		return open, true
-	}
-	c.taken = roll{}
-	return c.next - 1, true
-}
-
-// Held returns the stamp that a held request has in a batch. While that cannot be told it is
-// one that has yet to come, with which a request is neither endorsed nor rejected.
 func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, held bool) {
 	h, err := u.owed(id)
-	if h == nil && err == nil {
+	if err != nil {
+		return batch + 1, true
+	} else if h == nil {
 		return 0, false
 	}
-	last, known := u.lastBefore(batch)
-	if !known || err != nil {
-		return batch + 1, true
-	}
 	first := max(u.begun.Load().Batch, id.Batch())
-	if last < batch || batch <= first+1 {
+	if h.isSettled() || batch <= first+1 {
 		return first, true
 	}
-	c := &u.chances
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case c.taken.readUpTo(u, batch-1) != nil:
+	switch taken, err := u.isTaken(h, batch-1); {
+	case err != nil:
 		return batch + 1, true
-	case c.taken.has(h):
+	case taken:
 		return first, true
 	}
 	return batch - 1, true
 }
 
-// A roll has what the first batches of format 3 took. It goes by the entries' requests, which are kept
-// for as long as the entries, so an operator that was away says the same as the others.
-type roll struct {
-	batch, index uint64 // the first that have not been read
-	entered      map[request.ID]bool
-	revoked      *revocation.List
+// isTaken reports whether a slice has taken a request before a batch. It fails while that cannot be told.
+func (u *Upgrade) isTaken(h *hold, before uint64) (bool, error) {
+	if h.Revocation == nil {
+		return u.Entered(h.id, before)
+	}
+	batch, err := u.revokedBy(h.Revocation.List, before)
+	return batch < before, err
 }
 
-// readUpTo reads the batches before one. After a failure it goes on where it was.
-func (r *roll) readUpTo(u *Upgrade, end uint64) error {
-	for r.batch = max(r.batch, u.begun.Load().Batch); r.batch < end; r.batch++ {
-		w, err := u.Log.Window(r.batch)
-		if err != nil {
-			return err
-		}
-		if err := r.readEntries(u, w.Window); err != nil {
-			return err
-		}
-		if w.RevocationsOf(r.batch) != (mtc.Hash{}) {
-			list, err := u.Log.Revocations(r.batch)
+// A history is what has been read of the windows of format 3.
+type history struct {
+	mu       sync.Mutex
+	next     uint64             // the first window whose time has not
+	punctual int                // how many in a row before it closed on time
+	revoked  []*revocation.List // by each batch, together with those before it
+}
+
+// revokedBy returns the batch by which slices had revoked all of a list, or else end.
+func (u *Upgrade) revokedBy(list *revocation.List, end uint64) (uint64, error) {
+	c, first := &u.history, u.begun.Load().Batch
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n := first; n < end; n++ {
+		if n-first == uint64(len(c.revoked)) {
+			all, err := u.addRevocations(c.revoked[max(len(c.revoked), 1)-1:], n)
 			if err != nil {
-				return err
+				return end, err
 			}
-			r.revoked = revocation.Merge(r.revoked, list)
+			c.revoked = append(c.revoked, all)
+		}
+		if c.revoked[n-first].Includes(list) {
+			return n, nil
 		}
 	}
-	return nil
+	return end, nil
 }
 
-func (r *roll) readEntries(u *Upgrade, w *window.Window) error {
-	index := u.index.Load()
-	if index == nil {
-		return errors.New("the index is not open")
+func (u *Upgrade) addRevocations(earlier []*revocation.List, batch uint64) (list *revocation.List, _ error) {
+	w, err := u.Log.Window(batch)
+	if err == nil && w.RevocationsOf(batch) != (mtc.Hash{}) {
+		list, err = u.Log.Revocations(batch)
 	}
-	if r.entered == nil {
-		r.entered = map[request.ID]bool{}
-	}
-	for r.index = max(r.index, w.Head().Start); r.index < w.Size; r.index++ {
-		id, ok, err := index.Origins.RequestOf(r.index)
-		if !ok {
-			return errors.Join(err, fmt.Errorf("the request of entry %d is not here", r.index))
-		}
-		r.entered[id] = true
-	}
-	return nil
-}
-
-func (r *roll) has(h *hold) bool {
-	if h.Revocation != nil {
-		return r.revoked.Includes(h.Revocation.List)
-	}
-	return r.entered[h.id]
+	return revocation.Merge(append(slices.Clip(earlier), list)...), err
 }
 
 // lastLane returns the last batch in which an earlier release can have held a request.
@@ -146,12 +94,27 @@ func (u *Upgrade) published() uint64 {
 	return 0
 }
 
-// lastChance reports whether the last batch of a held request that was made in some batch is published, and if so which that is.
-func (u *Upgrade) lastChance(made uint64) (batch uint64, passed bool) {
-	open := u.published()
-	last, _ := u.lastBefore(open)
-	batch = max(last, made+1)
-	return batch, batch < open
+func closedOnTime(p *policy.Policy, w *window.Window) bool {
+	return time.UnixMilli(w.Closing.Time).Sub(p.Close(w.Number)) < min(time.Minute, p.Period/4)
+}
+
+// grace returns the batch until which the site of a held request, made in some batch, has time to pass, and whether
+// that is published. After a pause the overdue batches close at once, so it is the first to open and close on time.
+func (u *Upgrade) grace(made uint64) (last uint64, over bool) {
+	c, open := &u.history, u.published()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.next = max(c.next, u.begun.Load().Batch); c.punctual < 2; c.next++ {
+		w, err := u.Log.Window(c.next)
+		if err != nil || c.next >= open {
+			return max(open, made+1), false
+		}
+		if c.punctual++; !closedOnTime(u.Log.Policy(), w.Window) {
+			c.punctual = 0
+		}
+	}
+	last = max(c.next-1, made+1)
+	return last, last < open
 }
 
 // isForgotten reports whether the outcomes of a batch have had their time.

@@ -15,57 +15,75 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// Status describes a request that has an outcome of format 1 or 2, or was held. The caller has not found it
-// in any slice. It fails with [api.ErrUnknown], [api.ErrExpired] or an [*api.RetryError].
+// Status describes a request that has an outcome of format 1 or 2, or was held. Unless it gives a certificate or a
+// revocation, that holds only if no slice has the request. It fails with [api.ErrUnknown], [api.ErrExpired] or an [*api.RetryError].
 func (u *Upgrade) Status(id request.ID) (*api.Status, error) {
+	if u.begun.Load() == nil {
+		return nil, errFetching()
+	}
 	unsure := u.mayAdopt(id) // first, or the request could come between the two
-	s, err := u.status(id)
-	if unsure && errors.Is(err, api.ErrUnknown) {
-		return nil, errFetching()
-	}
-	return s, err
-}
-
-func (u *Upgrade) status(id request.ID) (*api.Status, error) {
 	h, err := u.owed(id)
-	if err != nil || u.begun.Load() == nil {
+	if err != nil {
 		return nil, errFetching()
 	}
-	last, passed := uint64(0), false
-	if h != nil || u.isEarlier(id) {
-		last, passed = u.lastChance(id.Batch())
-	}
+	var r *request.Request
+	var results []archive.Result
 	if u.isEarlier(id) {
 		reader := u.archive.NewReader()
 		defer reader.Close()
-		switch r, results, err := reader.Find(id); {
-		case len(results) > 0:
-			return u.settled(cmp.Or(r, new(request.Request)), results, h != nil && !passed) // A rejection can do without its names.
-		case h == nil || errors.Is(err, archive.ErrNotYet):
-			return u.unlisted(id, err, passed)
-		}
+		r, results, err = reader.Find(id)
 	}
 	switch {
-	case h == nil:
-		return nil, api.ErrUnknown
-	case !passed:
-		s := newStatus(api.Pending, id, h.Finding, h.Names)
-		s.Revokes = h.Revocation != nil
-		return s, nil
+	case len(results) > 0:
+		return u.settled(cmp.Or(r, new(request.Request)), results, h == nil && unsure || h != nil && !h.isSettled()) // A rejection can do without its names.
+	case h == nil && unsure, errors.Is(err, archive.ErrNotYet):
+		return nil, errFetching()
+	case h != nil:
+		r = h.Request
+	}
+	if s, err := u.granted(id, r); s != nil || err != nil {
+		return s, err
+	}
+	if h == nil {
+		return u.unlisted(id, err)
+	}
+	return u.describe(h)
+}
+
+// granted describes a revocation that the windows of format 3 have carried out. The index forgets those.
+func (u *Upgrade) granted(id request.ID, r *request.Request) (*api.Status, error) {
+	if h, _ := u.owed(id); r == nil || r.Revocation == nil || h != nil && h.state == tally.Rejected {
+		return nil, nil
+	}
+	end := u.published()
+	switch batch, err := u.revokedBy(r.Revocation.List, end); {
+	case errors.Is(err, logstore.ErrPruned):
+		return nil, api.ErrExpired
+	case err != nil:
+		return nil, errFetching()
+	case batch < end:
+		return revoked(&api.Status{ID: id}, r, batch), nil
+	}
+	return nil, nil
+}
+
+// describe is for a held request that has no outcome of format 1 or 2.
+func (u *Upgrade) describe(h *hold) (*api.Status, error) {
+	s := newStatus(api.Pending, h.id, h.Finding, h.Names)
+	s.Revokes = h.Revocation != nil
+	switch last, over := u.grace(h.id.Batch()); {
 	case h.state == tally.Rejected:
-		s := newStatus(api.Rejected, id, h.Finding, h.Names)
-		if s.Revokes, s.Batch, s.Detail = h.Revocation != nil, &last, u.rejection(last, h.Finding); h.Yes.Len() >= u.Log.Policy().Quorum {
-			s.Detail = "Too few of the operators that had validated the request endorsed it after their upgrade. Send a new request."
+		if s.State, s.Batch, s.Detail = api.Rejected, &last, u.rejection(last, h.Finding); h.Yes.Len() >= u.Log.Policy().Quorum {
+			s.Detail = "Too few of the operators that had validated the request could endorse it after their upgrade. Send a new request."
 		}
-		return s, nil
-	case h.state == tally.Included || u.Log.Expired(last-1):
+	case h.state == tally.Included, over && u.Log.Expired(last-1):
 		return nil, api.ErrExpired
 	}
-	return nil, errFetching()
+	return s, nil
 }
 
 // unlisted describes a request that is not held here, and for which the archive has given no outcome.
-func (u *Upgrade) unlisted(id request.ID, err error, passed bool) (*api.Status, error) {
+func (u *Upgrade) unlisted(id request.ID, err error) (*api.Status, error) {
 	switch {
 	case err == nil:
 		return nil, api.ErrUnknown
@@ -73,13 +91,12 @@ func (u *Upgrade) unlisted(id request.ID, err error, passed bool) (*api.Status, 
 		return nil, api.ErrExpired
 	case errors.Is(err, archive.ErrUnsure):
 		return nil, fmt.Errorf("%w: it has no entry, and an earlier release kept no record of whether it was made; send a new one", api.ErrExpired)
-	case errors.Is(err, archive.ErrLapsed) && passed:
+	case errors.Is(err, archive.ErrLapsed) && u.disowns(id):
 		return &api.Status{ID: id, State: api.Rejected, Detail: "Too few operators gave a verdict in time. Send a new request."}, nil
 	case errors.Is(err, archive.ErrLapsed):
 		return &api.Status{ID: id, State: api.Pending}, nil
-	case !errors.Is(err, archive.ErrNotYet):
-		u.Logger.Error("cannot read the archive", "error", err)
 	}
+	u.Logger.Error("cannot read the archive", "error", err)
 	return nil, errFetching()
 }
 
@@ -113,7 +130,7 @@ func (u *Upgrade) settled(r *request.Request, results []archive.Result, open boo
 		return s, nil
 	}
 	if first.State == tally.Revoked {
-		return revoked(s, r, first), nil
+		return revoked(s, r, first.Batch), nil
 	}
 	pruned := false
 	// A signature on a later window makes an entry verify, but gives it no standalone form.
@@ -182,8 +199,8 @@ func errFetching() error {
 }
 
 // revoked describes a revocation that has been carried out.
-func revoked(s *api.Status, r *request.Request, o archive.Result) *api.Status {
-	s.State, s.Detail = api.Revoked, fmt.Sprintf("The list of batch %d has the revocation.", o.Batch)
+func revoked(s *api.Status, r *request.Request, batch uint64) *api.Status {
+	s.State, s.Batch, s.Detail = api.Revoked, &batch, fmt.Sprintf("The list of batch %d has the revocation.", batch)
 	if len(r.Revocation.List.Keys()) > 0 {
 		s.Detail += " No key that it lists will be certified again."
 	}

@@ -52,6 +52,8 @@ type Options struct {
 	Keys Keys
 	// Log is the public log. The caller serves it, and keeps it following the peers', while Start waits.
 	Log *logstore.Store
+	// Entered reports whether a slice has entered a request before a batch. It fails while the index cannot tell.
+	Entered func(id request.ID, before uint64) (bool, error)
 	// Mark durably makes earlier releases refuse the data directory.
 	Mark func() error
 	// Peer returns a client whose calls go to what that operator has given to [Upgrade.Register].
@@ -93,13 +95,14 @@ type Upgrade struct {
 	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
 	held    atomic.Pointer[holdings]
 	adopter atomic.Pointer[adopter]
-	index   atomic.Pointer[origins]
-	chances chances
+	history history
+	yeses   yeses
 }
 
 // Open changes nothing that an earlier release reads.
 func Open(o Options) (u *Upgrade, err error) {
 	u = &Upgrade{Options: o}
+	u.yeses = yeses{earlier: max(u.published(), o.Log.Policy().OpenBatch(time.Now())), of: map[request.ID]stance{}}
 	u.wait("reading the write-ahead log")
 	u.archive, err = archive.Open(archive.Options{
 		Policy: o.Log.Policy(), Self: o.Self, Dir: filepath.Join(o.Data, archive.Folder), Disk: o.Disk,

@@ -53,7 +53,7 @@ type world struct {
 	edge    mtc.Edge
 	written []wal.Entry // by the earlier release
 	serial  int
-	entered sync.Map // the request of each entry in format 3
+	entered sync.Map // the request of each entry in format 3, and each request's first batch
 }
 
 type operator struct {
@@ -232,6 +232,7 @@ func (w *world) closeSlices(late time.Duration, entered ...held) {
 	w.Before, w.edge = w.edge, f.Edge()
 	for i, h := range entered {
 		w.entered.Store(w.Window.Head().Start+uint64(i), h.ID)
+		w.entered.LoadOrStore(h.ID, w.Window.Number)
 	}
 	w.stage(bundles)
 	w.publish(1, 2, 3)
@@ -262,6 +263,10 @@ func (o *operator) start() {
 	u, err := w.peers.Open(upgrade.Options{
 		Self: o.number, Data: o.data, Disk: o.disk, Keys: message.NewKeyring(o.number, w.Keys[o.number-1]), Log: o.log, Logger: slog.New(slog.DiscardHandler),
 		Mark: func() error { o.marked.Store(true); return nil },
+		Entered: func(id request.ID, before uint64) (bool, error) {
+			batch, ok := w.entered.Load(id)
+			return ok && batch.(uint64) < before, nil
+		},
 	})
 	w.must(err)
 	ctx, cancel := context.WithCancel(w.Context())
@@ -270,7 +275,6 @@ func (o *operator) start() {
 	running.Go(func() {
 		if first, err := u.Start(ctx); err == nil {
 			o.first.Store(first)
-			u.Origins(sliced{world: w})
 			_ = u.Run(ctx, o, o)
 		} else if ctx.Err() == nil {
 			w.Error(err)

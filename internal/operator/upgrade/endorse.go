@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -27,6 +28,12 @@ func (u *Upgrade) owed(id request.ID) (*hold, error) {
 		return nil, err
 	}
 	return h, nil
+}
+
+// Owes reports whether a request was held, and so may have entries from after its lifetime.
+func (u *Upgrade) Owes(id request.ID) bool {
+	h, err := u.owed(id)
+	return h != nil || err != nil
 }
 
 // isEarlier reports whether a request was made before slices began.
@@ -59,19 +66,20 @@ func (u *Upgrade) isFinal(o archive.Result) bool {
 
 // Holds reports whether [Upgrade.Desk] is the desk for a request: it was held, or an outcome list may have it.
 func (u *Upgrade) Holds(id request.ID) bool {
-	if h, err := u.owed(id); h != nil || err != nil {
+	if u.Owes(id) {
 		return true
 	}
 	results, err := u.results(id)
 	return len(results) > 0 || err != nil
 }
 
+func (h *hold) isRecent(checked int64) bool {
+	return h.Revocation != nil || time.Since(time.Unix(checked, 0)) <= verdict.MaxAge
+}
+
 // pass returns this operator's own check of a held request. An old yes is as none, like a stored no that was not final.
 func (u *Upgrade) pass(h *hold) verdict.Fact {
-	isRecent := func(checked int64) bool {
-		return h.Revocation != nil || time.Since(time.Unix(checked, 0)) <= verdict.MaxAge
-	}
-	if h.Yes.Has(u.Self) && isRecent(h.checked) {
+	if h.Yes.Has(u.Self) && h.isRecent(h.checked) {
 		return verdict.Of(request.Verdict{Checked: h.checked})
 	}
 	for _, no := range h.No {
@@ -81,7 +89,7 @@ func (u *Upgrade) pass(h *hold) verdict.Fact {
 	}
 	if held := u.held.Load(); held != nil {
 		fresh, _ := held.fresh.Load(h.id)
-		if v, ok := fresh.(request.Verdict); ok && (!v.Yes() || isRecent(v.Checked)) {
+		if v, ok := fresh.(request.Verdict); ok && v.Problem != request.ServerInternal && (!v.Yes() || h.isRecent(v.Checked)) {
 			return verdict.Of(v)
 		}
 	}
@@ -89,30 +97,34 @@ func (u *Upgrade) pass(h *hold) verdict.Fact {
 }
 
 // Desk returns the desk for what [Upgrade.Holds], given that for ACME orders.
-func (u *Upgrade) Desk(orders slicedriver.Desk) slicedriver.Desk { return desk{u, orders} }
+func (u *Upgrade) Desk(orders slicedriver.Desk) slicedriver.Desk { return endorser{u, orders} }
 
-type desk struct {
+// An endorser gives the facts of a held request, and notes each yes to one.
+type endorser struct {
 	*Upgrade
 	orders slicedriver.Desk
 }
 
 // Stamp is asked only of an order that has its outcome.
-func (desk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
+func (endorser) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
 
-func (d desk) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
+func (d endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	h, unread := d.owed(it.ID)
 	results, unknown := d.results(it.ID)
 	f := verdict.Facts{Account: verdict.Of(request.Verdict{})}
 	switch {
 	case h != nil && h.state == tally.Rejected, slices.ContainsFunc(results, func(o archive.Result) bool { return o.State == tally.Rejected }):
 		f.Pass = verdict.Of(request.Refusal(request.Malformed, 0, "the request has been rejected"))
-	case h == nil || !it.Held || unread != nil || unknown != nil || slices.ContainsFunc(results, d.isFinal):
+	case h == nil || h.state != tally.Waiting || !it.Held || unread != nil || unknown != nil || slices.ContainsFunc(results, d.isFinal):
 	case d.isUnjudgedOrder(h):
-		return d.orders.Facts(p, it)
+		f = d.orders.Facts(p, it)
 	case h.Method == request.ACME && !h.Yes.Has(d.Self) && order.VerifyProof(p, h.Request) != nil:
 		// A revocation's authority is read from its proof, and this operator has judged its own copy.
 	default:
 		f.Pass = d.pass(h)
+	}
+	if it.IsOrder() && it.Held && h != nil && unknown == nil && bytes.Equal(h.Proof, it.Request.Proof) {
+		d.yeses.update(it.ID, func(s *stance) { s.unpassed = !f.Pass.Holds() || !h.isRecent(f.Pass.Verdict.Checked) })
 	}
 	return f
 }
@@ -122,7 +134,10 @@ func (u *Upgrade) isUnjudgedOrder(h *hold) bool {
 	return seal.Item{Request: h.Request}.IsOrder() && !h.Yes.Has(u.Self)
 }
 
-func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+func (d endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if !d.yeses.give(it.ID, parcel.Batch) {
+		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator has given the request up"}
+	}
 	if h, _ := d.owed(it.ID); it.IsOrder() && (h == nil || d.isUnjudgedOrder(h)) { // If in doubt, it binds again.
 		if was.Bound && it.Held { // Its stamp moves with an outage, and only the key must stay.
 			it.Stamp = was.Stamp
@@ -132,4 +147,4 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 	return request.Verdict{}
 }
 
-func (d desk) Sync() error { return d.orders.Sync() }
+func (d endorser) Sync() error { return d.orders.Sync() }
