@@ -84,3 +84,15 @@ func TestADoorWithAWrongClockTakesNoOrder(t *testing.T) {
 		}
 	}
 }
+
+// A slice that the index has yet to get may have entered a request that the last outcome list left waiting.
+func TestAnIndexThatIsBehindLetsNoEarlierNoStand(t *testing.T) {
+	for _, left := range []*api.Status{{State: api.Rejected}, {State: api.Included, LastChancePassed: true}} {
+		if status, err := unsliced(left, nil, slicehost.ErrCatchingUp()); status != nil || !errors.As(err, new(*api.RetryError)) {
+			t.Errorf("behind, it says %+v, %v", status, err)
+		}
+		if status, err := unsliced(left, nil, api.ErrUnknown); status != left || err != nil {
+			t.Errorf("caught up, it says %+v, %v", status, err)
+		}
+	}
+}

@@ -143,3 +143,24 @@ func beforeSegments(t testing.TB) *story {
 	s.slice(s.fresh(600)...)
 	return s
 }
+
+func TestAHeldRequestIsFoundThoughItWasEnteredAfterItsLifetime(t *testing.T) {
+	s := newStory(t)
+	o, it, late := s.open(newDisks(0)), s.fresh(1)[0], s.Policy().Lifetime+3
+	for s.Batch() < late+2 {
+		if s.Batch() == late {
+			it.Held, it.Stamp = true, late
+			s.slice(it)
+		}
+		s.close()
+		logtest.Must(t, o.Append(s.Batch(), s.slices...))
+	}
+	for _, before := range []uint64{late, late + 1} {
+		if entered, err := o.Entered(it.ID, before); err != nil || entered != (before > late) {
+			t.Errorf("before batch %d: %t, %v", before, entered, err)
+		}
+	}
+	if _, err := o.Entered(it.ID, late+3); !errors.Is(err, origins.ErrBehind) {
+		t.Errorf("of a batch that it lacks it says %v", err)
+	}
+}

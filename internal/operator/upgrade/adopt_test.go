@@ -73,10 +73,9 @@ func TestARequestSentInThePauseDoesNotWaitForItsHolders(t *testing.T) {
 		if other.Holds(h.ID) || !holder.Holds(h.ID) {
 			t.Fatal("the operators do not differ")
 		}
-		// The other stops saying yes when it would call the request expired.
+		// The other stops saying yes when it would call the request expired, and the holder then gives it up.
 		for _, want := range [][2]bool{{true, true}, {true, true}, {true, true}, {false, false}} {
 			for _, door := range []*operator{other, holder} {
-				want[0] = want[0] || door == holder
 				if got := [2]bool{holder.endorses(door, h), other.endorses(door, h)}; got != want {
 					t.Errorf("in batch %d, the holder and the other answer door %d with %v", w.open(), door.number, got)
 				}
