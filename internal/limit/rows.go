@@ -43,7 +43,7 @@ var (
 	NativeRevocations = held("bytes of revocations with no challenge that are being checked", Door, 16<<20)
 	// That is a quarter of a million passes. One that goes too soon costs another check.
 	NativeResults = held("bytes of the results of those checks", Door, 48<<20)
-	// Past these two, the peer's stream waits. Each must hold the largest message.
+	// Past these two, the peer's stream waits.
 	SliceInbox = held("bytes of messages that wait for the slices, of each of two classes", Peer, 16<<20)
 	OrderInbox = held("bytes of messages that wait for the ACME orders", Peer, 4<<20)
 	// Past these two, messages are dropped. They are eight and two of the largest.

@@ -5,7 +5,7 @@ A client that was given one operator's URL was lost with that operator.
 
 ## Rows
 
-Each limit is a row in `internal/acme/rows.go`, and all are charged through one table. `TestTheManualHasEveryLimit` fails with the table's text when the manual differs.
+Each limit is a row ([now](one-limiter.md) in `internal/limit/rows.go`), and all are charged through one table. `TestTheManualHasEveryLimit` fails with the table's text when the manual differs.
 
 Four ledgers charge an order's bytes. Could the rows replace them?
 

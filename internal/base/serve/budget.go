@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/limit"
 )
 
 // What a connection costs with a small call in progress: two goroutines' stacks
@@ -64,11 +65,11 @@ type budget struct {
 	mu      sync.Mutex
 	size    int64
 	used    int64
-	held    map[source.Source]int64
-	answers map[source.Source]int64 // the part of held that is large answers
-	waiting list.List               // of *conn: those that wait for their clients, longest first
-	resting list.List               // of *conn: those that wait for their next call in a reserved place, and are not cut off
-	idle    int64                   // the part of used that both hold
+	held    limit.Held[source.Source]
+	answers limit.Held[source.Source] // the part of held that is large answers
+	waiting list.List                 // of *conn: those that wait for their clients, longest first
+	resting list.List                 // of *conn: those that wait for their next call in a reserved place, and are not cut off
+	idle    int64                     // the part of used that both hold
 
 	reserved int64 // places, also of connections whose answer is on its way
 
@@ -76,7 +77,7 @@ type budget struct {
 }
 
 func emptyBudget(size, connCost, parkedCost int64) *budget {
-	return &budget{files: files.OfProcess(), size: size, connCost: connCost, parkedCost: parkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
+	return &budget{files: files.OfProcess(), size: size, connCost: connCost, parkedCost: parkedCost, held: limit.Held[source.Source]{}, answers: limit.Held[source.Source]{}}
 }
 
 // newBudget returns the budget of a listener's connections.
@@ -169,7 +170,7 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	b.add(c, n)
 	if large {
 		c.answers += n
-		b.answers[c.source] += n
+		b.answers.Add(c.source, n)
 	}
 	return victims, true
 }
@@ -216,9 +217,7 @@ func (b *budget) hasLittle(s source.Source, more int64) bool {
 // add changes what c costs. That falls only when its call is over.
 func (b *budget) add(c *conn, n int64) {
 	if n < 0 && c.answers > 0 {
-		if b.answers[c.source] -= c.answers; b.answers[c.source] == 0 {
-			delete(b.answers, c.source)
-		}
+		b.answers.Add(c.source, -c.answers)
 		c.answers = 0
 	}
 	c.cost += n
@@ -226,10 +225,7 @@ func (b *budget) add(c *conn, n int64) {
 	if c.place != nil {
 		b.idle += n
 	}
-	b.held[c.source] += n
-	if b.held[c.source] == 0 {
-		delete(b.held, c.source)
-	}
+	b.held.Add(c.source, n)
 }
 
 // setWaiting notes whether c waits for its client for one reason.
