@@ -32,7 +32,7 @@ type clerks struct {
 // A clerk is a goroutine that serves one call at a time.
 type clerk struct {
 	next chan job // closed to end it
-	*desk
+	*handlerState
 }
 
 type job struct {
@@ -41,8 +41,8 @@ type job struct {
 	target *url.URL
 }
 
-// A desk has all that a handler is given. One that parks its call may keep it.
-type desk struct {
+// A handlerState has all that a handler is given. One that parks its call may keep it.
+type handlerState struct {
 	request http.Request
 	header  http.Header
 	values  [2]string
@@ -104,8 +104,8 @@ func (cs *clerks) dismiss(ctx context.Context) {
 }
 
 func (c *clerk) serve(j job) {
-	if c.desk == nil {
-		c.desk = new(desk)
+	if c.handlerState == nil {
+		c.handlerState = new(handlerState)
 		c.header = http.Header{"Content-Type": c.values[0:1:1], "Origin": c.values[1:2:2]}
 	}
 	c.values, c.body.Buffer = [...]string{j.ContentType, j.Origin}, *bytes.NewBuffer(j.Body)
@@ -115,6 +115,6 @@ func (c *clerk) serve(j job) {
 	}
 	c.request = *r.WithContext(acme.WithRelay(j.letter.Context(j.ctx), j.visit))
 	if parked := j.letter.Serve(j.visit, &c.request, &c.answer); parked || c.answer.Cap() > maxKept {
-		c.desk = nil
+		c.handlerState = nil
 	}
 }
