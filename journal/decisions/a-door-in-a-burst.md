@@ -12,10 +12,36 @@ It follows [shorter answers about accounts](../bugs/acme/door-that-is-behind-ask
 | Shortly before 5e7fddd3 | 0 | 8, with 430 names | 8.8; 30 s |
 | e7a99def, on a far busier machine | 0 | 9, with 735 names | 10.7; 63 s |
 
-**At full size it still loses owners.** On separate machines of four cores, at a85e941d, the burst got about 1,075 answers of 503 at finalize, 838 of them at the busiest door. The small run does not show that.
+**At full size it still lost owners.** On separate machines of four cores, at a85e941d, the burst got about 1,075 answers of 503 at finalize, 838 of them at the busiest door. The small run does not show that.
 
 The cause is suspected, and not shown. A door slows its turns only for orders that have waited 4 s for a seal, and counts those against the room of all doors together. By arithmetic, one with a tenth of the load slows only when 20 s of its orders lag.
-So new challenges keep the CPU while finalizes queue. The next thing to try is to count a door's lag against its own recent turns.
+So new challenges keep the CPU while finalizes queue. 
+### An order is ready only when it can be finalized
+
+A stock client waits for minutes at a challenge, and for 30 s at finalize, which it sends as soon as its order is ready.
+
+| Option | Judgement |
+|---|---|
+| Count a door's lag against its own recent turns | Not built. A turn becomes a finalize some five seconds later, and shows as lag after four more. By arithmetic, nine seconds of turns can be over 25 s of endorsements |
+| Answer `processing` with no seal | It promises what five have not said, and lego then polls for only 30 s |
+| **Keep the last challenge `processing` until there is room** | Chosen, at 9e5f4808. As many orders may await a seal as got one in the last five seconds, plus 64. Those that are held count as lag, so turns follow the seals |
+
+The hold is in the order's state machine, and not in the answer, so that no client sees `valid` and then `pending`. It ends at twice a challenge's time, or when the order is near its expiry.
+
+**A wrong guess.** The first version counted only the orders that came after the newest one that was sealed. Orders of one moment are sealed in any order, so that count was too low, and the test lost 4 and 14 of 200 owners.
+Now all count, until one that came 4 s later is sealed. With no limit the test loses 76.
+
+The small run shows the fault once each operator has four threads, as at full size, on a fraction of a core. It is `acme-hour` at 0.08 for 44 s with no operator killed, with seven operators on three cores and the lab on a fourth.
+Each build ran once, on a machine whose other load was heavy and uneven, and the lab held its owners up in both. So only the 503s say much.
+
+| | f9ef1eb7 | 9e5f4808 |
+|---|---|---|
+| Lost to a 503 at finalize, of 4,640 | 41 | 0 |
+| Still under way 50 s after the load | 828 | 201 |
+| Finalize: median; p99; longest | 6.3; 28.2; 47.2 s | 6.0; 18.9; 21.1 s |
+
+On separate machines of four cores, at a2ea0ab1, the doors' metrics showed no 503 in the whole burst, where there had been 1,075.
+Why endorsements fall behind was not profiled. By reading, a door's requests are examined one after another, and each takes the orders' lock twice.
 
 ## Past the limit
 
@@ -38,3 +64,4 @@ To refuse sooner would keep the rate, and lose a burst's owners. The lab also he
 
 It held each new account and order for 20 s before its 503. Over ten minutes that is 2.5% of small owners, and so decides their p99. After a minute it now refuses at once.
 Twenty seconds would be too soon: a restart can take that long, and its held calls are served.
+That rule also caught [a door that was catching up](../bugs/acme/door-that-catches-up-refuses-orders.md), which now takes its orders.
