@@ -32,5 +32,5 @@ Pebble's own log holds up to some tens of MiB of whole orders, so a short scenar
 - **Finding that a new order is absent took 1.8% by itself.** Pebble's `Get` uses no filter at its last level. A filter of 8 MiB in front now answers that, except for the batch that was open at the start.
 - Confirming an entry by reading its record would have cost about 30 µs an order, by the profile of that read elsewhere. The index by request ID does it with no record.
 - Pebble shows a write before it is synced, and after it has failed. The cache therefore shows the earlier versions until a commit succeeds.
-- One damaged block used to lose one order. It now sets the folder aside, and so loses that door's unfinalized orders.
+- One damaged block used to lose one order. It now sets the folder aside, which lost that door's unfinalized orders until [the rest was copied](../bugs/acme/one-damaged-block-lost-all-orders.md).
 - An order whose operator restarts within 5 s of its entry stays whole until it is pruned.

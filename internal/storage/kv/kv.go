@@ -77,6 +77,7 @@ func (db *DB) open(failure error) {
 		L0StopWritesThreshold: math.MaxInt32,
 		EventListener:         &pebble.EventListener{DataCorruption: func(c pebble.DataCorruptionInfo) { db.fs.fail(damaged(c.Details)) }},
 	}
+	o.DisableAutomaticCompactions = failure != nil // They would go to memory.
 	o.Levels[0].FilterPolicy, o.TargetFileSizes[0] = bloom.FilterPolicy(10), memTableSize
 	db.pebble, db.down = pebble.Open(db.dir, o)
 	if db.down != nil && !errors.As(db.down, new(*os.PathError)) || errors.Is(db.down, os.ErrNotExist) {

@@ -63,7 +63,8 @@ func Open(o Options) (*Store, []*order.Order, error) {
 	s := &Store{Options: o}
 	unsent, err := s.open()
 	if errors.Is(err, wal.ErrDamaged) {
-		unsent, err = nil, s.setAside(err)
+		s.Close()
+		unsent, err = s.setAside(err)
 	}
 	if err != nil {
 		s.Close()
@@ -74,6 +75,9 @@ func Open(o Options) (*Store, []*order.Order, error) {
 
 func (s *Store) open() (unsent []*order.Order, _ error) {
 	if err := undoHalfADowngrade(s.Dir); err != nil {
+		return nil, err
+	}
+	if err := s.adoptSalvaged(); err != nil {
 		return nil, err
 	}
 	db, err := kv.Open(s.Disk, s.Dir)
@@ -100,20 +104,6 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	return unsent, err
 }
 
-// setAside goes on with an empty store. That loses only the orders that are not yet finalized.
-func (s *Store) setAside(cause error) error {
-	s.Logger.Error("setting the ACME orders aside; finalized ones are fetched again", "folder", s.Dir, "error", cause)
-	s.Close()
-	s.damage.Store(&damage{cause, time.Now()})
-	if err := errors.Join(os.RemoveAll(s.Dir+damagedSuffix), os.Rename(s.Dir, s.Dir+damagedSuffix)); err != nil {
-		return err
-	}
-	s.cache.forget()
-	s.shrinker = shrinker{}
-	_, err := s.open()
-	return err
-}
-
 // Damage returns what damage the store has lately met, or nil.
 func (s *Store) Damage() error {
 	if d := s.damage.Load(); d != nil && time.Since(d.met) < damageTime {
@@ -125,7 +115,7 @@ func (s *Store) Damage() error {
 // Check reports damage to the store in a folder, past or present. It changes nothing, and works while that is open.
 func Check(dir string) (found error) {
 	if _, err := os.Stat(dir + damagedSuffix); err == nil {
-		found = fmt.Errorf("the ACME orders were damaged, and those not yet finalized are lost; look at the disk, then delete %s", dir+damagedSuffix)
+		found = fmt.Errorf("the ACME orders were damaged, and some that were not yet finalized may be lost; look at the disk, then delete %s", dir+damagedSuffix)
 	}
 	if _, err := os.Stat(dir); err != nil {
 		return found
@@ -160,7 +150,7 @@ func (s *Store) load(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 func (s *Store) Commit(orders []*order.Order) error {
 	err := s.commit(orders)
 	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, os.ErrClosed) && s.Damage() != nil {
-		if err = s.setAside(err); err == nil {
+		if _, err = s.setAside(err); err == nil {
 			err = s.commit(orders)
 		}
 	}

@@ -144,11 +144,7 @@ func (s *Store) read(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 	if value == nil {
 		return nil, err
 	}
-	var versions [][]byte
-	for r := wire.NewReader(value); r.More(); {
-		versions = append(versions, r.Bytes())
-	}
-	o, err := order.Unmarshal(id, versions...)
+	o, err := unmarshal(id, value)
 	if err != nil || !o.Shrunk {
 		return o, err
 	}
@@ -158,4 +154,12 @@ func (s *Store) read(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 	}
 	o.Restore(entered)
 	return o, nil
+}
+
+func unmarshal(id mtc.Hash, value []byte) (*order.Order, error) {
+	var versions [][]byte
+	for r := wire.NewReader(value); r.More(); {
+		versions = append(versions, r.Bytes())
+	}
+	return order.Unmarshal(id, versions...)
 }

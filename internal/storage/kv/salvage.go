@@ -1,0 +1,82 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+)
+
+// Salvage visits the keys of a damaged map whose values can still be read, in no order and perhaps more than once.
+// It never gives an earlier value in place of a lost one, and so gives nothing if the damage is in Pebble's log or
+// manifest. It changes nothing.
+func Salvage(dir string, visit func(key, value []byte) error) error {
+	db := &DB{dir: dir}
+	defer db.Close()
+	if db.open(errors.ErrUnsupported); db.down != nil {
+		return unlessDamage(db.down)
+	}
+	stored, err := db.fs.List(dir)
+	replayed, _ := db.fs.memory.List("/") // which is always there
+	for _, name := range slices.Concat(stored, replayed) {
+		if err != nil || filepath.Ext(name) != ".sst" {
+			continue
+		}
+		// A table only names keys. The whole map knows whether another has, or may have had, a later value.
+		err = unlessDamage(db.keysIn(name, func(key []byte) error {
+			value, err := db.Get(key)
+			if value == nil {
+				return unlessDamage(err)
+			}
+			return visit(key, value)
+		}))
+	}
+	return err
+}
+
+// keysIn reads a table from each end up to its damage.
+func (db *DB) keysIn(name string, visit func(key []byte) error) error {
+	f, err := db.fs.Open(filepath.Join(db.dir, name))
+	if err != nil {
+		return err
+	}
+	file, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	var o pebble.Options
+	o.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), file, o.MakeReaderOptions())
+	if err != nil {
+		_ = file.Close() // It was only read.
+		return err
+	}
+	defer table.Close()
+	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	for pair := it.First(); pair != nil && err == nil; pair = it.Next() {
+		err = visit(pair.K.UserKey)
+	}
+	if err != nil || !pebble.IsCorruptionError(it.Error()) {
+		return errors.Join(err, it.Error())
+	}
+	for pair := it.Last(); pair != nil && err == nil; pair = it.Prev() {
+		err = visit(pair.K.UserKey)
+	}
+	return errors.Join(err, unlessDamage(it.Error()))
+}
+
+func unlessDamage(err error) error {
+	if errors.Is(err, wal.ErrDamaged) || pebble.IsCorruptionError(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,74 @@
+package orderstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+)
+
+const manyOrders = 1000
+
+// versionOf differs from the one before in its request, which is stored whole, or for 2 in its key, which is appended.
+func versionOf(i, version int) *order.Order {
+	o, unsent := placedIn(1), sha256.Sum256(fmt.Append(nil, i, min(version, 1)))
+	o.ID, o.Unsent, o.Reserved = sha256.Sum256(fmt.Append(nil, i)), unsent[:], sha256.Sum256(fmt.Append(nil, version, i))
+	return o
+}
+
+func TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone(t *testing.T) {
+	whole := filepath.Join(t.TempDir(), "orders")
+	for version := range 3 { // An opening writes a table, so the last version is only in Pebble's log.
+		s, _ := open(t, whole)
+		var orders []*order.Order
+		for i := range manyOrders {
+			orders = append(orders, versionOf(i, version))
+		}
+		must(t, s.Commit(orders))
+		s.Close()
+	}
+	tables, _ := filepath.Glob(filepath.Join(whole, "*.sst"))
+	lost := 0
+	for _, table := range tables {
+		for eighth := range 8 {
+			dir := filepath.Join(t.TempDir(), "orders")
+			data, err := os.ReadFile(table)
+			must(t, err, os.CopyFS(dir, os.DirFS(whole)))
+			data[20+len(data)*eighth/8] ^= 1
+			must(t, os.WriteFile(filepath.Join(dir, filepath.Base(table)), data, 0o600))
+			lost += lostIn(t, dir)
+		}
+	}
+	if lost == 0 {
+		t.Error("no damage reached an order")
+	}
+}
+
+// lostIn lets a store meet its damage, and checks what it has after a restart.
+func lostIn(t *testing.T, dir string) (lost int) {
+	s, _ := open(t, dir)
+	_ = s.db.Load().Scan(nil, nil, func(_, _ []byte) bool { return true })
+	must(t, s.put(placedIn(2)))
+	s.Close()
+	must(t, os.Rename(dir, dir+".salvaged")) // as after a crash between the two renames
+	s, unsent := open(t, dir)
+	defer s.Close()
+	for i := range manyOrders {
+		want := versionOf(i, 2)
+		if o, err := s.Order(want.ID); errors.Is(err, order.ErrUnknown) {
+			lost++
+		} else if err != nil || !bytes.Equal(o.Unsent, want.Unsent) || o.Reserved != want.Reserved {
+			t.Fatalf("order %d is not as it was last stored: %v", i, err)
+		}
+	}
+	if lost > manyOrders/10 || len(unsent) != manyOrders-lost {
+		t.Fatalf("%d of %d orders are lost, and %d are to be sent", lost, manyOrders, len(unsent))
+	}
+	t.Log("lost", lost)
+	return lost
+}

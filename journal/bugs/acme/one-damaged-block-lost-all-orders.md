@@ -1,0 +1,22 @@
+# One damaged block lost all of a door's unfinalized orders
+
+**Cause.** Pebble cannot compact past a damaged block, so the store set its whole folder aside and went on with an empty one.
+
+**Fix.** It first copies what can still be read to `orders.salvaged`, which then takes the folder's place. A start finishes that swap if a crash came in between.
+
+An older version of an order must never come back, since it could lack the key that was reserved. So each table is read from both ends only to learn its keys.
+Each value is then read through the whole map, which fails if a damaged block may have had a later one. The marks of unsent orders are made again from the orders.
+
+| Other options, weighed on paper | Against it |
+|---|---|
+| Drop the damaged table | Older tables then show older versions |
+| Scan the whole map, and step over the damage | A scan does not say where the damage ends, and one bad block also fails seeks to keys before it |
+
+**Test.** `TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone` stores three versions of 1,000 orders, and flips a bit in each eighth of their table. At most 25 are lost.
+`TestSalvageGivesNoEarlierValueAndGoesPastTheDamage` damages a table that lies over an older one.
+
+**What is left.**
+
+- Damage to Pebble's log or manifest still loses them all, since nothing says which orders it had changed. Damage to a table's index or filter can lose all in that table's range.
+- With two damaged blocks in one table, an order between them is lost unless another table names it.
+- No order is stored during the copy, which costs a look-up for each key and needs as much disk again. It was not timed on a large store.
