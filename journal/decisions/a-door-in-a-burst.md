@@ -60,6 +60,17 @@ They now have a standing of their own, with four times the turns of other calls 
 **What is left.** In both runs the rate sank from 190 a second to about 110 in the second half. A door takes an order so that its stock client need not exit, and that costs a handshake, an account at seven operators and several calls before the line can hold it back.
 To refuse sooner would keep the rate, and lose a burst's owners. The lab also held its own owners up in these runs, for up to 2 s, so some of the fall may be its own.
 
+**The hold before finalize does not cure it.** `reissue` at 186 good orders a second, for 80 s with no outage, had seven operators on two cores: about three times what they can do. Each build ran once, on a busy machine.
+
+| | f9ef1eb7 | 9e5f4808 |
+|---|---|---|
+| Issued, of 14,880, by 5 s after the load | 3,052 | 3,815 |
+| Answers of 503 at finalize | 1,610 | 604 |
+| At newAccount | 629 | 875 |
+| Small accounts' finalize: median; p99 | 14.5; 41.1 s | 14.1; 33.1 s |
+
+Our guess is that the 64 orders which a door always allows are too many here: a door seals only about seven a second.
+
 ## A door that is cut off
 
 It held each new account and order for 20 s before its 503. Over ten minutes that is 2.5% of small owners, and so decides their p99. After a minute it now refuses at once.
