@@ -453,6 +453,8 @@
 - [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
+- [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
+- [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
 - [What liars could do with the lists of held requests](upgrades/liars-and-held-requests.md)
 - [An order from before an upgrade was `invalid` while its slice was being signed](upgrades/order-invalid-while-its-slice-was-signed.md)

@@ -1,0 +1,23 @@
+# Slow slices after an upgrade lost receipts
+
+**Found by** the last check of the promises, in `upgrade-pause`.
+
+**Cause.** A held request was rejected once two closes in a row were dated on time. At a period of 6 s, batch 9 was published 2.3 s after its close, batch 10 closed empty, and the first entries came in batch 11.
+No window can show that a consortium has got round to a request.
+
+| Option | Fault |
+|---|---|
+| More closes, or an hour of them | A slower machine or a longer backlog still loses receipts |
+| End at the first batch that enters no held request | Batch 10 was one |
+| Spare the requests that have five stored yeses | Operators know different yeses, and early releases gave receipts before any check |
+| Reject at three final noes | Two of them can be lies, and the entry can follow the rejection |
+| **Reject once five operators have renounced it** | Chosen. It costs one more call between peers |
+
+**Fix.** The two closes are now only a site's grace. After them, an operator that cannot pass a request, or knows that too few can, gives it no more yeses. When its yeses have lapsed unused, it stores that it has renounced the request.
+Any five validators would include an honest one of five renouncers. So that silent operators cannot keep a request pending for ever, one that some operator has refused is also given up after 7¾ hours of punctual closes.
+
+**Tests.** `TestNoReceiptIsLostToTimeAlone` failed before. The three tests after it, and three planted bugs, cover the new rule. The upgrade drills pass. The simulator has its own rule for held requests, and does not model this one.
+
+**Afterwards.** The same scenario and seed ran once more, starved: it shared three cores with `upgrade`. Again the first entries came in batch 11. No acknowledged request was rejected, and all 149 good native requests of batches 0 to 3 got certificates.
+The run was still not clean. Six revocations that the earlier release had acknowledged were in no list up to batch 9, which is the checker's deadline; the first lists after the upgrade are those of batches 11 and 13.
+The checker also counted 430 good native requests with no certificate when the run ended, all from after the upgrade.
