@@ -19,5 +19,5 @@ Any five validators would include an honest one of five renouncers. So that sile
 **Tests.** `TestNoReceiptIsLostToTimeAlone` failed before. The three tests after it, and three planted bugs, cover the new rule. The upgrade drills pass. The simulator has its own rule for held requests, and does not model this one.
 
 **Afterwards.** The same scenario and seed ran once more, starved: it shared three cores with `upgrade`. Again the first entries came in batch 11. No acknowledged request was rejected, and all 149 good native requests of batches 0 to 3 got certificates.
-The run was still not clean. Six revocations that the earlier release had acknowledged were in no list up to batch 9, which is the checker's deadline; the first lists after the upgrade are those of batches 11 and 13.
-The checker also counted 430 good native requests with no certificate when the run ended, all from after the upgrade.
+The run was still not clean. Six revocations that the earlier release had acknowledged were in no list up to batch 9, which is the checker's deadline. The three that it printed are in the list of batch 11, and the others were not looked for.
+The checker also counted 430 good native requests with no certificate when the run ended, all made in later batches.
