@@ -25,9 +25,16 @@ func (l Load) write(w *wire.Writer) {
 }
 
 func readLoad(r *wire.Reader) Load {
-	l := Load{Room: r.U32()}
+	names := func() int {
+		n := r.U32()
+		if uint32(n) > math.MaxInt32 {
+			r.Fail("room for %d names", uint32(n))
+		}
+		return n
+	}
+	l := Load{Room: names()}
 	for standing := range l.Fit {
-		l.Fit[standing] = r.U32()
+		l.Fit[standing] = names()
 	}
 	l.Disk, l.Unable = int64(r.U64()), r.Bool()
 	return l
