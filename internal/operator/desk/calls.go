@@ -328,6 +328,8 @@ func (d *Desk) report(ctx context.Context, c *call) {
 			r.Err = errUnanswered()
 		case here.State == api.Rejected: // This operator may be behind the log.
 			rejected, waiting = append(rejected, e.ID), append(waiting, r)
+		case errors.As(err, new(*api.RetryError)): // It cannot tell whether the log has the request.
+			r.Err = err
 		default:
 			r.Status = here
 		}

@@ -283,3 +283,16 @@ func TestAHeldRequestThatIsSentAgainIsAskedAbout(t *testing.T) {
 		o.wantChecked("in the end", "a")
 	})
 }
+
+// The log may have the request, and this door may have said so already.
+func TestADoorThatIsFetchingTheLogCallsNothingPending(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.silent, true)
+		set(o, &o.fetching, true)
+		o.allow(1)
+		results, err := o.Enter(o.t.Context(), o.entries("a"), time.Second)
+		if err != nil || results[0].Status != nil || !errors.As(results[0].Err, new(*api.RetryError)) {
+			o.t.Errorf("got %+v, %v", results, err)
+		}
+	})
+}
