@@ -84,6 +84,10 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [the-last-day](decisions/the-last-day.md) | The last day, on the status page | Current |
 | [validation-at-scale](decisions/validation-at-scale.md) | Validation at 1,900 and 8,000 orders a second | Current |
 | [what-an-order-costs-its-door](decisions/what-an-order-costs-its-door.md) | What an order costs its door | Current |
+| [final-figures](decisions/final-figures.md) | The final figures | Current |
+| [one-limiter](decisions/one-limiter.md) | One limiter | Current |
+| [the-simulators-cost](decisions/the-simulators-cost.md) | The simulator's cost | Current |
+| [where-cpu-and-memory-go](decisions/where-cpu-and-memory-go.md) | Where an operator's CPU and memory go | Current |
 
 ## Amendments and revocation
 
@@ -250,6 +254,12 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [tests-changed-for-scale](reviews/tests-changed-for-scale.md) | Are the tests as strict as at 57a8f0d8? | Current |
 | [validation-and-the-proxy-read](reviews/validation-and-the-proxy-read.md) | The validator's changes and the proxy, read | Current |
 | [adoption-from-the-manual](reviews/adoption-from-the-manual.md) | Adoption, from the manual alone | Current |
+| [old-bugs-tried-on-the-new-core](reviews/old-bugs-tried-on-the-new-core.md) | The old bugs, tried on the new core | Current |
+| [review-of-ended-waits](reviews/review-of-ended-waits.md) | Review of two waits that now end | Current |
+| [review-of-one-limiter](reviews/review-of-one-limiter.md) | A review of the one limiter | Current |
+| [review-of-renouncing-and-numbered-searches](reviews/review-of-renouncing-and-numbered-searches.md) | Review of renouncing, and of numbered searches | Current |
+| [review-of-the-search-and-the-ordinary-certificate](reviews/review-of-the-search-and-the-ordinary-certificate.md) | Review of the search for the newest slice, and of the ordinary certificate | Current |
+| [tests-changed-at-the-end](reviews/tests-changed-at-the-end.md) | Are the tests as strict as at aa407d50? | Current |
 
 ## Speed
 

@@ -2,11 +2,14 @@
 
 ## ACME
 
+- [A burst waited at finalize](acme/a-burst-waited-at-finalize.md)
 - [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
+- [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
 - [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
+- [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
 - [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
 - [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
@@ -21,6 +24,7 @@
 - [An order with a receipt is issued after its account is deactivated (a limit)](acme/deactivated-accounts-order-is-issued.md)
 - [After a long outage, a deactivation stops an order that has its receipt (open)](acme/deactivation-stops-an-order-after-an-outage.md)
 - [A deaf door made an order `invalid` whose certificate verified in time](acme/deaf-door-calls-order-invalid.md)
+- [A door that was catching up refused its owners](acme/door-that-catches-up-refuses-orders.md)
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
 - [An evicted operator held a finalize until its owner gave up](acme/evicted-door-holds-a-finalize.md)
 - [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
@@ -51,6 +55,7 @@
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
 - [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
 - [One flipped bit hid accounts, and passed the scrub and `doctor`](acme/one-bit-hides-accounts.md)
+- [One damaged block lost all of a door's unfinalized orders](acme/one-damaged-block-lost-all-orders.md)
 - [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
 - [Other operators called an order `invalid` a whole batch early](acme/order-invalid-a-batch-early.md)
 - [An order in the log was `invalid`, at some operators only](acme/order-invalid-though-in-the-log.md)
@@ -62,6 +67,7 @@
 - [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
 - [A door that was paused failed its challenges before it read the passes](acme/paused-door-fails-challenges.md)
 - [With a full disk, a poll of another door's order got no answer](acme/poll-hangs-on-a-full-disk.md)
+- [With two operators out, a few orders stay `processing`](acme/processing-with-two-out.md)
 - [An ACME order got its receipt and was then rejected, when one of five passers died](acme/receipt-with-too-few-yeses.md)
 - [Three operators' refusal was blamed on the site](acme/refusal-blamed-on-the-site.md)
 - [Refused orders used up the account's limit](acme/refused-orders-use-up-the-limit.md)
@@ -102,6 +108,7 @@
 - [Native calls that waited for verdicts took the room of ACME's polls](doors/native-calls-crowd-out-polls.md)
 - [Newcomers wait behind providers](doors/newcomers-wait-behind-providers.md)
 - [A notice that ended between two batches missed later entries](doors/notice-ends-in-padding.md)
+- [A door said `pending` of a request that it had called included](doors/pending-after-included-at-a-submission.md)
 - [A rebuilt door called an included request rejected](doors/rebuilt-door-rejects-an-included-request.md)
 - [`LanternRefusing` stayed at 0% while a door refused 93% of its requests](doors/refusing-alert-is-blind.md)
 - [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
@@ -257,6 +264,7 @@
 - [A refused directory never gave exit status 3](owners/no-alert-for-refused-directory.md)
 - [A renewal.toml with no dns_wait waited 0 s](owners/no-dns-wait-by-default.md)
 - [A run that reaches no operator does not move `server.pem` on (by design)](owners/offline-run-keeps-an-old-certificate.md)
+- [An ordinary certificate in `cert.pem` stopped being served](owners/ordinary-certificate-in-cert-pem.md)
 - [Moving from another CA with --new-key destroyed its key](owners/other-cas-key-destroyed.md)
 - [A paused operator held up `lantern request` for a minute after its certificate had come](owners/paused-operator-holds-up-the-owner.md)
 - [The record that `--dns-persist` printed did not cover a wildcard](owners/printed-record-covers-no-wildcard.md)
@@ -301,6 +309,7 @@
 - [A stray file made `renew` exit with 3](owners/stray-file-is-urgent.md)
 - [The manual's `watch` called the owner's own key unknown](owners/the-manuals-watch-called-an-own-key-unknown.md)
 - [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
+- [Three sources could hide a stolen key's certificate](owners/three-sources-hide-a-stolen-keys-certificate.md)
 - [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
 - [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
 - [A visitor could give the web server an address of its choice](owners/visitor-speaks-for-the-proxy.md)
@@ -311,6 +320,7 @@
 
 ## Protocol
 
+- [A request that a revocation had barred was called waiting](protocol/a-barred-request-was-called-waiting.md)
 - [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
 - [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
 - [A liar had its junk charged to honest doors](protocol/a-liar-spends-honest-doors-shares.md)
@@ -325,6 +335,7 @@
 - [An operator that had been down was said to disagree](protocol/downtime-counts-as-disagreement.md)
 - [An entry that a departing operator signed is entered again](protocol/entered-twice-after-a-departure.md)
 - [After an outage, every overdue batch waited the whole patience](protocol/every-overdue-batch-waits.md)
+- [A door that could not tell called a request expired](protocol/expired-at-a-door-that-could-not-tell.md)
 - [One early report made honest operators send each other the same parcels until the close](protocol/false-cost-refetches-parcels.md)
 - [A false start after an outage spent the patience of the real return](protocol/false-start-spends-the-patience.md)
 - [With two down, a flapping resolver or link stopped publication](protocol/flapping-stops-publication.md)
@@ -344,6 +355,7 @@
 - [A parcel that the disk had lost counted as sound](protocol/lost-parcel-is-sound.md)
 - [Nine registrable names were refused as public suffixes](protocol/names-refused-as-suffixes.md)
 - [A newcomer that was short of CPU asked again for what was in line](protocol/newcomer-asks-again-for-what-is-in-line.md)
+- [No status for a short entry after its close](protocol/no-status-for-a-short-entry-after-its-close.md)
 - [After a lost quorum, certificates were issued on CAA checks of any age](protocol/old-caa-checks-after-a-lost-quorum.md)
 - [An operator's return after a long outage got good requests rejected](protocol/old-yes-ends-the-wait.md)
 - [An old yes hid its author's no, and a close waited for nothing](protocol/old-yes-hides-a-no.md)
@@ -357,6 +369,7 @@
 - [After an outage, passing noes rejected good requests at once](protocol/outage-cuts-off-the-retries.md)
 - [A long outage in a handover rejected acknowledged ACME orders](protocol/outage-in-a-handover.md)
 - [Some planted bugs were caught only by chance](protocol/planted-bugs-caught-by-chance.md)
+- [A pulse could state more room than one can write](protocol/pulse-with-too-much-room.md)
 - [A restart took a liar's made-up revocations for pending ones](protocol/recall-takes-junk-revocations.md)
 - [Four gaps that sure yeses left](protocol/receipts-that-liars-still-break.md)
 - [Receipts were given while three resolvers were known to fail](protocol/receipts-with-failing-resolvers.md)
@@ -374,6 +387,7 @@
 - [A liar made the tally read a parcel for each entry](protocol/tally-rereads-parcels.md)
 - [The balancer ran out of ports](protocol/the-balancer-ran-out-of-ports.md)
 - [Two liars can fill a batch](protocol/two-liars-fill-a-batch.md)
+- [`client.Wait` outlived the certificate](protocol/wait-outlived-the-certificate.md)
 
 ## Relying parties
 
@@ -446,6 +460,7 @@
 
 ## Upgrades
 
+- [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
 - [A holder that learnt late of the other holds never checked the request](upgrades/a-hold-that-is-vouched-for-late.md)
 - [An operator said that it was ready after it had prevoted](upgrades/a-kept-ready-outlives-a-prevote.md)
 - [A power cut left an old log file where the new core reads](upgrades/a-moved-file-keeps-both-names.md)
@@ -453,11 +468,10 @@
 - [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
-- [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
-- [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
 - [What liars could do with the lists of held requests](upgrades/liars-and-held-requests.md)
 - [An order from before an upgrade was `invalid` while its slice was being signed](upgrades/order-invalid-while-its-slice-was-signed.md)
+- [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
 - [The upgrade drill once stood still](upgrades/upgrade-drill-stood-still.md)
 
 ## Validation
