@@ -32,7 +32,7 @@ Five showed until they followed today's manual:
 | A lying door closes an account; hidden signatures revoke sites in Chromium | They never went. Both are limits with no cure |
 | Odd sites and an odd exponent; an operator's own firewall | The first are such limits too. A firewall that drops packets to one site alone is still blamed on the site, as the manual says |
 | A restart in a handover waits for the newcomer | It is a known issue |
-| A hung worker behind HAProxy ends clients; a busy worker's calls get `badNonce` | Not settled. 1 of 400 and 48 of 9,010 clients exited at `badNonce`, on starved cores. At 8f559ea9 it was 5 of 400, and none of the 9,010, though most of those were lost to time-outs and other errors in both runs. The threat model allows for `badNonce` when a balancer gives up on a worker |
+| A hung worker behind HAProxy ends clients; a busy worker's calls get `badNonce` | Not settled. 1 of 400 and 48 of 9,010 clients exited at `badNonce`, on starved cores. At 8f559ea9 it was 5 of 400, and none of the 9,010, though most of those were lost to time-outs and other errors in both runs. The threat model allows for `badNonce` when a balancer gives up on a worker. The first script's HAProxy also waits 36 s, where the shipped one waits 26, and it was not tried with that |
 
 ## Those that cannot tell
 
