@@ -27,6 +27,8 @@ type Job struct {
 	Request *request.Request
 	// Account is the thumbprint that ends the account's URL, if that is not its key's own.
 	Account string
+	// AccountSettled says that the signer is known to have acted for its account, whatever it does now.
+	AccountSettled bool
 	// Door is the front door that asks.
 	Door int
 	// LastCall, if set, is when a passing no becomes final, so that the owner hears it before the

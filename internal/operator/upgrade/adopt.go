@@ -90,10 +90,13 @@ func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
 	if err != nil {
 		return err
 	}
+	var doubted []request.ID
 	for some := range slices.Chunk(list, fetchSize*idSize) {
 		wanted, err := a.count(peer, splitIDs(some))
 		if err == nil && len(wanted) > 0 {
-			err = a.fetch(ctx, peer, wanted)
+			said := hearsay{}
+			err = a.fetch(ctx, peer, wanted, said)
+			doubted = append(doubted, said.doubted(a.Log.Policy())...)
 		}
 		failure = cmp.Or(failure, err)
 	}
@@ -102,11 +105,11 @@ func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
 		return failure
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	if a.heard = a.heard.With(peer); a.heard == a.members {
-		a.holders = nil
+		a.holders = map[request.ID]policy.Set{}
 	}
-	return nil
+	a.mu.Unlock()
+	return a.confirm(ctx, doubted)
 }
 
 // forget takes back a peer's list, since its next may be all new.
@@ -121,7 +124,7 @@ func (a *adopter) forget(peer int) {
 }
 
 // count adds a holder to some requests. It returns empty holds for those that have enough only
-// now, or that this operator knows only from others, each with the holders that it has yet to ask.
+// now, or whose yeses this operator may lack, each with the holders that it has yet to ask.
 func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -132,7 +135,7 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 			return nil, err
 		case h == nil:
 			h = &hold{id: id}
-		case a.isOwed(h) && (h.inherited || h.holders.Has(peer)):
+		case a.isOwed(h) && (h.inherited || h.holders.Has(peer)) && !a.mayLackYeses(h):
 			delete(a.holders, id)
 			continue
 		}
@@ -146,11 +149,11 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 }
 
 // fetch asks the holders for the requests and their own verdicts, and stores the holds.
-func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
+func (a *adopter) fetch(ctx context.Context, first int, holds []*hold, said hearsay) error {
 	for _, peer := range slices.AppendSeq([]int{first}, (a.members &^ policy.Set(0).With(first)).All()) {
 		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool {
-			return !h.holders.Has(peer) || a.slow[peer].Load() && h.Request != nil
-		}))
+			return !h.holders.Has(peer) || (a.slow[peer].Load() || a.wasPassed(h)) && h.Request != nil
+		}), said)
 	}
 	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
 	for _, h := range whole {
@@ -164,32 +167,43 @@ func (a *adopter) fetch(ctx context.Context, first int, holds []*hold) error {
 	return io.ErrUnexpectedEOF
 }
 
-func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold) {
+func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold, said hearsay) {
+	p := a.Log.Policy().At(a.begun.Load().Batch)
+	took := a.askHolder(ctx, peer, holds, func(h, theirs *hold) {
+		if h.Request == nil && proof.Check(p, []*request.Request{theirs.Request}, []request.ID{h.id})[0] == nil { // No ID covers that.
+			h.Request = theirs.Request
+		}
+		said.add(p, h, theirs.Yes)
+	})
+	if took > retryPause {
+		a.slow[peer].Store(true)
+	}
+}
+
+// askHolder adds a peer's own verdicts to some holds, and shows each with the peer's copy. It returns how long the peer took.
+func (u *Upgrade) askHolder(ctx context.Context, peer int, holds []*hold, show func(h, theirs *hold)) time.Duration {
 	var ids []byte
 	for _, h := range holds {
 		ids = append(ids, h.id[:]...)
 	}
 	if ids == nil {
-		return
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
-	data, _ := a.call(ctx, peer, pathRequests, ids, len(holds)*(request.MaxSize+maxVerdicts)) // The next holder is asked.
-	if time.Since(began) > retryPause {
-		a.slow[peer].Store(true)
-	}
-	answers, p := wire.NewReader(data), a.Log.Policy().At(a.begun.Load().Batch)
+	data, _ := u.call(ctx, peer, pathRequests, ids, len(holds)*(request.MaxSize+maxVerdicts)) // The next holder is asked.
+	took := time.Since(began)
+	answers, p := wire.NewReader(data), u.Log.Policy().At(u.begun.Load().Batch)
 	for _, h := range holds {
 		theirs, err := parseHold(h.id, answers.Bytes())
 		if err != nil || theirs.ID(p) != h.id {
 			continue
 		}
-		if h.Request == nil && proof.Check(p, []*request.Request{theirs.Request}, []request.ID{h.id})[0] == nil { // No ID covers that.
-			h.Request = theirs.Request
-		}
 		h.learn(theirs, policy.Set(0).With(peer))
+		show(h, theirs)
 	}
+	return took
 }
 
 func (u *Upgrade) serveHeld(out http.ResponseWriter, _ *http.Request) {

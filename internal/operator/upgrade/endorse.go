@@ -77,9 +77,25 @@ func (h *hold) isRecent(checked int64) bool {
 	return h.Revocation != nil || time.Since(time.Unix(checked, 0)) <= verdict.MaxAge
 }
 
+// wasPassed reports whether a quorum have said yes. An honest operator judged the account then, and
+// a revocation's authority, so nobody asks that of today's accounts and disks.
+func (u *Upgrade) wasPassed(h *hold) bool { return h.Yes.Len() >= u.Log.Policy().Quorum }
+
+func (u *Upgrade) isAccountSettled(h *hold) bool { return h.checked != 0 || u.wasPassed(h) }
+
+func (u *Upgrade) wasGranted(h *hold) bool { return h.Revocation != nil && u.wasPassed(h) }
+
+// refusers returns those who will not endorse a request.
+func (u *Upgrade) refusers(h *hold) policy.Set {
+	if u.wasGranted(h) {
+		return 0
+	}
+	return h.objectors()
+}
+
 // pass returns this operator's own check of a held request. An old yes is as none, like a stored no that was not final.
 func (u *Upgrade) pass(h *hold) verdict.Fact {
-	if h.Yes.Has(u.Self) && h.isRecent(h.checked) {
+	if h.checked != 0 && h.isRecent(h.checked) || u.wasGranted(h) {
 		return verdict.Of(request.Verdict{Checked: h.checked})
 	}
 	for _, no := range h.No {
@@ -99,7 +115,8 @@ func (u *Upgrade) pass(h *hold) verdict.Fact {
 // Desk returns the desk for what [Upgrade.Holds], given that for ACME orders.
 func (u *Upgrade) Desk(orders slicedriver.Desk) slicedriver.Desk { return endorser{u, orders} }
 
-// An endorser gives the facts of a held request, and notes each yes to one.
+// An endorser gives the facts of a held request, and notes each yes to one. It gives
+// the account of a native request or a revocation only if that is settled.
 type endorser struct {
 	*Upgrade
 	orders slicedriver.Desk
@@ -111,17 +128,20 @@ func (endorser) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
 func (d endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	h, unread := d.owed(it.ID)
 	results, unknown := d.results(it.ID)
-	f := verdict.Facts{Account: verdict.Of(request.Verdict{})}
+	var f verdict.Facts
 	switch {
 	case h != nil && h.state == tally.Rejected, slices.ContainsFunc(results, func(o archive.Result) bool { return o.State == tally.Rejected }):
 		f.Pass = verdict.Of(request.Refusal(request.Malformed, 0, "the request has been rejected"))
 	case h == nil || h.state != tally.Waiting || !it.Held || unread != nil || unknown != nil || slices.ContainsFunc(results, d.isFinal):
 	case d.isUnjudgedOrder(h):
 		f = d.orders.Facts(p, it)
-	case h.Method == request.ACME && !h.Yes.Has(d.Self) && order.VerifyProof(p, h.Request) != nil:
+	case h.Method == request.ACME && !d.isAccountSettled(h) && order.VerifyProof(p, h.Request) != nil:
 		// A revocation's authority is read from its proof, and this operator has judged its own copy.
 	default:
 		f.Pass = d.pass(h)
+	}
+	if h != nil && d.isAccountSettled(h) {
+		f.Account = verdict.Of(request.Verdict{})
 	}
 	if it.IsOrder() && it.Held && h != nil && unknown == nil && bytes.Equal(h.Proof, it.Request.Proof) {
 		d.yeses.update(it.ID, func(s *stance) { s.unpassed = !f.Pass.Holds() || !h.isRecent(f.Pass.Verdict.Checked) })
@@ -131,7 +151,7 @@ func (d endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 
 // isUnjudgedOrder reports whether the orders' desk must decide. With a stored yes, the order was bound to its key.
 func (u *Upgrade) isUnjudgedOrder(h *hold) bool {
-	return seal.Item{Request: h.Request}.IsOrder() && !h.Yes.Has(u.Self)
+	return seal.Item{Request: h.Request}.IsOrder() && h.checked == 0
 }
 
 func (d endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {

@@ -25,7 +25,7 @@ type hold struct {
 	holders   policy.Set
 	inherited bool // from this operator's own log, with the verdicts of every lane
 	tally.Finding
-	checked int64 // the date of this operator's yes
+	checked int64 // the date of this operator's yes, or zero if it has stored none
 	// state is Waiting, perhaps renounced, and at last Rejected, or Included if the log has its outcome.
 	state tally.State
 }
@@ -37,24 +37,33 @@ func (h *hold) isSettled() bool { return h.state != tally.Waiting && h.state != 
 
 // hear adds a verdict. An operator's yes beats its no.
 func (h *hold) hear(operator int, v request.Verdict) {
+	if h.holders = h.holders.With(operator); !h.Yes.Has(operator) {
+		h.note(operator, v)
+	}
+}
+
+// note adds an operator's last word. A no stands beside its earlier yes, which is evidence for the peers.
+func (h *hold) note(operator int, v request.Verdict) {
 	h.holders = h.holders.With(operator)
 	h.No = slices.DeleteFunc(slices.Clone(h.No), func(no lane.Objection) bool { return no.Operator == operator })
 	if v.Yes() {
 		h.Yes = h.Yes.With(operator)
-	} else if !h.Yes.Has(operator) {
+	} else {
 		h.No = append(h.No, lane.Objection{Operator: operator, Verdict: v})
 	}
 }
 
 // learn takes the verdicts of some operators from another copy.
 func (h *hold) learn(other *hold, operators policy.Set) {
-	for _, no := range other.No {
-		if operators.Has(no.Operator) {
-			h.hear(no.Operator, no.Verdict)
-		}
-	}
 	for operator := range (other.Yes & operators).All() {
 		h.hear(operator, request.Verdict{})
+	}
+	for _, no := range other.No {
+		if (other.Yes & operators).Has(no.Operator) {
+			h.note(no.Operator, no.Verdict)
+		} else if operators.Has(no.Operator) {
+			h.hear(no.Operator, no.Verdict)
+		}
 	}
 }
 
@@ -118,8 +127,8 @@ const idSize = len(request.ID{})
 
 // holdings keeps holds on disk, and their IDs in memory.
 type holdings struct {
-	folder wal.FS
-	faults int
+	folder         wal.FS
+	faults, quorum int
 	// fresh has this operator's verdicts since its start, by ID. After a restart it checks again.
 	fresh sync.Map
 
@@ -178,7 +187,7 @@ func (hs *holdings) find(id request.ID) (*hold, error) {
 	return parseHold(id, data)
 }
 
-// all returns the IDs, one after another in the order in which they came. One comes again when it may have become owed.
+// all returns the IDs, one after another in the order in which they came. One comes again when it may have become owed, or has gained a quorum's yeses.
 func (hs *holdings) all() []byte {
 	hs.mu.RLock()
 	defer hs.mu.RUnlock()
@@ -199,9 +208,10 @@ func (hs *holdings) put(holds ...*hold) error {
 	var entries []wal.Entry
 	var added []byte
 	for _, h := range holds {
-		was, _ := hs.find(h.id)                           // One that is damaged is replaced.
-		if was == nil || was.holders.Len() <= hs.faults { // Those who read the IDs have passed over it.
-			added = append(added, h.id[:]...)
+		was, _ := hs.find(h.id) // One that is damaged is replaced.
+		if was == nil || was.holders.Len() <= hs.faults || was.Yes.Len() < hs.quorum && (was.Yes|h.Yes).Len() >= hs.quorum {
+			added = append(added, h.id[:]...) // Those who read the IDs have passed over it.
+			hs.fresh.Delete(h.id)
 		}
 		if was != nil {
 			h = was.merge(h)

@@ -28,7 +28,7 @@ func (u *Upgrade) openHeld(b *beginning) error {
 	if err := u.Disk.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
-	held := &holdings{folder: wal.DirOn(u.Disk, dir), faults: u.Log.Policy().Faults()}
+	held := &holdings{folder: wal.DirOn(u.Disk, dir), faults: u.Log.Policy().Faults(), quorum: u.Log.Policy().Quorum}
 	if err := held.open(); err != nil {
 		return err
 	}

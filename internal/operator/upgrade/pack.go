@@ -115,7 +115,7 @@ func (k *packer) turn(ctx context.Context, id request.ID) {
 // it again while only a window can complete it, so it is looked at once more after the close.
 func (k *packer) issue(ctx context.Context, h *hold) {
 	p := k.Log.Policy()
-	passers := p.Everyone() &^ h.objectors()
+	passers := p.Everyone() &^ k.refusers(h)
 	if passers.Len() < p.Quorum {
 		return
 	}
@@ -168,7 +168,7 @@ func (k *packer) checkAll(ctx context.Context) {
 func (k *packer) check(ctx context.Context, h *hold, answered func()) {
 	k.yeses.update(h.id, func(s *stance) { s.checked = k.published() })
 	k.validator.Submit(validate.Job{
-		ID: h.id, Request: h.Request, Door: k.Self,
+		ID: h.id, Request: h.Request, Door: k.Self, AccountSettled: k.isAccountSettled(h),
 		Need: func() validate.Need {
 			if ctx.Err() != nil {
 				return validate.Unwanted

@@ -141,6 +141,7 @@ func (r *recorder) record(ctx context.Context) error {
 				later = append(later, some[i])
 			}
 		}
+		r.addReasons(ctx, changed, peers)
 		if err := errors.Join(r.holdings.put(changed...), ctx.Err()); err != nil {
 			return err
 		}
@@ -175,6 +176,18 @@ func (r *recorder) renouncers(ctx context.Context, ids []request.ID, peers *poli
 		}
 	}
 	return out
+}
+
+// addReasons gives those of the holds that are rejected the peers' last verdicts.
+func (r *recorder) addReasons(ctx context.Context, holds []*hold, peers policy.Set) {
+	rejected := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.state != tally.Rejected })
+	for peer := range peers.All() {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
+		for some := range slices.Chunk(rejected, fetchSize) {
+			r.askHolder(asking, peer, some, func(_, _ *hold) {})
+		}
+		cancel()
+	}
 }
 
 // advance returns a hold if its state has changed, given the peers that are out.
@@ -224,7 +237,7 @@ func (r *recorder) stateOf(h *hold, out policy.Set) (tally.State, error) {
 // It gives the hold this operator's reason.
 func (r *recorder) renounces(h *hold, out policy.Set) bool {
 	p, pass := r.Log.Policy().At(r.windows), r.pass(h)
-	out |= h.objectors()
+	out |= r.refusers(h)
 	// Those that are silent for so long are faulty, and must not keep a request that another has refused pending for ever.
 	hopeless := (p.Members()&^out).Len() < p.Quorum || out != 0 && r.running > verdict.MaxAge
 	s := r.yeses.update(h.id, func(s *stance) {
@@ -233,8 +246,11 @@ func (r *recorder) renounces(h *hold, out policy.Set) bool {
 		}
 		s.ended = hopeless || s.unpassed || !s.no.Yes()
 	})
-	if !s.no.Yes() || pass.Holds() {
-		h.hear(r.Self, s.no)
+	switch {
+	case !s.no.Yes() || pass.Holds():
+		h.note(r.Self, s.no)
+	case s.unpassed && h.Yes.Has(r.Self):
+		h.note(r.Self, request.Refusal(request.ServerInternal, 0, "this operator's check is lost or too old, and an order cannot be checked again"))
 	}
 	return s.ended && max(s.batch, r.yeses.earlier) < r.windows
 }

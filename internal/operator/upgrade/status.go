@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -69,11 +70,16 @@ func (u *Upgrade) granted(id request.ID, r *request.Request) (*api.Status, error
 
 // describe is for a held request that has no outcome of format 1 or 2.
 func (u *Upgrade) describe(h *hold) (*api.Status, error) {
-	s := newStatus(api.Pending, h.id, h.Finding, h.Names)
+	standing := tally.Finding{Yes: h.Yes, No: h.No}
+	for _, no := range h.No {
+		standing.Yes &^= policy.Set(0).With(no.Operator)
+	}
+	s := newStatus(api.Pending, h.id, standing, h.Names)
 	s.Revokes = h.Revocation != nil
 	switch last, over := u.grace(h.id.Batch()); {
 	case h.state == tally.Rejected:
-		if s.State, s.Batch, s.Detail = api.Rejected, &last, u.rejection(last, h.Finding); h.Yes.Len() >= u.Log.Policy().Quorum {
+		if s.State, s.Batch, s.Detail = api.Rejected, &last, u.rejection(last, standing); s.Barred(u.Log.Policy().Quorum) {
+			s.Verdicts = slices.DeleteFunc(s.Verdicts, func(v api.Verdict) bool { return v.Yes }) // They have lapsed, and the key is not to blame.
 			s.Detail = "Too few of the operators that had validated the request could endorse it after their upgrade. Send a new request."
 		}
 	case h.state == tally.Included, over && u.Log.Expired(last-1):

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -136,6 +137,19 @@ func (w *world) holdBy(method request.Method, name string, holders ...int) held 
 		r.Account = nil
 		w.must(request.Sign(w.Policy, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), r))
 	}
+	return w.holdRequest(r, holders...)
+}
+
+// holdRevocation is for an owner whose site no longer answers its challenge.
+func (w *world) holdRevocation(index uint64, holders ...int) held {
+	r := lanetest.Request(w.open(), 0)
+	r.Method, r.Names, r.Account = request.HTTP01, []string{fmt.Sprintf("bad%d.test", index)}, nil
+	r.Revocation = &request.Revocation{List: revocation.New([]revocation.Range{revocation.One(index)}, nil)}
+	w.must(request.Sign(w.Policy, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), r))
+	return w.holdRequest(r, holders...)
+}
+
+func (w *world) holdRequest(r *request.Request, holders ...int) held {
 	parcel, body := lanetest.Parcel(w.open(), r)
 	w.write(kindParcel, parcel, body)
 	w.record(lane.Record{Holds: []lane.ParcelRef{{Name: parcel, Batch: w.open()}}}, holders...)
