@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -47,9 +46,6 @@ import (
 
 // tallyVersion is the only one of the rules that turn verdicts into entries.
 const tallyVersion = 1
-
-// copyGrace is how long the log's follower leaves a new batch to the core.
-const copyGrace = 2 * time.Second
 
 // An Operator is a running member of the consortium. It is a frontdoor.Issuer.
 type Operator struct {
@@ -223,12 +219,6 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })
 	return g.Wait()
-}
-
-// followLog copies from the other operators whatever batches this one did not
-// compute itself.
-func (o *Operator) followLog(ctx context.Context) error {
-	return mirror.Follow(ctx, o.store, nil, mirror.Options{Self: o.number, Grace: copyGrace, Logger: o.log, Metrics: o.metrics})
 }
 
 // watchLog passes the log's changes on to those who wait for a certificate.

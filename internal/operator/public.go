@@ -49,7 +49,7 @@ func (o *Operator) publicHandler() http.Handler {
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if o.servesLog() || o.asksForHeldRecord(r) || o.asksLeaverForWindow(r) {
+		if o.servesLog() || o.asksForHeldRecord(r) || o.asksLeaverForWindow(r) || takesAnyAge(w, r) {
 			reads.ServeHTTP(w, r)
 			return
 		}
