@@ -9,7 +9,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // standInIfBehind puts a stand-in in the core's place if the origins are older than the core, which would
@@ -19,15 +18,11 @@ func (h *Host) standInIfBehind(config slicer.Config) (err error) {
 	last, _ := h.origins.Last()
 	if needed := h.core.Summary().Stored; last < needed {
 		h.config.Logger.Warn("the index of requests is lost or old; fetching it from the peers", "has_slice", last, "had_slice", needed)
-		h.lacking, config.Keys = needed, keyless{config.Keys}
+		h.lacking, config.StandIn = needed, true
 		h.core, err = slicer.Restore(config, h.config.Now(), nil)
 	}
 	return err
 }
-
-type keyless struct{ slicer.Keys }
-
-func (keyless) Serves(*policy.Policy) bool { return false }
 
 // discardIfDamaged moves the origins aside if that is what an error of theirs calls for. They must be closed.
 func (h *Host) discardIfDamaged(cause error) error {

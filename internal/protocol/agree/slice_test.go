@@ -123,3 +123,11 @@ func TestTimeoutsAllowForSlowSteps(t *testing.T) {
 	b.expect(time.Second)
 	b.expect(time.Second/2, "prevote 0 -")
 }
+
+// A wrong clock can make a close fail round after round, for days.
+func TestADeadLeaderCostsLittleHoweverManyRoundsHaveFailed(t *testing.T) {
+	b := newBench(t)
+	b.round, b.down = 400, b.down.With(1)
+	b.expect(0)
+	b.expect(30*time.Second, "prevote 400 -")
+}

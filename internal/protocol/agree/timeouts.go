@@ -15,11 +15,16 @@ type Timeouts struct {
 	Votes time.Duration
 }
 
+// maxUnit bounds what a dead or mute leader costs after many failed rounds. It need allow only for
+// the trip of a vote, since parcels go on being fetched from round to round.
+const maxUnit = 30 * time.Second
+
 // TimeoutsOf returns the timeouts of a round. A round has syncs in it, so even a hasty one allows for
 // slow disks, and for four steps as they have lately been. If the round after those fails too,
-// the network must be slow, and they grow without bound.
+// the network must be slow, and they grow.
 func TimeoutsOf(p *policy.Policy, round int, step time.Duration) Timeouts {
 	unit := max(p.Tick(), 500*time.Millisecond, 4*step) * time.Duration(1+max(0, round-p.Faults()))
+	unit = min(unit, maxUnit)
 	return Timeouts{Proposal: unit * 3 / 4, Data: unit, Prevotes: unit, Votes: unit / 4}
 }
 

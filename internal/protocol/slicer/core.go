@@ -54,6 +54,9 @@ type Config struct {
 	// Boot must not be zero, and must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
+	// StandIn says that the core only fetches the past, for an operator whose write-ahead log it has not read.
+	// It takes no part, and answers no pulse: where it stands says nothing of what its operator has signed.
+	StandIn bool
 }
 
 // Keys signs with the operator's peer key. The key that signs heads is out of the core's reach: see [Sign].

@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -45,16 +46,13 @@ func (e *env) next() uint64 { return e.state.Number() + 1 }
 func (e *env) inForce() *policy.Policy { return e.newest.At(e.state.Batch()) }
 
 // serves reports whether this operator may pack, endorse, vote and sign in a batch.
-func (e *env) serves(batch uint64) bool { return batch >= e.floor && e.Keys.Serves(e.newest.At(batch)) }
+func (e *env) serves(batch uint64) bool {
+	return !e.StandIn && batch >= e.floor && e.Keys.Serves(e.newest.At(batch))
+}
 
 // horizon returns the oldest batch that can have entries of a request which counts in the given one.
-func (e *env) horizon(batch uint64) uint64 {
-	var lifetime uint64
-	for p := range e.newest.History() {
-		lifetime = max(lifetime, p.Lifetime)
-	}
-	return back(batch, lifetime+1)
-}
+// No amendment moves it back, to where peers have pruned.
+func (e *env) horizon(batch uint64) uint64 { return tally.FirstKept(e.newest, batch) }
 
 // others returns every peer, those about to join and those just gone among them.
 func (e *env) others() policy.Set { return e.roster &^ only(e.Self) }

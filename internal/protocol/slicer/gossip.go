@@ -70,7 +70,9 @@ func (g *gossip) pulse() message.Pulse {
 
 // sendPulse encloses votes whenever the pulse may end a recovery.
 func (g *gossip) sendPulse(p *remote, s message.Pulse, full, announces bool) {
-	s.Echo = p.pulse.Stamp
+	if !g.StandIn {
+		s.Echo = p.pulse.Stamp
+	}
 	s.Lag, s.Load = p.lag, g.peers.load.For[p.number]
 	if p.pulse.Recovering || full && g.peers.isUp(p) {
 		for _, raw := range g.missedBy(p) {

@@ -16,7 +16,11 @@ import (
 // snapshotEvery is how many slices a start replays, give or take those on their way to the disk.
 const snapshotEvery = 32
 
+// saveIfDue waits for a quorum's signatures. If the index is lost, peers must be able to give it up to the snapshot.
 func (c *Core) saveIfDue() {
+	if c.notary.published < c.storer.stored.Number() {
+		return
+	}
 	if s := c.storer; s.stored.Number() >= c.snapshot+snapshotEvery && s.closed == s.stored.Batch() && c.amender.proves(s.stored) {
 		c.save()
 	}
