@@ -23,6 +23,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -33,6 +34,10 @@ const redialPause = 250 * time.Millisecond
 
 // Run runs a worker until ctx ends.
 func Run(ctx context.Context, c *Config, log *slog.Logger) error {
+	// A link that cannot read the list only tries again, and the core would see no fault in a worker that also serves.
+	if _, err := rules.LoadSuffixes(c.Validation.PublicSuffixList, nil); err != nil {
+		return fmt.Errorf("validation.public_suffix_list: %w", err)
+	}
 	own, err := credential.Load(c.Credential)
 	if err != nil {
 		return fmt.Errorf("credential: %w", err)
