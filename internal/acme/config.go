@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -91,10 +92,28 @@ func (c Config) Check() error {
 	if min(c.HeldPolls, l.Account, l.Domain, l.Source, l.NewAccounts, l.Failures) < 0 {
 		return errors.New("acme: held_polls and limits cannot be negative")
 	}
-	suffixes := rules.BuiltInSuffixes(nil)
 	for i, o := range c.Overrides {
-		if err := o.check(suffixes); err != nil {
+		if err := o.check(); err != nil {
 			return fmt.Errorf("acme.overrides, entry %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// CheckDomains reports an override for a domain by which no limit is kept. It takes the file of the
+// operator's own Public Suffix List, if it has one.
+func (c Config) CheckDomains(suffixList string) error {
+	load := sync.OnceValues(func() (*rules.Suffixes, error) { return rules.LoadSuffixes(suffixList, []string{"test"}) })
+	for i, o := range c.Overrides {
+		if o.Domain == "" {
+			continue
+		}
+		suffixes, err := load()
+		if err != nil {
+			return fmt.Errorf("validation.public_suffix_list: %w", err)
+		}
+		if registered := suffixes.Domain(o.Domain); registered != o.Domain {
+			return fmt.Errorf("acme.overrides, entry %d: limits are kept by registered domain: write %q for %q", i+1, registered, o.Domain)
 		}
 	}
 	return nil
@@ -102,7 +121,7 @@ func (c Config) Check() error {
 
 var customerName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,63}$`)
 
-func (o Override) check(suffixes *rules.Suffixes) error {
+func (o Override) check() error {
 	thumbprint, err := base64.RawURLEncoding.DecodeString(o.Account)
 	subjects := slices.DeleteFunc([]bool{o.Account != "", o.Customer != "", o.Domain != "", o.Source.IsValid()}, func(set bool) bool { return !set })
 	switch {
@@ -118,8 +137,8 @@ func (o Override) check(suffixes *rules.Suffixes) error {
 		return errors.New("a customer needs a key of at least 32 bytes in base64, as from: head -c 32 /dev/urandom | basenc --base64url | tr -d =")
 	case o.Customer == "" && o.Key != "":
 		return errors.New("only a customer has a key")
-	case o.Domain != "" && suffixes.Domain(strings.ToLower(o.Domain)) != o.Domain:
-		return fmt.Errorf("limits are kept by registered domain: write %q for %q", suffixes.Domain(strings.ToLower(o.Domain)), o.Domain)
+	case o.Domain != "" && rules.Syntax(o.Domain) != nil:
+		return fmt.Errorf("domain %q: %w", o.Domain, rules.Syntax(o.Domain))
 	}
 	return nil
 }

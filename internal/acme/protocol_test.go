@@ -196,12 +196,11 @@ func TestLimits(t *testing.T) {
 
 func TestConfigCheck(t *testing.T) {
 	for want, c := range map[string]Config{
-		"not an http":     {URL: "ca.test"},
-		"negative":        {Limits: Limits{Domain: -1}},
-		"per_hour":        {Overrides: []Override{{Domain: "example.com"}}},
-		"thumbprint":      {Overrides: []Override{{Account: "x", PerHour: 1}}},
-		`"example.co.uk"`: {Overrides: []Override{{Domain: "www.example.co.uk", PerHour: 1}}},
-		"exactly one":     {Overrides: []Override{{PerHour: 1}}},
+		"not an http": {URL: "ca.test"},
+		"negative":    {Limits: Limits{Domain: -1}},
+		"per_hour":    {Overrides: []Override{{Domain: "example.com"}}},
+		"thumbprint":  {Overrides: []Override{{Account: "x", PerHour: 1}}},
+		"exactly one": {Overrides: []Override{{PerHour: 1}}},
 	} {
 		if err := c.Check(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want an error with %s", c, err, want)

@@ -22,13 +22,19 @@ type Table struct {
 	start time.Time
 
 	mu      sync.Mutex
-	whole   map[uint64]Debt // by hash of the key
+	whole   map[uint64]spending // by hash of the key
 	sweepAt int             // the size at which whole allowances are next dropped
+}
+
+// A spending is a debt, with the rate at which it is made up for.
+type spending struct {
+	Debt
+	perHour int
 }
 
 // NewTable returns a table in which every allowance is whole.
 func NewTable() *Table {
-	return &Table{seed: maphash.MakeSeed(), start: time.Now(), whole: make(map[uint64]Debt)}
+	return &Table{seed: maphash.MakeSeed(), start: time.Now(), whole: make(map[uint64]spending)}
 }
 
 // Check returns the index of the charge that has longest to wait before its
@@ -49,10 +55,10 @@ func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 	}
 	for _, c := range charges {
 		key, whole := t.after(at, c)
-		t.whole[key] = whole
+		t.whole[key] = spending{whole, c.PerHour}
 	}
 	if len(t.whole) >= t.sweepAt {
-		maps.DeleteFunc(t.whole, func(_ uint64, d Debt) bool { return d.Owed(at) == 0 })
+		maps.DeleteFunc(t.whole, func(_ uint64, d spending) bool { return d.Owed(at) == 0 })
 		t.sweepAt = max(1024, 2*len(t.whole))
 	}
 	return 0, 0
@@ -62,8 +68,8 @@ func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 func (t *Table) Refund(c Charge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if key := maphash.String(t.seed, c.Key); t.whole[key] > 0 {
-		t.whole[key] -= Debt(c.time())
+	if key, whole := t.before(time.Since(t.start), c); whole > 0 {
+		t.whole[key] = spending{whole - Debt(c.time()), c.PerHour}
 	}
 }
 
@@ -80,8 +86,19 @@ func (t *Table) check(now time.Duration, charges []Charge) (worst int, wait time
 // after returns c's key and when its allowance would be whole, had c been
 // made.
 func (t *Table) after(now time.Duration, c Charge) (key uint64, whole Debt) {
+	key, whole = t.before(now, c)
+	return key, whole.Plus(now, c.time())
+}
+
+// before is after without the charge. What was spent under another limit takes more or less time at c's.
+func (t *Table) before(now time.Duration, c Charge) (key uint64, whole Debt) {
 	key = maphash.String(t.seed, c.Key)
-	return key, t.whole[key].Plus(now, c.time())
+	s, found := t.whole[key]
+	if !found || s.perHour == c.PerHour {
+		return key, s.Debt
+	}
+	owed := float64(s.Owed(now)) * float64(s.perHour) / float64(c.PerHour)
+	return key, Debt(0).Plus(now, time.Duration(min(owed, float64(time.Hour))))
 }
 
 // time returns how long the allowance takes to make up for c. A cost above the allowance

@@ -44,3 +44,16 @@ func TestWholeAllowancesTakeNoMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatWasSpentStaysSpentUnderAnotherLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct{ before, after int }{{1000, 5000}, {5000, 1200}} {
+			table := NewTable()
+			table.Take(Charge{"a", 1000, c.before})
+			_, rest := table.Take(Charge{"a", c.after - 1000, c.after})
+			if _, more := table.Take(Charge{"a", 1, c.after}); rest != 0 || more == 0 {
+				t.Errorf("from %d to %d an hour, the rest waits %v, and one more %v", c.before, c.after, rest, more)
+			}
+		}
+	})
+}

@@ -66,11 +66,7 @@ func LoadRules(p *policy.Policy, cfg Config) (*Rules, error) {
 
 func (r *Rules) read() (err error) {
 	l := &lists{stamp: r.stamp()}
-	if r.config.PublicSuffixList == "" {
-		l.suffixes = rules.BuiltInSuffixes(r.policy.TestSuffixes)
-	} else {
-		l.suffixes, err = rules.LoadSuffixes(r.config.PublicSuffixList, r.policy.TestSuffixes)
-	}
+	l.suffixes, err = rules.LoadSuffixes(r.config.PublicSuffixList, r.policy.TestSuffixes)
 	if err != nil {
 		return fmt.Errorf("public_suffix_list: %w", err)
 	}

@@ -4,9 +4,12 @@ package tomlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +36,28 @@ func Decode(data []byte, v any) error {
 	if err != nil {
 		return explain(data, reflect.TypeOf(v), err)
 	}
-	return nil
+	var document map[string]any
+	_ = toml.Unmarshal(data, &document) // It has just parsed.
+	return checkCase(document)
+}
+
+// checkCase refuses two spellings of one key. The parser gives both to one field, and the second drops what the first set.
+func checkCase(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkCase(item))
+		}
+	case map[string]any:
+		spelt := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, ok := spelt[strings.ToLower(key)]; ok {
+				return fmt.Errorf("the keys %+q and %+q differ only in case: write keys in lower case", other, key)
+			}
+			spelt[strings.ToLower(key)], err = key, cmp.Or(err, checkCase(value[key]))
+		}
+	}
+	return err
 }
 
 // A Duration is written as text with its unit, such as "1.5s". It is a struct

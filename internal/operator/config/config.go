@@ -208,5 +208,8 @@ func (c *Config) check() error {
 	if err := c.Reads.Check(); err != nil {
 		return fmt.Errorf("reads: %w", err)
 	}
-	return c.ACME.Check()
+	if err := c.ACME.Check(); err != nil {
+		return err
+	}
+	return c.ACME.CheckDomains(c.Validation.PublicSuffixList)
 }

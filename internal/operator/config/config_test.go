@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"reflect"
 	"regexp"
@@ -118,4 +119,23 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("wrote\n%s\nand then\n%s", first, second)
 		}
 	})
+}
+
+func TestAnOverrideNamesADomainAsTheLimitsDo(t *testing.T) {
+	dir := t.TempDir()
+	list := "com\n// ===BEGIN PRIVATE DOMAINS===\npages.example.com\n// ===END PRIVATE DOMAINS===\n"
+	if err := os.WriteFile(dir+"/list", []byte(list), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const own = "public_suffix_list = 'list'\n"
+	for _, c := range []struct{ list, domain, want string }{
+		{own, "shop.pages.example.com", "<nil>"}, {own, "www.shop.pages.example.com", `write "shop.pages.example.com"`},
+		{"", "xn--bcher-kva.test", "<nil>"}, {"", "www.example.co.uk", `write "example.co.uk"`}, {"", "www.x.test", `write "x.test"`},
+		{"", "bücher.test", "Punycode"}, {"", "two.test.", "dot"}, {"", "https://four.test", "contains"}, {"", "*.five.test", "wildcard"},
+	} {
+		_, err := parse([]byte(minimal+c.list+"[[acme.overrides]]\nper_hour = 9\ndomain = '"+c.domain+"'"), dir)
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v, want %q", c.domain, err, c.want)
+		}
+	}
 }

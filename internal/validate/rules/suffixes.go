@@ -47,8 +47,11 @@ func BuiltInSuffixes(testSuffixes []string) *Suffixes {
 }
 
 // LoadSuffixes reads a copy of public_suffix_list.dat. Its date is that of its
-// VERSION line, or else the file's.
+// VERSION line, or else the file's. With no path, it returns the edition that was compiled in.
 func LoadSuffixes(path string, testSuffixes []string) (*Suffixes, error) {
+	if path == "" {
+		return BuiltInSuffixes(testSuffixes), nil
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
