@@ -81,11 +81,11 @@ func (e *RejectedError) Error() string {
 	return b.String()
 }
 
-// blamed returns those of a request's names that more than so many operators found fault with.
+// blamed returns those of a request's names that more than so many operators have refused for good.
 func blamed(names []string, verdicts []api.Verdict, faults int) []string {
 	by := make(map[string]policy.Set)
 	for _, v := range verdicts {
-		if !v.Yes && v.Problem != request.ServerInternal.String() && v.Operator >= 1 && v.Operator <= policy.MaxOperator {
+		if v.Final && !v.Yes && v.Problem != request.ServerInternal.String() && v.Operator >= 1 && v.Operator <= policy.MaxOperator {
 			for _, name := range append(strings.Fields(v.Others), v.Name) {
 				by[name] = by[name].With(v.Operator)
 			}

@@ -82,7 +82,11 @@ func printable(value any) string { return request.Printable(fmt.Sprint(value), m
 
 func printObservation(w io.Writer, o observe.Observation) {
 	line := func(label string, value any) { fmt.Fprintf(w, "  %-9s %s\n", label, printable(value)) }
-	fmt.Fprintf(w, "%s  %s  %s  %s\n", o.Time.Format("2006-01-02T15:04:05.000Z07:00"), printable(o.Name), o.Method, cmp.Or(o.Problem, "passed"))
+	passed := "passed"
+	if o.ControlOnly {
+		passed = "showed control, only for a revocation; CAA was not checked"
+	}
+	fmt.Fprintf(w, "%s  %s  %s  %s\n", o.Time.Format("2006-01-02T15:04:05.000Z07:00"), printable(o.Name), o.Method, cmp.Or(o.Problem, passed))
 	if o.Request != (request.ID{}) {
 		line("request", o.Request)
 	} else {

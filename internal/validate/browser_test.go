@@ -145,3 +145,23 @@ func TestRedirectToOddTLS(t *testing.T) {
 		})
 	}
 }
+
+func TestRedirectsThatAreOddlyWritten(t *testing.T) {
+	t.Parallel()
+	for name, location := range map[string]string{
+		"the default port": " http://a.test:80/x/y", "backslashes": ` http:\\a.test\x\y`, "a folded line": "\r\n\t/x/y",
+	} {
+		run(t, name, func(w *world) {
+			r := w.request(request.HTTP01, "a.test")
+			w.site("a.test", func(out http.ResponseWriter, in *http.Request) {
+				if in.URL.Path == "/x/y" && in.Host == "a.test" {
+					_, _ = io.WriteString(out, w.response(r, "a.test"))
+				} else if conn, _, err := http.NewResponseController(out).Hijack(); err == nil {
+					defer conn.Close()
+					_, _ = io.WriteString(conn, "HTTP/1.1 302 Found\r\nLocation:"+location+"\r\nContent-Length: 0\r\n\r\n")
+				}
+			})
+			w.check(r, outcome{})
+		})
+	}
+}

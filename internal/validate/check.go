@@ -2,6 +2,7 @@ package validate
 
 import (
 	"net/netip"
+	"strings"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
@@ -114,6 +115,9 @@ func (c *check) step() *Step {
 		step.Kind, step.Addresses = Visit, c.route
 	} else {
 		step.Account, step.NoCAA = o.account, o.revokes
+		if o.method == request.DNSPersist01 {
+			step.Domain = o.v.Domain(strings.TrimPrefix(step.Name, "*."))
+		}
 		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.freshCAA
 	}
 	return step
@@ -175,10 +179,8 @@ func (c *check) finish(r *Result) schedule.Signal {
 	seen := o.observation(c.index)
 	seen.Records, seen.DNSSEC, seen.Addresses, seen.Hops = c.records, c.dnssec, c.addresses, r.Hops
 	o.v.counters.attempts.Add(1)
-	if !r.Ours {
-		o.found(c.index, r.Failure != nil)
-	}
 	if r.Failure == nil {
+		o.found(c.index, false)
 		seen.Trim()
 		if o.passed(seen); c.throttles > 0 {
 			return schedule.Recovered

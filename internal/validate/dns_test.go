@@ -308,3 +308,10 @@ func TestProbeDNSSEC(t *testing.T) {
 		t.Errorf("with SERVFAIL: %v", err)
 	}
 }
+
+func TestANameWithNoRoomForItsChallengeIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	name := strings.Repeat(strings.Repeat("a", 58)+".", 4) + "test"
+	w.check(w.request(request.DNS01, name), outcome{problem: request.RejectedIdentifier, detail: "too long for dns-01"})
+}

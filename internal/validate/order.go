@@ -231,7 +231,7 @@ func (o *order) expireAtDeadline() {
 // observation begins one of a name.
 func (o *order) observation(index uint8) *observe.Observation {
 	seen := &observe.Observation{
-		Request: o.id, Name: o.names[index], Method: o.method.String(), Time: observationTime(),
+		Request: o.id, Name: o.names[index], Method: o.method.String(), Time: observationTime(), ControlOnly: o.revokes,
 	}
 	if o.isChallenge() {
 		seen.Order = o.hash

@@ -26,3 +26,23 @@ func TestANoBlamesEveryNameThatFails(t *testing.T) {
 		}
 	})
 }
+
+func TestANoBlamesNoNameThatWouldBeTriedAgain(t *testing.T) {
+	run(t, "one asks for a pause", func(w *world) {
+		r := w.honestSites("a.test", "b.test", "c.test")
+		w.serve("b.test", reply(http.StatusOK, "gone elsewhere"))
+		w.serve("c.test", func(out http.ResponseWriter, _ *http.Request) {
+			out.Header().Set("Retry-After", "3600")
+			out.WriteHeader(http.StatusTooManyRequests)
+		})
+		v, _ := w.start()
+		verdicts := w.submit(v, r, urgent)
+		var no request.Verdict
+		for !no.Final {
+			no = w.next(verdicts)
+		}
+		if others := slices.Collect(no.Others.All()); no.Name != 1 || len(others) > 0 {
+			w.Errorf("%+v also blames %v", no, others)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,37 +17,55 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// persistLabel goes before a domain to make the name of its dns-persist-01 records.
-const persistLabel = "_validation-persist."
+const (
+	// persistLabel goes before a domain to make the name of its dns-persist-01 records.
+	persistLabel = "_validation-persist."
+	// persistAhead is how long after its check a certificate may be issued: [verdict.MaxAge], and the way into a slice.
+	persistAhead = verdict.MaxAge + 15*time.Minute
+)
 
-// checkPersist settles dns-persist-01. It climbs from the name to its owner's domain, so it needs no word of which has the record.
+// checkPersist settles dns-persist-01. It asks at every level from the name to its owner's domain, so it needs no word of which has the record.
 func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answer, *challenge.Failure) {
 	host, wildcard := strings.CutPrefix(s.Name, "*.")
 	var (
-		checker, top = p.caa.Load(), p.rules.Domain(host)
-		claim        = caa.Claim{Domain: host, Below: wildcard, Account: s.Account, Thumbprint: s.Thumbprint, Until: time.Now().Add(verdict.MaxAge)}
-		unanswered   *challenge.Failure
-		nearMiss     string
-		cached       time.Duration
+		checker            = p.caa.Load()
+		claim              = caa.Claim{Account: s.Account, Thumbprint: s.Thumbprint, Until: time.Now().Add(persistAhead)}
+		unanswered         *challenge.Failure
+		ownMiss, otherMiss string
+		cached             time.Duration
 	)
-	for ; claim.Domain != "" && len(claim.Domain) >= len(top); _, claim.Domain, claim.Below = strings.Cut(claim.Domain, ".") {
-		if len(persistLabel+claim.Domain) > request.MaxNameSize {
-			continue
-		}
-		answer, err := session.Get(persistLabel+claim.Domain, dns.TypeTXT)
+	for owner := range session.AsAnswered(persistOwners(host, cmp.Or(s.Domain, host)), dns.TypeTXT) {
+		answer, err := session.Get(owner, dns.TypeTXT)
 		if cached = max(cached, answer.Cached); err != nil {
 			unanswered = cmp.Or(unanswered, challenge.LookupFailure(err))
 		}
+		claim.Domain = strings.TrimPrefix(owner, persistLabel)
+		claim.Below = wildcard || claim.Domain != host
 		for i, rr := range answer.Records {
-			if err := checker.Persists(challenge.TXTValue(rr), claim); err == nil {
+			err := checker.Persists(challenge.TXTValue(rr), claim)
+			if err == nil {
 				answer.Records = answer.Records[i : i+1]
 				return answer, nil
+			}
+			if miss := fmt.Sprintf("the TXT record at %.100s does not count: %v", owner, err); errors.Is(err, caa.ErrNoDigest) {
+				otherMiss = max(otherMiss, miss)
 			} else if !errors.Is(err, caa.ErrOthers) {
-				nearMiss = cmp.Or(nearMiss, fmt.Sprintf("the TXT record at %.100s does not count: %v", persistLabel+claim.Domain, err))
+				ownMiss = max(ownMiss, miss) // All operators then give one reason, in whatever order the answers came.
 			}
 		}
 	}
 	// It suggests no value, since the owner would have that on one operator's word.
 	const missing = "_validation-persist lacks the TXT record with this CA's identity and the account's accountdigest"
-	return resolver.Answer{}, cmp.Or(unanswered, (&challenge.Failure{Problem: request.Unauthorized, Detail: cmp.Or(nearMiss, missing)}).FromCache(cached))
+	return resolver.Answer{}, cmp.Or(unanswered, (&challenge.Failure{Problem: request.Unauthorized, Detail: cmp.Or(ownMiss, otherMiss, missing)}).FromCache(cached))
+}
+
+// persistOwners returns where a host's records may be. The top comes first, since a silent zone takes those below it along.
+func persistOwners(host, top string) (owners []string) {
+	for ; host != "" && len(host) >= len(top); _, host, _ = strings.Cut(host, ".") {
+		if len(persistLabel+host) <= request.MaxNameSize {
+			owners = append(owners, persistLabel+host)
+		}
+	}
+	slices.Reverse(owners)
+	return owners
 }

@@ -22,6 +22,8 @@ const (
 	latestSites = 8
 	// nearer is how much sooner than a host's own answer a refusal must come, to be another's.
 	nearer = time.Millisecond
+	// resentAfter is just under the time after which Linux sends a SYN again. Only then does it heed its own firewall's ICMP.
+	resentAfter = 900 * time.Millisecond
 )
 
 // A symptom is how a connection to a site failed.
@@ -76,9 +78,9 @@ type finding int
 
 const (
 	unreachable finding = iota // not even at its URL's port
+	blocked                    // this machine has no route or no permission
 	filtered                   // only at its URL's port
 	turnedBack                 // likewise, and something nearer than the host refuses the other
-	blocked                    // this machine has no route or no permission
 	open
 )
 
@@ -144,7 +146,7 @@ func (r *references) ask(ctx context.Context, host netip.AddrPort, port uint16) 
 		return unreachable
 	case os.IsTimeout(err):
 		return filtered
-	case roundTrip > 2*took+nearer:
+	case roundTrip > 2*took+nearer, took >= resentAfter && took > 2*roundTrip:
 		return turnedBack
 	}
 	return open

@@ -134,6 +134,8 @@ func TestWhatReferencesShow(t *testing.T) {
 		"they drop it, and one is down":   {host{far(refuse), far(refuse)}, dropping, refuse, "not even to refuse", ""},
 		"our firewall rejects it":         {host{refuse, far(accept)}, host{refuse, far(accept)}, refuse, "near this machine", "near this machine"},
 		"our firewall limits its errors":  {host{refuse, far(accept)}, dropping, dropPackets, "near this machine", "near this machine"},
+		"our firewall rejects by ICMP":    {host{after(resentAfter, refuse), far(accept)}, dropping, refuse, "near this machine", "near this machine"},
+		"they drop it; one has no route":  {host{failWith(guard.ErrBlocked), noRoute}, dropping, dropPackets, "not even to refuse", ""},
 		"our firewall rejects all":        {host{refuse, refuse}, host{refuse, refuse}, refuse, "can be reached", "can be reached"},
 		"our router limits its errors":    {host{noRoute, noRoute}, dead, dropPackets, "can be reached", "can be reached"},
 		"this machine has no permission":  {host{failWith(guard.ErrBlocked), far(accept)}, dead, dropPackets, "blocked", "blocked"},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -69,6 +70,9 @@ func (r *Rules) checkNameAndMethod(name string, index int, method request.Method
 	}
 	if strings.HasPrefix(name, "*.") && (method == request.HTTP01 || method == request.TLSALPN01) {
 		return request.Refusal(request.RejectedIdentifier, index, "a wildcard can be validated only by dns-01 or dns-persist-01")
+	}
+	if method == request.DNS01 && len(challenge.TXTLabel)+len(strings.TrimPrefix(name, "*.")) > request.MaxNameSize {
+		return request.Refusal(request.RejectedIdentifier, index, "the name is too long for dns-01: with _acme-challenge before it, it would be over 253 bytes")
 	}
 	return request.Verdict{}
 }

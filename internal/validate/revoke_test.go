@@ -3,6 +3,7 @@ package validate
 import (
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -15,6 +16,9 @@ func TestARevocationNeedsItsOwnChallengeAndNoCAA(t *testing.T) {
 		r.Revocation, r.Key = revoking, r.Account
 		w.site("a.test", w.honest(r, "a.test"))
 		w.check(r, outcome{})
+		if seen, err := observe.ForName(w.dir, "a.test"); len(seen) != 1 || !seen[0].ControlOnly {
+			w.Errorf("its evidence looks like that for a certificate: %+v, %v", seen, err)
+		}
 	})
 	run(t, "the response for a certificate", func(w *world) {
 		r := w.honestSites("a.test")

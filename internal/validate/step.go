@@ -60,6 +60,9 @@ type Step struct {
 	Attempt    int            `cbor:"8,keyasint,omitempty"` // retries move on to a host's other addresses
 	Addresses  []netip.Addr   `cbor:"9,keyasint,omitempty"`
 
+	// Domain is the name's registered one, above which no dns-persist-01 record counts. A worker's list of suffixes may be old.
+	Domain string `cbor:"16,keyasint,omitempty"`
+
 	NoCAA bool `cbor:"11,keyasint,omitempty"`
 	// First marks the first of several names. One that Follows it may use its CAA answers.
 	First   bool `cbor:"12,keyasint,omitempty"`

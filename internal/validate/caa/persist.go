@@ -16,6 +16,9 @@ import (
 // ErrOthers means that a dns-persist-01 record is for another CA or account.
 var ErrOthers = errors.New("it is for another CA or account")
 
+// ErrNoDigest means that a record for this CA does not say whose it is in the one way that counts.
+var ErrNoDigest = errors.New("it must have one accountdigest, and no accounturi; add what `lantern request --dns-persist` prints")
+
 // A Claim is what a dns-persist-01 record is asked to allow.
 type Claim struct {
 	Domain     string    // whose record it is
@@ -37,7 +40,7 @@ func (c *Checker) Persists(value string, claim Claim) error {
 	case !ok:
 		return errors.New("it is not written as a CAA issue value is")
 	case len(uris) > 0 || len(digests) != 1:
-		return errors.New("it must have one accountdigest, and no accounturi; add what `lantern request --dns-persist` prints")
+		return ErrNoDigest
 	case !c.isDigest(digests[0], claim):
 		return ErrOthers
 	case len(policies) > 1 || len(ends) > 1:

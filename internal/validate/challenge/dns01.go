@@ -1,9 +1,8 @@
 package challenge
 
 import (
-	"strings"
-
 	"github.com/miekg/dns"
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/request"
@@ -33,5 +32,17 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 		len(answer.Records), TXTValue(answer.Records[0])).FromCache(answer.Cached)
 }
 
-// TXTValue joins the strings of a TXT record.
-func TXTValue(rr dns.RR) string { return strings.Join(rr.(*dns.TXT).Txt, "") }
+// TXTValue joins the strings of a TXT record. The library gives them with a zone file's escapes, which only packing undoes.
+func TXTValue(rr dns.RR) string {
+	bare := &dns.TXT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeTXT}, Txt: rr.(*dns.TXT).Txt}
+	packed := make([]byte, dns.Len(bare)+1)
+	end, err := dns.PackRR(bare, packed, 0, nil, false)
+	if err != nil {
+		return ""
+	}
+	var value, part cryptobyte.String
+	for data := cryptobyte.String(packed[end-int(bare.Hdr.Rdlength) : end]); data.ReadUint8LengthPrefixed(&part); {
+		value = append(value, part...)
+	}
+	return string(value)
+}

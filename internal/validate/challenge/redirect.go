@@ -62,6 +62,9 @@ func (c *Client) follow(t *trail, from location, resp *response) (location, *Fai
 	}
 	t.visited = append(t.visited, from.key())
 	host, port := asciiHost(u.Hostname()), u.Port()
+	if u.Scheme == "http" && port == "80" || u.Scheme == "https" && port == "443" {
+		port = "" // Some servers choose a site by the whole Host header.
+	}
 	u.Host, u.Fragment, u.User = strings.TrimSuffix(host+":"+port, ":"), "", nil
 	to := location{url: u, host: strings.TrimSuffix(host, "."), cookies: t.cookies(from.url, resp.cookies, u)}
 	to.port = c.port(u.Scheme, port)
@@ -89,7 +92,7 @@ var rawInPath = regexp.MustCompile("[\"<>^`{|}]")
 func escape(location string) string {
 	// With one of these in a path, net/url would encode all of it anew, and so undo %2F.
 	path, _, _ := strings.Cut(location, "?")
-	location = rawInPath.ReplaceAllStringFunc(path, url.PathEscape) + location[len(path):]
+	location = rawInPath.ReplaceAllStringFunc(strings.ReplaceAll(path, `\`, "/"), url.PathEscape) + location[len(path):]
 	return unescaped.ReplaceAllStringFunc(location, func(s string) string {
 		if len(s) == 3 && s[0] == '%' {
 			return s

@@ -109,15 +109,19 @@ func readHeads(r *bufio.Reader) (*response, error) {
 }
 
 func (resp *response) readHead(r *bufio.Reader) error {
+	header := make([]byte, 0, 256) // It goes on in any lines that begin with white space.
 	for {
 		line, err := readLine(r)
-		switch {
+		switch rest := bytes.TrimLeft(line, " \t"); {
 		case err != nil:
 			return err
 		case resp.status != 0 && len(line) == 0:
-			return nil
+			return resp.readHeader(header)
+		case resp.status != 0 && len(rest) < len(line):
+			header = append(append(header, ' '), rest...)
 		case resp.status != 0:
-			err = resp.readHeader(line)
+			err = resp.readHeader(header)
+			header = append(header[:0], line...)
 		case len(line) > 0:
 			resp.status, err = parseStatus(line)
 		}

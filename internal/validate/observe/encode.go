@@ -31,6 +31,9 @@ func (o *Observation) appendLine(b []byte) []byte {
 	if o.CAAOnly {
 		b = append(b, `,"caa_only":true`...)
 	}
+	if o.ControlOnly {
+		b = append(b, `,"control_only":true`...)
+	}
 	b = appendList(b, `,"records":`, o.Records, appendString)
 	if o.DNSSEC {
 		b = append(b, `,"dnssec":true`...)

@@ -22,7 +22,7 @@ func FuzzLine(f *testing.F) {
 		hop := challenge.Hop{URL: "/" + text, Address: netip.AddrPortFrom(six, 80), Status: 200, Error: text + "."}
 		o := Observation{
 			Request: request.ID{1}, Order: mtc.Hash{2}, Time: time.UnixMilli(1800000000120).UTC(), Name: text + "n", Method: text + "m",
-			Account: text + "a", Key: mtc.Hash{3}, CAAOnly: true, Records: []string{text, ""}, DNSSEC: true,
+			Account: text + "a", Key: mtc.Hash{3}, CAAOnly: true, ControlOnly: true, Records: []string{text, ""}, DNSSEC: true,
 			Addresses: []netip.Addr{six, netip.IPv4Unspecified()}, Hops: []challenge.Hop{hop, {}}, Omitted: 3, Problem: text + "p", Detail: text + "d",
 		}
 		for _, fields := range []reflect.Value{reflect.ValueOf(&hop).Elem(), reflect.ValueOf(&o).Elem()} {

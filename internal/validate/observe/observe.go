@@ -29,6 +29,8 @@ type Observation struct {
 	Account string   `json:"account,omitempty"`  // the thumbprint that ends its URL
 	Key     mtc.Hash `json:"key,omitzero"`       // the SHA-256 of the SubjectPublicKeyInfo
 	CAAOnly bool     `json:"caa_only,omitempty"` // control was shown earlier
+	// ControlOnly says that CAA was not checked, so that a pass counts only for a revocation.
+	ControlOnly bool `json:"control_only,omitempty"`
 
 	Records   []string        `json:"records,omitempty"` // CAA, CNAME and TXT
 	DNSSEC    bool            `json:"dnssec,omitempty"`  // the resolver verified every answer

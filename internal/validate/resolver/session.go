@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"strings"
@@ -143,6 +144,26 @@ func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, er
 		return Answer{}, fmt.Errorf("%s lookup failed: %w", dns.TypeToString[qtype], err)
 	}
 	return answer, nil
+}
+
+// AsAnswered asks for some names side by side, a few at a time, and yields each when its reply has come or time is up.
+func (s *Session) AsAnswered(names []string, qtype uint16) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for left := slices.Clone(names); len(left) > 0; {
+			open, next := left[:min(len(left), usualQueries/2)], 0
+			for _, name := range open {
+				s.ask(name, qtype)
+			}
+			s.waitFor(s.deadline, func() bool {
+				next = slices.IndexFunc(open, func(name string) bool { return s.ready(s.ask(name, qtype)) })
+				return next >= 0
+			})
+			if next = max(next, 0); !yield(left[next]) {
+				return
+			}
+			left = slices.Delete(left, next, next+1)
+		}
+	}
 }
 
 // AskAddresses asks the questions that Addresses will need.

@@ -5,6 +5,7 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/idna"
@@ -113,6 +114,12 @@ func checkLabel(label string) error {
 	return nil
 }
 
+// The library's own rule for hyphens counts bytes, and not characters.
+var (
+	registration = idna.New(idna.ValidateForRegistration(), idna.CheckHyphens(false))
+	strayHyphen  = regexp.MustCompile(`^-|^..--|-$`)
+)
+
 // checkPunycode allows a label that RFC 5890 section 2.3.1 reserves only if it
 // is the one encoding of a valid Unicode label.
 func checkPunycode(label string) error {
@@ -122,7 +129,8 @@ func checkPunycode(label string) error {
 	if !strings.HasPrefix(label, "xn--") {
 		return errors.New("a label with hyphens in its third and fourth places is reserved")
 	}
-	if encoded, err := idna.Registration.ToASCII(label); err != nil || encoded != label {
+	decoded, _ := registration.ToUnicode(label) // ToASCII fails alike.
+	if encoded, err := registration.ToASCII(label); err != nil || encoded != label || strayHyphen.MatchString(decoded) {
 		return errors.New("a label that begins with xn-- is not valid Punycode")
 	}
 	return nil

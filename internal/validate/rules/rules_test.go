@@ -38,7 +38,7 @@ func TestName(t *testing.T) {
 	longest := strings.Repeat(label, 3) + strings.Repeat("a", 57) + ".com"
 	for want, names := range map[string][]string{
 		"": {
-			"example.com", "a-b.1.example.co.uk", "*.example.com", "xn--bcher-kva.example.com", "example.xn--p1ai",
+			"example.com", "a-b.1.example.co.uk", "*.example.com", "xn--bcher-kva.example.com", "xn----x-goa.com", "example.xn--p1ai",
 			label + "com", longest, "a.github.io", "*.github.io", "a.b.ck", "www.ck", "*.www.ck",
 			"github.io", "duckdns.org", "s3.amazonaws.com", "*.compute.amazonaws.com", "a.leeds.sch.uk", "*.a.leeds.sch.uk", "*.city.kobe.jp", "a.co.za", "akershus.no",
 		},
@@ -48,7 +48,7 @@ func TestName(t *testing.T) {
 		"lower case":       {"Example.com", "XN--bcher-kva.com"},
 		"ends in a dot":    {"example.com."},
 		"not ASCII":        {"bücher.com"},
-		"not valid Puny":   {"xn--a.com", "xn--0.com", "xn--bucher-xyd.com"}, // the last is not in NFC
+		"not valid Puny":   {"xn--a.com", "xn--a--x-zra.com", "xn----eha.com", "xn----dha.com", "xn--0.com", "xn--bucher-xyd.com"}, // the last is not in NFC
 		"reserved":         {"ab--c.com"},
 		"hyphen":           {"-a.com", "a-.com", "xn--.com"},
 		"only letters":     {"a_b.com", "a b.com", "a\x00.com", "a.com:443", "::1", "a.com\n"},
