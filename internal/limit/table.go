@@ -23,7 +23,7 @@ type Table struct {
 
 	mu      sync.Mutex
 	whole   map[uint64]spending // by hash of the key
-	sweepAt int             // the size at which whole allowances are next dropped
+	sweepAt int                 // the size at which whole allowances are next dropped
 }
 
 // A spending is a debt, with the rate at which it is made up for.
