@@ -45,7 +45,7 @@ func (o *Origins) Append(horizon uint64, decided ...Slice) error {
 	if err := c.finish(); err != nil {
 		return err
 	}
-	return o.prune(horizon, c.open)
+	return o.prune(min(horizon, o.Whole()), c.open) // What the stored marks do not cover would seem lost.
 }
 
 // Skip goes on after a window without the slices before it, as an operator does that was away
@@ -210,7 +210,7 @@ func (c *commit) finish() error {
 }
 
 func (c *commit) write() error {
-	if len(c.requests) > 0 || c.gap != c.o.gap {
+	if len(c.requests) > 0 || c.gap != c.o.gap || c.o.last == 0 {
 		c.written++
 		c.put(&c.requests, kindWritten, kindWritten.at(0), binary.BigEndian.AppendUint64(nil, c.written))
 	}

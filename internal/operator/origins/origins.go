@@ -104,7 +104,7 @@ type marks struct {
 	whole      uint64
 	chain      mtc.Hash // of the records of that batch's entries
 	gap        apply.Gap
-	written    uint64 // counts the commits that needed requests, which has that count too
+	written    uint64 // a pairing, and a count of the commits that needed requests, which has both too
 }
 
 // lacks reports whether the gap has a batch between two, both included.
@@ -159,8 +159,6 @@ func empty(recent wal.FS) error {
 	return err
 }
 
-var errTorn = damaged(errors.New("the entries' requests are older than the recent slices"))
-
 func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 	o := &Origins{policy: p, repeated: map[uint64]*repeat{}, ends: map[uint64]uint64{}}
 	first, err := wal.Open(recent, o.replay)
@@ -172,12 +170,7 @@ func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
 		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
 	}
 	o.recent, o.requests = first, second
-	value, err := read(second, kindWritten.at(0))
-	written := wire.NewReader(value).U64() // zero if there is none
-	if err == nil && written < o.written {
-		err = errTorn
-	}
-	if o.written = written; err != nil {
+	if err := o.match(first.KeptFrom(), second.KeptFrom()); err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
 	return o, nil

@@ -36,6 +36,15 @@ func (x index) each(visit func(Entry, extent) error) error {
 	return nil
 }
 
+// batchAfter returns the least batch that is above those of all its entries.
+func (x index) batchAfter() (batch uint64) {
+	for lines := x[startSize:]; len(lines) > 0; lines = lines[lineSize:] {
+		e, _ := parseLine(lines)
+		batch = max(batch, e.Batch+1)
+	}
+	return batch
+}
+
 // An opened file has had its header and its index read.
 type opened struct {
 	File

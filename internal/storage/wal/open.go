@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -29,6 +30,7 @@ type Replay func(e Entry, load func() ([]byte, error)) error
 //	  a bad header or index, a wrong length  ErrDamaged
 //	  a bad entry                            replayed; load and Read give ErrDamaged
 //	a segment missing between two others     ErrDamaged
+//	the oldest segments missing              accepted: see [Log.KeptFrom]
 //	a file with any other name               ignored
 //	no files, or an older copy               accepted: only peers can tell
 func Open(fs FS, replay Replay) (*Log, error) {
@@ -44,6 +46,10 @@ func Open(fs FS, replay Replay) (*Log, error) {
 	}
 	return l, nil
 }
+
+// KeptFrom returns the batch after the highest that the segment before the oldest had, as of Open,
+// or zero if there never was one. If no Prune has gone that far, the segment has been lost.
+func (l *Log) KeptFrom() uint64 { return l.keptFrom }
 
 // Skip is the Replay that needs nothing.
 func Skip(Entry, func() ([]byte, error)) error { return nil }
@@ -88,6 +94,9 @@ func (l *Log) load(id fileID, replay Replay) error {
 		return err
 	}
 	defer in.Close()
+	if id.isSegment() && !slices.ContainsFunc(l.files, (*file).isSegment) {
+		l.keptFrom = in.index.batchAfter()
+	}
 	switch {
 	case !id.isSegment():
 		return l.loadSealed(in, in.index, replay)

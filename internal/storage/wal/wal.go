@@ -49,8 +49,9 @@ type Log struct {
 	// batches are short. It may be set before the first Commit.
 	LeastSegment int64
 
-	fs      FS
-	readers readers
+	fs       FS
+	readers  readers
+	keptFrom uint64
 
 	// busy is held shared by every write, so that Close can wait for them.
 	busy sync.RWMutex
