@@ -3,6 +3,7 @@ package kv
 import (
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ type guard struct {
 	disk   disk.Disk
 	memory *vfs.MemFS
 	failed atomic.Pointer[error]
+	// listed is nil, or takes the place of the directory's names.
+	listed []string
 }
 
 func newGuard(d disk.Disk, failure error) *guard {
@@ -52,7 +55,7 @@ func (g *guard) change(do func() error) bool {
 
 func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f := &file{guard: g, isTable: strings.HasSuffix(name, ".sst")}
-	if g.change(func() error { return f.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }) {
+	if g.change(func() error { return f.create(name) }) {
 		return f, nil
 	}
 	return g.memory.Create(g.PathBase(name), category)
@@ -60,7 +63,7 @@ func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 // ReuseForWrite starts afresh, so that a log has nothing after its last write.
 func (g *guard) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	g.change(func() error { return os.Remove(old) })
+	g.change(func() error { return g.remove(old) })
 	return g.Create(name, category)
 }
 
@@ -88,9 +91,23 @@ func (g *guard) Stat(name string) (vfs.FileInfo, error) {
 
 func (g *guard) Remove(name string) error {
 	if g.failure() == nil {
-		return os.Remove(name)
+		return g.remove(name)
 	}
 	return g.memory.RemoveAll(g.PathBase(name))
+}
+
+func (g *guard) remove(name string) error {
+	if err := removeTwin(g.disk, name); err != nil {
+		return err
+	}
+	return os.Remove(name)
+}
+
+func (g *guard) List(dir string) ([]string, error) {
+	if g.listed != nil {
+		return slices.Clone(g.listed), nil
+	}
+	return g.FS.List(dir)
 }
 
 func (g *guard) Rename(old, name string) error {
@@ -109,6 +126,20 @@ type file struct {
 	out      disk.File
 	size     int64
 	isTable  bool
+	twin     *twin // or nil
+}
+
+func (f *file) create(name string) (err error) {
+	if err := removeTwin(f.guard.disk, name); err != nil {
+		return err
+	}
+	if err := f.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC); err != nil || !hasTwin(name) {
+		return err
+	}
+	if f.twin, err = newTwin(f.guard.disk, name); err != nil {
+		_ = f.Close() // Nothing was written.
+	}
+	return err
 }
 
 func (f *file) open(name string, flag int) (err error) {
@@ -130,17 +161,32 @@ func (f *file) change(do func() error) error {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	err := f.change(func() error { _, err := f.out.WriteAt(p, f.size); return err })
+	err := f.change(func() error {
+		if _, err := f.out.WriteAt(p, f.size); err != nil || f.twin == nil {
+			return err
+		}
+		return f.twin.append(p)
+	})
 	f.size += int64(len(p))
 	return len(p), err
 }
 
-func (f *file) Sync() error                  { return f.change(f.out.Sync) }
+func (f *file) Sync() error {
+	return f.change(func() error {
+		if err := f.out.Sync(); err != nil || f.twin == nil {
+			return err
+		}
+		return f.twin.markSynced()
+	})
+}
+
 func (f *file) SyncData() error              { return f.Sync() }
 func (f *file) SyncTo(int64) (bool, error)   { return false, nil }
 func (f *file) Preallocate(_, _ int64) error { return nil }
 
 func (f *file) Close() error {
-	f.guard.fail(f.out.Close())
+	if f.guard.fail(f.out.Close()); f.twin != nil {
+		f.guard.fail(f.twin.Close())
+	}
 	return f.File.Close()
 }

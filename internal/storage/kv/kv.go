@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,15 +24,18 @@ import (
 const (
 	cacheSize, memTableSize = 64 << 20, 16 << 20
 	maxOpenFiles            = 128
+	formatVersion           = pebble.FormatWALSyncChunks
 	// reopenPause is the least time between two tries at a failing disk.
 	reopenPause = time.Second
 )
 
 // A DB is safe for concurrent use. Stored data that has gone bad gives [wal.ErrDamaged], except that
-// damage to the last writes before a crash can look like an older copy.
+// damage to the last writes before a power failure can look like an older copy.
 type DB struct {
 	disk disk.Disk
 	dir  string
+	// salvaging has it opened in spite of whatever damage can be made good, or loses only some keys.
+	salvaging bool
 
 	mu       sync.RWMutex // held shared by each call
 	pebble   *pebble.DB   // nil if it could not be opened again
@@ -70,8 +75,21 @@ func Open(d disk.Disk, dir string) (*DB, error) {
 // open takes the disk to have failed already, if it is given a reason.
 func (db *DB) open(failure error) {
 	db.fs = newGuard(db.disk, failure)
+	names, err := db.fs.List(db.dir)
+	if err == nil && db.salvaging {
+		err = db.fs.mend(db.dir, names)
+	} else if err == nil {
+		err = checkTwins(db.dir, names, nil)
+	}
+	if db.pebble, db.down = nil, err; err != nil {
+		return
+	}
 	o := &pebble.Options{
-		FS: db.fs, Logger: logger{}, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// Without its manifest's marker, Pebble would make a new map, and delete these files.
+		ErrorIfNotExists:        slices.ContainsFunc(names, holdsKeys),
+		DisableConsistencyCheck: db.salvaging, DisableTableStats: db.salvaging,
+
+		FS: db.fs, Logger: logger{}, FormatMajorVersion: formatVersion,
 		CacheSize: cacheSize + 2*memTableSize, MemTableSize: memTableSize, MaxOpenFiles: maxOpenFiles,
 		// A write would wait for ever if damage stopped the compactions.
 		L0StopWritesThreshold: math.MaxInt32,
@@ -84,6 +102,8 @@ func (db *DB) open(failure error) {
 		db.down = damaged(db.down)
 	}
 }
+
+func holdsKeys(name string) bool { return filepath.Ext(name) == ".sst" || filepath.Ext(name) == ".log" }
 
 // logger drops Pebble's chatter. What is fatal is a broken invariant of its own.
 type logger struct{}

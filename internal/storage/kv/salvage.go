@@ -5,18 +5,20 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
 
 // Salvage visits the keys of a damaged map whose values can still be read, in no order and perhaps more than once.
-// It never gives an earlier value in place of a lost one, and so gives nothing if the damage is in Pebble's log or
-// manifest. It changes nothing.
+// It never gives an earlier value in place of a lost one, and so gives nothing if one of Pebble's logs or
+// manifests is damaged, and its twin too. It changes nothing.
 func Salvage(dir string, visit func(key, value []byte) error) error {
-	db := &DB{dir: dir}
+	db := &DB{dir: dir, salvaging: true}
 	defer db.Close()
 	if db.open(errors.ErrUnsupported); db.down != nil {
 		return unlessDamage(db.down)
@@ -35,6 +37,36 @@ func Salvage(dir string, visit func(key, value []byte) error) error {
 			}
 			return visit(key, value)
 		}))
+	}
+	return err
+}
+
+// mend has a guard that has failed show Pebble a directory that it can open.
+func (g *guard) mend(dir string, names []string) error {
+	// Pebble only compares its settings with those in OPTIONS.
+	g.listed = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") })
+	err := checkTwins(dir, names, func(name string, data []byte) error {
+		if !slices.Contains(names, name) {
+			g.listed = append(g.listed, name)
+		}
+		f, err := g.memory.Create(name, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write(data)
+		return errors.Join(err, f.Close())
+	})
+	// A marker is an empty file, whose name has its value.
+	markers := map[string]string{"marker.format-version.": formatVersion.String()}
+	for _, name := range slices.Sorted(slices.Values(g.listed)) {
+		if strings.HasPrefix(name, manifestPrefix) {
+			markers["marker.manifest."] = name
+		}
+	}
+	for marker, value := range markers {
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, marker) }) {
+			g.listed = append(g.listed, marker+"000001."+value)
+		}
 	}
 	return err
 }

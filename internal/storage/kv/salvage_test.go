@@ -2,13 +2,17 @@ package kv_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/storage/kv"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
 
 func TestSalvageGivesNoEarlierValueAndGoesPastTheDamage(t *testing.T) {
@@ -39,4 +43,74 @@ func TestSalvageGivesNoEarlierValueAndGoesPastTheDamage(t *testing.T) {
 	if lost := keys - len(found); lost < 2 || lost > 5 {
 		t.Errorf("%d keys are lost, and a block has about four", lost)
 	}
+}
+
+// contents returns what a map has, or what can be salvaged of it.
+func contents(t *testing.T, dir string) map[string]string {
+	found := map[string]string{}
+	db, err := kv.Open(nil, dir)
+	if err == nil {
+		err = errors.Join(db.Scan(nil, nil, func(k, v []byte) bool { found[string(k)] = string(v); return true }), db.Close())
+	}
+	if errors.Is(err, wal.ErrDamaged) {
+		clear(found)
+		err = kv.Salvage(dir, func(k, v []byte) error { found[string(k)] = string(v); return nil })
+	}
+	must(t, err)
+	return found
+}
+
+func TestOneDamagedFileLosesOnlyATablesOwnKeys(t *testing.T) {
+	whole, want := t.TempDir(), map[string]string{}
+	for _, where := range []string{"table", "log"} { // An opening writes a table.
+		db, err := kv.Open(nil, whole)
+		must(t, err)
+		for _, k := range []string{"only in the " + where, "changed"} {
+			var b kv.Batch
+			b.Set([]byte(k), []byte(where))
+			must(t, db.Commit(&b))
+			want[k] = where
+		}
+		must(t, db.Close())
+	}
+	files, err := os.ReadDir(whole)
+	must(t, err)
+	for _, file := range files {
+		for harm, change := range map[string]func([]byte) []byte{
+			"deleted": nil,
+			"emptied": func([]byte) []byte { return nil },
+			"cut":     func(b []byte) []byte { return b[:len(b)/2] },
+			"changed": func(b []byte) []byte { copy(b[len(b)*2/3:], "\xaa\x55"); return b },
+		} {
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, os.DirFS(whole)))
+			path := filepath.Join(dir, file.Name())
+			data, err := os.ReadFile(path)
+			if must(t, errors.Join(err, os.Remove(path))); change != nil {
+				must(t, os.WriteFile(path, change(data), 0o600))
+			}
+			found := contents(t, dir)
+			for k, v := range want {
+				if mayLose := v == "table" && filepath.Ext(path) == ".sst"; found[k] != v && (!mayLose || found[k] != "") {
+					t.Errorf("with %s %s, the key %q has %q", file.Name(), harm, k, found[k])
+				}
+			}
+		}
+	}
+}
+
+func TestKnownBugALostTableLosesItsKeys(t *testing.T) {
+	dir := t.TempDir()
+	for i := range 2 {
+		db, err := kv.Open(nil, dir)
+		must(t, err)
+		must(t, errors.Join(commit(db, i), db.Close()))
+	}
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	must(t, os.Remove(tables[0]))
+	var loss error
+	if found := contents(t, dir); len(found) < 4 {
+		loss = fmt.Errorf("%d of 4 keys are left", len(found))
+	}
+	knownbug.Shows(t, loss)
 }

@@ -144,7 +144,7 @@ func sizeOf(t testing.TB, dir string) (size int) {
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
 		info, err := f.Info()
-		if errors.Is(err, os.ErrNotExist) { // It has been compacted.
+		if errors.Is(err, os.ErrNotExist) || strings.HasPrefix(f.Name(), "twin-") { // It has been compacted, or is counted once.
 			continue
 		}
 		must(t, err)

@@ -1,0 +1,112 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/mark"
+)
+
+// A twin is a second copy of one of Pebble's logs or manifests. Pebble takes damage to those for the last write
+// before a crash, and goes on with older values. A twin's mark tells the two apart, and its bytes
+// then take the file's place in a salvage. It is never synced: the mark is true whenever it reaches the disk.
+//
+//	twin    mark mark bytes
+//
+// The mark's number is how many bytes of the file were synced, and in its low 32 bits their checksum.
+type twin struct {
+	disk.File
+	size     int64
+	checksum uint32
+}
+
+const (
+	twinPrefix = "twin-"
+	twinStart  = 2 * mark.Size
+
+	manifestPrefix = "MANIFEST-"
+)
+
+func hasTwin(path string) bool {
+	return filepath.Ext(path) == ".log" || strings.HasPrefix(filepath.Base(path), manifestPrefix)
+}
+
+// twinOf returns a name that no pattern for Pebble's files matches.
+func twinOf(path string) string {
+	return filepath.Join(filepath.Dir(path), twinPrefix+strings.ReplaceAll(filepath.Base(path), ".", "_"))
+}
+
+// newTwin is for a file that has just been created. No power failure may leave the twin without that.
+func newTwin(d disk.Disk, path string) (*twin, error) {
+	if err := d.SyncDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	f, err := d.Open(twinOf(path), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &twin{File: f}, nil
+}
+
+// removeTwin comes before a file is removed or emptied.
+func removeTwin(d disk.Disk, path string) error {
+	if err := os.Remove(twinOf(path)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return d.SyncDir(filepath.Dir(path))
+}
+
+func (t *twin) append(p []byte) error {
+	_, err := t.WriteAt(p, twinStart+t.size)
+	t.size, t.checksum = t.size+int64(len(p)), crc32.Update(t.checksum, crc32.IEEETable, p)
+	return err
+}
+
+// markSynced comes after the file has been synced.
+func (t *twin) markSynced() error {
+	_, err := t.WriteAt(bytes.Repeat(mark.Encode(t.size<<32|int64(t.checksum)), 2), 0)
+	return err
+}
+
+// checkTwins gives [wal.ErrDamaged] if a file in dir does not begin with what its twin says was synced.
+// If restore is set, it is given the twin's copy instead, where that is whole.
+func checkTwins(dir string, names []string, restore func(name string, data []byte) error) error {
+	for _, name := range names {
+		of, ok := strings.CutPrefix(name, twinPrefix)
+		if !ok {
+			continue
+		}
+		copied, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		} else if len(copied) < twinStart {
+			continue
+		}
+		of = strings.ReplaceAll(of, "_", ".")
+		data, err := os.ReadFile(filepath.Join(dir, of))
+		marked, _ := mark.Latest(copied)
+		isWhole := func(b []byte) bool {
+			return int64(len(b)) >= marked>>32 && crc32.ChecksumIEEE(b[:marked>>32]) == uint32(marked)
+		}
+		switch {
+		case err != nil && !errors.Is(err, os.ErrNotExist):
+			return err
+		case isWhole(data):
+		case restore == nil || !isWhole(copied[twinStart:]):
+			return damaged(fmt.Errorf("file %s lacks some of the %d bytes that were synced", of, marked>>32))
+		default:
+			if err := restore(of, copied[twinStart:][:marked>>32]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# One small file lost all of a door's orders
+
+**Found by** a model-run test of backups and disks. Without the empty `marker.manifest.*`, ten ready orders got 404, their table was deleted, and nothing was said. A cut `OPTIONS-*`, a missing `marker.format-version.*` or one missing table lost them all too. A cut log or manifest silently gave older orders, or none.
+
+**Cause.** Pebble makes a new store where it finds no marker, and takes a short log or manifest for a crash. The salvage opened the store just as the start had, and so failed in the same way.
+
+**Fix.** No store is made beside tables or logs. Each log and manifest has [a twin](../../decisions/twins-for-the-orders-log.md). The salvage hides `OPTIONS-*`, makes up missing markers, reads a twin in place of its file, and goes on without a table that is missing.
+
+**Tests.** `TestOneDamagedFileLosesOnlyATablesOwnKeys` deletes, empties, cuts and changes each file. `TestLongOrderIsWrittenOnceAndReadWhole` now leaves the twins out of its sum.
+
+**Cost.** The log is written twice, and synced once.
+
+**Limit.** A table has no second copy. One that is lost takes the keys of its range that were not written whole since, for an older value could unbind an order from its key: `TestKnownBugALostTableLosesItsKeys`.
