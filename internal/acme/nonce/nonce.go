@@ -8,16 +8,10 @@ package nonce
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
-	"time"
-
-	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // span is how many of the newest nonces can be redeemed: 2 MiB of bits, and
@@ -27,52 +21,24 @@ const span = 1 << 24
 // A Source issues and redeems nonces. It is safe for concurrent use.
 type Source struct {
 	block cipher.Block
+	lives []life // the newest is last
 
 	mu sync.Mutex
 	header
 	unused []byte // a ring of span bits
 }
 
-// A header begins the saved file, and the ring follows it.
-type header struct {
-	Key   [16]byte
-	Next  uint64
-	Saved int64 // in Unix seconds
-}
+// A life is one run of the process. After a disk is rolled back, another uses the same numbers, and not the same tag.
+type life struct{ First, Tag uint64 }
 
-// maxAge outlasts an upgrade. An older file may be from a backup.
-const maxAge = 10 * time.Minute
-
-// Resume returns the Source that was last saved at path, if that was a moment ago, and
-// otherwise one with a fresh key. It removes the file, since a second use of it would
-// make spent nonces good again.
-func Resume(d disk.Disk, path string) (*Source, error) {
-	saved, err := os.ReadFile(path)
-	if err == nil {
-		err = errors.Join(os.Remove(path), d.SyncDir(filepath.Dir(path)))
+// tagOf returns the tag of the life that issued a number.
+func (s *Source) tagOf(n uint64) (_ uint64, known bool) {
+	for _, l := range slices.Backward(s.lives) {
+		if n >= l.First {
+			return l.Tag, true
+		}
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	s := new(Source)
-	_, err = binary.Decode(saved, binary.BigEndian, &s.header)
-	if age := time.Since(time.Unix(s.Saved, 0)); err != nil || age < 0 || age > maxAge || s.Key == [16]byte{} {
-		s.header, saved = header{}, nil
-		rand.Read(s.Key[:])
-	}
-	s.unused = make([]byte, span/8)
-	copy(s.unused, saved[min(len(saved), binary.Size(s.header)):])
-	s.block, _ = aes.NewCipher(s.Key[:]) // fails only for a wrong key size
-	return s, nil
-}
-
-// Save keeps the Source for the next start. It must not be used afterwards.
-func (s *Source) Save(d disk.Disk, path string) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.Saved = time.Now().Unix()
-	head, _ := binary.Append(nil, binary.BigEndian, s.header) // its size is fixed
-	return d.Replace(path, filepath.Dir(path), 0o600, head, s.unused[:min(s.Next/8+1, span/8)])
+	return 0, false
 }
 
 // Issue returns a nonce that has not been issued before.
@@ -83,9 +49,10 @@ func (s *Source) Issue() string {
 	s.unused[n%span/8] |= 1 << (n % 8)
 	s.mu.Unlock()
 
-	// The block's second half stays zero, and so authenticates the first.
+	// The block's second half authenticates the first.
 	var b [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(b[:], n)
+	binary.BigEndian.PutUint64(b[8:], s.lives[len(s.lives)-1].Tag)
 	s.block.Encrypt(b[:], b[:])
 	return base64.RawURLEncoding.EncodeToString(b[:])
 }
@@ -99,11 +66,14 @@ func (s *Source) Redeem(nonce string) bool {
 	}
 	s.block.Decrypt(b, b)
 	n := binary.BigEndian.Uint64(b)
+	if tag, known := s.tagOf(n); !known || tag != binary.BigEndian.Uint64(b[8:]) {
+		return false
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	word, bit := &s.unused[n%span/8], byte(1)<<(n%8)
-	if binary.BigEndian.Uint64(b[8:]) != 0 || n >= s.Next || s.Next-n > span || *word&bit == 0 {
+	if n >= s.Next || s.Next-n > span || *word&bit == 0 {
 		return false
 	}
 	*word &^= bit

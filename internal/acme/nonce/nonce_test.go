@@ -43,6 +43,26 @@ func TestNonceSurvivesOnlyAnOrderlyRestart(t *testing.T) {
 	})
 }
 
+func TestARestoredBackupTakesNoSpentNonce(t *testing.T) {
+	s, dir, backup := fresh(t), t.TempDir(), t.TempDir()
+	before := s.Issue()
+	if err := s.Save(nil, filepath.Join(dir, "nonces")); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(50 * time.Millisecond) // A file's times are those of the kernel's last tick.
+	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	s = resume(t, filepath.Join(dir, "nonces"))
+	after := s.Issue()
+	if !s.Redeem(before) || !s.Redeem(after) {
+		t.Fatal("a good nonce is refused")
+	}
+	if s = resume(t, filepath.Join(backup, "nonces")); s.Issue() == after || s.Redeem(after) || s.Redeem(before) {
+		t.Error("a spent nonce is good again")
+	}
+}
+
 func TestNonceIsGoodOnceAndOnlyWhereIssued(t *testing.T) {
 	s, other := fresh(t), fresh(t)
 	first, second := s.Issue(), s.Issue()

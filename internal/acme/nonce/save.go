@@ -1,0 +1,98 @@
+package nonce
+
+import (
+	"crypto/aes"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	random "math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+)
+
+// A header begins the saved file, and the ring follows it.
+type header struct {
+	Key   [16]byte
+	Next  uint64
+	Saved int64 // in Unix seconds
+}
+
+// A seal is in a second file. It has the time at which the first one's inode changed, which no copy can keep.
+type seal struct {
+	Changed int64
+	Lives   []life
+}
+
+const (
+	sealSuffix = ".seal"
+	// maxAge outlasts an upgrade. An older file may be from a snapshot of the disk.
+	maxAge = 10 * time.Minute
+	// maxLives is how many restarts a nonce outlasts.
+	maxLives = 16
+)
+
+// Resume returns the Source that was last saved at path, if that was a moment ago and is no copy, and
+// otherwise one with a fresh key. It removes the file, since a second use of it would
+// make spent nonces good again.
+func Resume(d disk.Disk, path string) (*Source, error) {
+	s := &Source{lives: unseal(path)}
+	saved, err := os.ReadFile(path)
+	if err == nil {
+		err = errors.Join(os.Remove(path), os.RemoveAll(path+sealSuffix), d.SyncDir(filepath.Dir(path)))
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	_, err = binary.Decode(saved, binary.BigEndian, &s.header)
+	if age := time.Since(time.Unix(s.Saved, 0)); err != nil || age < 0 || age > maxAge || s.Key == [16]byte{} || s.lives == nil {
+		s.header, s.lives, saved = header{}, nil, nil
+		rand.Read(s.Key[:])
+	}
+	s.lives = append(s.lives[max(0, len(s.lives)-maxLives):], life{s.Next, random.Uint64()})
+	s.unused = make([]byte, span/8)
+	copy(s.unused, saved[min(len(saved), binary.Size(s.header)):])
+	s.block, _ = aes.NewCipher(s.Key[:]) // fails only for a wrong key size
+	return s, nil
+}
+
+// unseal returns the lives of the file at path, or nil if it is not the very one that was saved.
+func unseal(path string) []life {
+	data, err := os.ReadFile(path + sealSuffix)
+	if errors.Is(err, os.ErrNotExist) {
+		return []life{{}} // as an earlier release saves it
+	}
+	var s seal
+	if changed, err := changeTime(path); err == nil && json.Unmarshal(data, &s) == nil && s.Changed == changed {
+		return s.Lives
+	}
+	return nil
+}
+
+func changeTime(path string) (int64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return stat.Ctim.Nano(), err
+}
+
+// Save keeps the Source for the next start. It must not be used afterwards.
+func (s *Source) Save(d disk.Disk, path string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Saved = time.Now().Unix()
+	head, _ := binary.Append(nil, binary.BigEndian, s.header) // its size is fixed
+	if err := d.Replace(path, filepath.Dir(path), 0o600, head, s.unused[:min(s.Next/8+1, span/8)]); err != nil {
+		return err
+	}
+	changed, err := changeTime(path)
+	if err == nil {
+		sealed, _ := json.Marshal(seal{changed, s.lives}) // numbers cannot fail
+		err = d.Replace(path+sealSuffix, filepath.Dir(path), 0o600, sealed)
+	}
+	return err
+}
