@@ -123,7 +123,10 @@ func (f *file) view(read func(*bbolt.Tx) error) error {
 func (f *file) update(write func(*bbolt.Tx) error) error {
 	return f.guard(func() error {
 		f.checkHead(1)
-		return f.db.Update(write)
+		return f.db.Update(func(tx *bbolt.Tx) error {
+			f.checkRewritten(tx)
+			return write(tx)
+		})
 	})
 }
 

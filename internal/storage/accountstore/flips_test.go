@@ -66,6 +66,28 @@ func TestAPageThatIsItsOwnChildIsDamage(t *testing.T) {
 	}
 }
 
+func TestAPageThatRunsPastTheFileIsDamage(t *testing.T) {
+	for _, kind := range []string{"branch", "root", "freelist"} {
+		s, at := filled(t)
+		check(t, s.view(func(tx *bbolt.Tx) error {
+			switch kind {
+			case "root":
+				at = int(tx.Cursor().Bucket().Root()) * s.pageSize
+			case "freelist":
+				for at = 0; must(tx.Page(at/s.pageSize)).Type != kind; {
+					at += s.pageSize
+				}
+			}
+			return nil
+		}))
+		must(s.raw.WriteAt(binary.NativeEndian.AppendUint32(nil, 1<<16), int64(at+headerSize-4)))
+		if err := s.Commit(madeUp(0, 1), nil); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "runs past") {
+			t.Errorf("the %s: %v", kind, err)
+		}
+		check(t, s.Close())
+	}
+}
+
 func byID(a, b account.Record) int { return strings.Compare(a.ID, b.ID) }
 
 func TestAReadThatFailsIsNoDamage(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	flagsOffset, countOffset, headerSize = 8, 10, 16
 	keySizeOffset, childOffset           = 4, 8 // after the key's distance from the element
 	elementSize                          = 16
+	overflowOffset                       = 12 // of the count of pages that continue this one
+	freelistOffset                       = 48 // in the first two pages
 	branchFlag                           = 1
 
 	// maxDepth is more than any file has: every branch has two children or more.
@@ -31,13 +33,29 @@ func (f *file) tableFor(tx *bbolt.Tx, name string, key []byte) *bbolt.Bucket {
 		if depth == maxDepth {
 			panic("its pages form a loop")
 		}
-		page := f.page(id)
+		page := f.boundedPage(tx, id)
 		if binary.NativeEndian.Uint16(page[flagsOffset:]) != branchFlag {
 			break
 		}
 		id = childFor(page, key)
 	}
 	return table
+}
+
+// boundedPage returns a page that ends within the file. When bbolt frees one, it lists in memory every
+// page that the header says continues it, which may be billions. It panics for the guard.
+func (f *file) boundedPage(tx *bbolt.Tx, id uint64) []byte {
+	page := f.page(id)
+	if id+uint64(binary.NativeEndian.Uint32(page[overflowOffset:])) >= uint64(tx.Size())/uint64(f.pageSize) {
+		panic("a page runs past its end")
+	}
+	return page
+}
+
+// checkRewritten checks the two pages that every write frees: the root, and the list of free ones.
+func (f *file) checkRewritten(tx *bbolt.Tx) {
+	f.boundedPage(tx, uint64(tx.Cursor().Bucket().Root()))
+	f.boundedPage(tx, binary.NativeEndian.Uint64(f.page(uint64(tx.ID()-1) % 2)[freelistOffset:]))
 }
 
 // mappedSize is more than a file should grow to. It takes only addresses.
