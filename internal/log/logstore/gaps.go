@@ -95,6 +95,19 @@ func (s *Store) LiveGaps() (count int) {
 	return count
 }
 
+// LacksHistory reports whether the store has yet to copy something that it keeps for good, or
+// entries that it retains and that are still to be had.
+func (s *Store) LacksHistory() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for n := s.complete; n < s.count(); n++ {
+		if g := s.gap(n); g.Window || g.Outline || g.Edge || g.Entries && s.records[n].hops > 0 {
+			return true
+		}
+	}
+	return len(s.lists.missing) > 0
+}
+
 // Expired reports whether batch n is older than all that the newest known
 // window lists.
 func (s *Store) Expired(n uint64) bool { return n+uint64(s.policy.WindowLength) < s.Count() }

@@ -47,6 +47,7 @@ func (s *Store) OpenLog() (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the open batch in %s: %w", s.dir, err)
 	}
+	s.showOnly(b)
 	s.growing.Store(b)
 	s.removeGrowing(b)
 	return &Log{store: s, journal: j}, nil

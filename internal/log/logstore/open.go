@@ -101,7 +101,7 @@ func (s *Store) prepare() error {
 	fresh := errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(s.dir) // what matters of its errors recurs below
 	for _, f := range files {
-		if fresh && !slices.Contains(folders, f.Name()) && f.Name() != "lost+found" && f.Name() != "names" {
+		if fresh && !slices.Contains(folders, f.Name()) && !slices.Contains([]string{cosignaturesFile, "lost+found", "names"}, f.Name()) {
 			return fmt.Errorf("it is neither empty nor a log store: it holds %q", f.Name())
 		}
 	}

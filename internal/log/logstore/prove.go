@@ -66,7 +66,7 @@ func (s *Store) entry(index uint64) ([]byte, mtc.Nodes, error) {
 		return o.entries[index%bundle.Width], logtree.Nodes(s.node, o.part, open.part), nil
 	}
 	switch {
-	case !ok:
+	case !ok, index >= r.head.End: // The last index of all has no successor.
 		return nil, nil, notYet("entry", index)
 	case index < r.head.Start:
 		return nil, nil, fmt.Errorf("entry %d is in no batch", index)
@@ -182,7 +182,7 @@ func (s *Store) lowNode(open *openBatch, height int, index uint64) (mtc.Hash, er
 	var o *openedBundle
 	var err error
 	switch {
-	case ok && last >= r.head.Start && r.holding == holdsEntries:
+	case ok && last >= r.head.Start && last < r.head.End && r.holding == holdsEntries:
 		o, err = s.closedBundle(batch, tile)
 	case open != nil && open.has(last):
 		o, err = s.openBundleOf(open, tile)

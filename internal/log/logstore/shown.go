@@ -35,10 +35,24 @@ func (s *Store) PublishSlice(slice *window.SignedSlice) error {
 	case s.shown != nil && s.shown.Number == slice.Number:
 		slice = s.shown.Merge(slice.Signatures...)
 	}
-	s.shown = &Shown{slice, open.start()}
+	s.show(&Shown{slice, open.start()})
+	return nil
+}
+
+// show needs mu.
+func (s *Store) show(shown *Shown) {
+	s.shown = shown
 	close(s.grown)
 	s.grown = make(chan struct{})
-	return nil
+}
+
+// showOnly takes back a slice whose entries the open batch, which may be nil, has lost.
+func (s *Store) showOnly(open *openBatch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shown != nil && (open == nil || open.size() < s.shown.Size) {
+		s.show(nil)
+	}
 }
 
 // Shown returns what readers see beyond the newest window, or nil.

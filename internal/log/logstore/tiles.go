@@ -108,6 +108,9 @@ func (s *Store) openEntryTile(open *openBatch, tile uint64, width int) ([]byte, 
 	if tile*bundle.Width < open.start() {
 		return s.resize(nil, width), nil
 	}
+	if !open.has(tile*bundle.Width + uint64(width) - 1) { // It has been opened again, and is shorter.
+		return nil, notYet("entry tile", tile)
+	}
 	if width == bundle.Width && tile*bundle.Width < open.tailStart() {
 		if data, _, err := s.readPage(open, tile); err == nil { // or the longer way says what is wrong
 			return data, nil

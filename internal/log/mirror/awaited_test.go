@@ -160,3 +160,17 @@ func TestARestartedMirrorSaysWhatItAwaitsAtOnce(t *testing.T) {
 		t.Errorf("its tip awaits %v", got)
 	}
 }
+
+func TestHistoryIsLackingOnlyWhileItIsToBeHad(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	for source, lacking := range map[string]bool{logtest.Serve(t, failing(l)): true, prunedCopy(t, l).URL: false} {
+		c := emptyCopy(t, l)
+		follow(t, c, mirror.Options{}, source)
+		_ = openFirst(t, c)
+		logtest.Eventually(t, "the live log has come", func() bool { g, _ := c.Gap(0); return c.LiveGaps() == 0 && !g.Window })
+		if c.LacksHistory() != lacking {
+			t.Errorf("it lacks history: %t", !lacking)
+		}
+	}
+}
