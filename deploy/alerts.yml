@@ -153,7 +153,7 @@ groups:
         for: 3h
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} still lacks part of the live log, or of its entries' requests."
+          summary: "{{ $labels.instance }} still lacks part of the log, of its entries' requests, or of the ACME accounts."
           runbook: Lost disk
 
       - alert: LanternPanic

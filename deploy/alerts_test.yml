@@ -209,4 +209,4 @@ tests:
         eval_time: 190m
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
-            exp_annotations: {summary: "a still lacks part of the live log, or of its entries' requests.", runbook: Lost disk}
+            exp_annotations: {summary: "a still lacks part of the log, of its entries' requests, or of the ACME accounts.", runbook: Lost disk}

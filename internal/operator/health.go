@@ -78,6 +78,8 @@ func (o *Operator) currentHealth() api.Health {
 	}
 	if o.hasStarted() {
 		o.describeFailing(&health)
+	} else if last := o.lastFailure.Load(); last != nil {
+		health.Failing = last.cause()
 	} else if waiting := o.upgrade.Waiting(); waiting != "" {
 		health.Problems = append(health.Problems, waiting)
 	}
@@ -95,7 +97,7 @@ func (o *Operator) describeCore(health *api.Health) {
 	if last := own.Signatures.Last(); last != nil {
 		health.Slice, health.SliceTime = last.Number, time.UnixMilli(last.Time).UTC()
 	}
-	health.OldestSeal, health.Forgetful = own.Waited(), h.Forgetful()
+	health.OldestSeal, health.Forgetful = own.Waited(), h.Forgetful() || o.isCopying()
 	if time.Since(own.At) > healthPatience {
 		health.Failing = stuck
 	}
@@ -108,6 +110,11 @@ func (o *Operator) describeCore(health *api.Health) {
 			ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
 		})
 	}
+}
+
+// isCopying reports whether the peers may have confirmed data that this operator's disk has yet to get back.
+func (o *Operator) isCopying() bool {
+	return !o.hasStarted() || !o.acme.Accounts.IsCopied() || o.store.LacksHistory()
 }
 
 // describeFailing names what of the operator's own keeps it from issuing.

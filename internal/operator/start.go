@@ -2,14 +2,18 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 )
 
 func (o *Operator) openUpgrade() (err error) {
@@ -40,7 +44,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := o.openACME(); err != nil {
+	if err := o.awaitACME(ctx); err != nil || o.acmeServer == nil {
 		return err
 	}
 	o.desk.CountIn(o.counters.day)
@@ -62,6 +66,21 @@ func (o *Operator) issue(ctx context.Context) error {
 	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return o.collectFromLeavers(ctx) })
 	return g.Wait()
+}
+
+// awaitACME is openACME, tried each second while damaged orders cannot be copied, until ctx ends.
+func (o *Operator) awaitACME(ctx context.Context) error {
+	for {
+		err := o.openACME()
+		if !errors.Is(err, orderstore.ErrUnsalvaged) {
+			return err
+		}
+		o.lastFailure.Store(&failure{err: err, at: time.Now()})
+		o.log.Error("cannot start issuing; trying again", "error", err)
+		if !pace.For(ctx, reopenPause) {
+			return nil
+		}
+	}
 }
 
 func (o *Operator) hasStarted() bool {

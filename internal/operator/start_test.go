@@ -4,6 +4,10 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -38,5 +43,21 @@ func TestACallIsHeldThroughTheStart(t *testing.T) {
 	close(o.started)
 	if <-answered; answer.Code != http.StatusOK {
 		t.Errorf("it gets %d: %s", answer.Code, answer.Body)
+	}
+}
+
+func TestDamagedOrdersWaitForRoomOnTheDisk(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := open(t, configure(t, p))
+	orders := filepath.Join(o.dir.ACME, "orders")
+	logtest.Must(t, errors.Join(os.MkdirAll(orders, 0o700), os.WriteFile(filepath.Join(orders, "000005.sst"), nil, 0o600)))
+	o.parts.Disk = func(path string, flag int, perm os.FileMode) (disk.File, error) {
+		if strings.HasPrefix(path, orders) && o.currentHealth().Failing != "disk" {
+			return nil, &os.PathError{Op: "open", Path: path, Err: syscall.ENOSPC}
+		}
+		return disk.Disk(nil).Open(path, flag, perm)
+	}
+	if logtest.Must(t, o.awaitACME(t.Context())); o.acme.Damage() == nil {
+		t.Error("the damage is not reported")
 	}
 }

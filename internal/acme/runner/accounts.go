@@ -34,6 +34,7 @@ type Accounts struct {
 	// has recovered, and until then only for the keys in checked.
 	store   atomic.Pointer[accountstore.Store]
 	trusted atomic.Bool
+	copied  atomic.Bool
 	checked checked
 	// doubted has the questions of Asked, by key and signer, in one minute.
 	doubted      checked
@@ -143,6 +144,10 @@ func (a *Accounts) IsCurrent() bool {
 	end := a.leaseEnd.Load()
 	return a.trusted.Load() && end != nil && time.Now().Before(*end)
 }
+
+// IsCopied reports whether this operator's disk has every account that was confirmed before
+// its start. It waits for no lock.
+func (a *Accounts) IsCopied() bool { return a.copied.Load() }
 
 // IsShort is that of [account.Machine].
 func (a *Accounts) IsShort() bool {
@@ -336,6 +341,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	defer a.mu.Unlock()
 	a.store.Store(nil)
 	a.trusted.Store(false)
+	a.copied.Store(false)
 	a.behind.Store(false)
 	for _, done := range a.tickets {
 		done(ErrRecovering)
@@ -395,6 +401,7 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	end(ready.Taken, account.ErrTaken)
 	a.silent.Store(uint64(ready.Silent))
 	a.behind.Store(ready.Behind)
+	a.copied.Store(ready.Copied && scrubbed)
 	a.leaseEnd.Store(new(a.began.Add(ready.Lease)))
 	if ready.Recovered && scrubbed {
 		a.trusted.Store(true)

@@ -27,6 +27,9 @@ const (
 	damageTime = time.Hour
 )
 
+// ErrUnsalvaged means that a store is damaged, and what is left of it could not be copied. It may be opened again.
+var ErrUnsalvaged = errors.New("they are damaged, and cannot be copied")
+
 // Options are a store's surroundings.
 type Options struct {
 	Disk   disk.Disk // may be nil
@@ -64,7 +67,9 @@ func Open(o Options) (*Store, []*order.Order, error) {
 	unsent, err := s.open()
 	if errors.Is(err, wal.ErrDamaged) {
 		s.Close()
-		unsent, err = s.setAside(err)
+		if unsent, err = s.setAside(err); err != nil {
+			err = fmt.Errorf("%w: %w", ErrUnsalvaged, err)
+		}
 	}
 	if err != nil {
 		s.Close()

@@ -136,6 +136,35 @@ func TestLongFeedIsCopiedToItsEndBeforeItCounts(t *testing.T) {
 	}
 }
 
+func TestACopyThatStopsAtTheBudgetIsNotComplete(t *testing.T) {
+	o, peer := newOperator(), newOperator()
+	o.Cramped = true // so that a few pages spend a budget
+	var ids []string
+	for i := range 10 * account.PageRecords {
+		k := ordertest.NewKey(i)
+		peer.offer(2, recordOf(k))
+		ids = append(ids, k.Thumbprint)
+	}
+	var now time.Duration
+	for ready := o.step(); !ready.Copied; ready = o.step() {
+		for _, m := range ready.Send {
+			if pull, ok := m.Message.(account.Pull); ok && m.To <= 5 {
+				records, next, _ := peer.store.Changes(pull.Feed, pull.After)
+				o.Receive(m.To, account.Page{Pull: pull, Records: records, Next: next})
+			}
+		}
+		if now += o.Policy.Period / 20; now > 10*o.Policy.Period {
+			t.Fatal("the copy never ends")
+		}
+		o.Tick(now)
+	}
+	for _, id := range ids {
+		if r, _ := o.store.Record(id); r.Key == nil || now < o.Policy.Period {
+			t.Fatalf("it is said to be complete after %v, and has %+v", now, r)
+		}
+	}
+}
+
 func FuzzPacket(f *testing.F) {
 	k, next := ordertest.NewKey(1), ordertest.NewKey(2)
 	var all wire.Writer

@@ -23,6 +23,9 @@ type copier struct {
 	// complete has the peers whose Endings have been copied to the end since the start.
 	complete  policy.Set
 	recovered bool
+	// completeKeys and copied are the same two for both feeds.
+	completeKeys policy.Set
+	copied       bool
 	// missed are the peers whose link has broken since then. They are asked each second.
 	missed    policy.Set
 	missedDue time.Duration
@@ -36,6 +39,12 @@ type copier struct {
 func (m *Machine) recovered() bool {
 	m.copier.recovered = m.copier.recovered || (m.copier.complete&m.peers()).Len() >= m.Policy.Quorum-1
 	return m.copier.recovered
+}
+
+func (m *Machine) copied() bool {
+	c := &m.copier
+	c.copied = c.copied || (c.complete&c.completeKeys&m.peers()).Len() >= m.Policy.Quorum-1
+	return c.copied
 }
 
 // silentAfter is how many questions in a row a peer that is silent has left unanswered.
@@ -153,9 +162,12 @@ func (m *Machine) takePage(from int, page Page) {
 		}
 		m.copier.cursors[s], m.out.Cursors[s] = page.Next, page.Next
 	}
-	if len(page.Records) == PageRecords {
+	switch {
+	case len(page.Records) == PageRecords:
 		m.pull(s)
-	} else if page.Feed == Endings {
+	case page.Feed == Keys:
+		m.copier.completeKeys = m.copier.completeKeys.With(from)
+	default:
 		m.copier.complete = m.copier.complete.With(from)
 		m.lease.until[from] = min(page.Sent, m.now) + LeaseTime
 		m.copier.missed &^= policy.Set(0).With(from)

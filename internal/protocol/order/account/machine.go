@@ -65,6 +65,9 @@ type Ready struct {
 	// this start. It stays true. Until then a record can be trusted only after a
 	// [Machine.Ask] about its key.
 	Recovered bool
+	// Copied says that it has every account too. Until then the others must not count on this
+	// operator to remember one. It stays true.
+	Copied bool
 	// Lease is the time until which the storage has every ending that is confirmed. See [Machine.WantLease].
 	Lease time.Duration
 
@@ -324,7 +327,7 @@ func (m *Machine) Ready() Ready {
 	for _, id := range slices.Sorted(maps.Keys(m.changed)) {
 		out.Records = append(out.Records, m.changed[id])
 	}
-	out.Recovered, out.Wait = m.recovered(), m.copier.due-m.now
+	out.Recovered, out.Copied, out.Wait = m.recovered(), m.copied(), m.copier.due-m.now
 	out.Silent, out.Behind = m.silent(), len(m.rounds) > maxUnanswered
 	if m.copier.missed != 0 {
 		out.Wait = min(out.Wait, m.copier.missedDue-m.now)
