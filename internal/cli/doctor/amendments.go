@@ -34,10 +34,7 @@ func (e *exam) amendments(ctx context.Context) bool {
 		return true
 	}
 	e.ok("amendments", "%d, the last in force from batch %d", newest.Revision(), newest.First())
-	var published uint64
-	if log, err := logstore.OpenSnapshot(dir, newest, slog.New(slog.DiscardHandler)); err == nil { // Its faults are reported with the files.
-		published = log.Count()
-	}
+	published := e.published()
 	if newest.Operator(e.Number) == nil {
 		return e.departure(published)
 	}
@@ -56,6 +53,26 @@ func (e *exam) amendments(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// published returns how many windows the operator's log knows of.
+func (e *exam) published() uint64 {
+	log, err := logstore.OpenSnapshot(datadir.Layout(e.config.Data).Log, e.Policy, slog.New(slog.DiscardHandler))
+	if err != nil { // Its faults are reported with the files.
+		return 0
+	}
+	return log.Count()
+}
+
+// keyFiles checks that the operator can record its log, and each amendment, in its key files.
+func (e *exam) keyFiles() {
+	for _, k := range e.AllKeys() {
+		if err := k.CheckRecording(e.Policy); err != nil && e.published() == 0 {
+			e.note(Fail, "keys", err, "")
+		} else if err := k.CheckWritable(); err != nil {
+			e.note(Warn, "keys", fmt.Sprint("the next amendment cannot be recorded in the key file: ", err), "make it writable for the operator")
+		}
+	}
 }
 
 // departure reports whether an operator that an amendment removes may still be needed.

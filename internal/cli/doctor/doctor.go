@@ -112,6 +112,7 @@ func (e *exam) files(ctx context.Context, path string) bool {
 	p := e.inForce
 	e.ok("policy", "%v: %d of %d operators, every %v", p.Hash(), p.Quorum, len(p.Operators), p.Period)
 	e.ok("keys", "those of operator %d, %s", e.Number, p.Operator(e.Number).Name)
+	e.keyFiles()
 	e.allowances("operator", p, e.config.Validation)
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
@@ -45,6 +46,9 @@ func (e *exam) ports(who string, listeners [][2]string, held []string) {
 		ln, err := bind(l[1])
 		switch busy := errors.Is(err, syscall.EADDRINUSE); {
 		case busy && slices.ContainsFunc(held, func(own string) bool { return overlap(own, l[1]) }):
+			if other := rival(l[1], held); other != "" {
+				e.note(Fail, "listeners", fmt.Sprintf("another program listens at %s, which is part of %s", other, l[1]), "change "+l[0]+", or stop that program")
+			}
 		case errors.Is(err, fs.ErrPermission):
 			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which the shipped unit grants")
 		case busy && l[0] == "listen.public" && who == "operator" && held == nil:
@@ -55,6 +59,25 @@ func (e *exam) ports(who string, listeners [][2]string, held []string) {
 			defer ln.Close() // only at the end, so that two of ours on one port show
 		}
 	}
+}
+
+// rival returns the address of a listener that overlaps one, and none of those held. Binding cannot
+// tell it from the process's own. It finds none where there is no /proc.
+func rival(address string, held []string) string {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return ""
+	}
+	const listening = 10
+	four, _ := proc.NetTCP() //nolint:staticcheck // Netlink is only quicker.
+	six, _ := proc.NetTCP6() //nolint:staticcheck // Likewise. It is missing without IPv6.
+	for _, socket := range slices.Concat(four, six) {
+		other := net.JoinHostPort(socket.LocalAddr.String(), fmt.Sprint(socket.LocalPort))
+		if socket.St == listening && overlap(other, address) && !slices.ContainsFunc(held, func(own string) bool { return overlap(own, other) }) {
+			return other
+		}
+	}
+	return ""
 }
 
 // overlap reports whether a listener at one address keeps another from the other.

@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -42,7 +43,7 @@ func (e *exam) stored(context.Context) {
 	folders := []folder{
 		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/operators/runbooks.md`},
 		{in.Recent, checkIndex, Fail, refetch},
-		{in.Requests, checkIndex, Fail, refetch},
+		{in.Requests, e.checkRequests, Fail, refetch},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
 		{in.ACME, runner.Check, Fail, "the operator fetches accounts and finalized orders again by itself" + runbook},
@@ -63,6 +64,9 @@ func (e *exam) stored(context.Context) {
 		if errs[i] != nil {
 			e.note(f.level, "files", fmt.Sprintf("in %s: %v", f.path, errs[i]), f.fix)
 		}
+	}
+	if _, err := os.Stat(in.Requests + ".damaged"); err == nil {
+		e.note(Warn, "files", "the index of requests was damaged, and has been set aside", "look at the disk, then delete recent.damaged and requests.damaged"+runbook)
 	}
 	e.absent(in.Log, runbook)
 	if len(e.findings) == 0 {
@@ -97,6 +101,18 @@ func checkIndex(dir string) error {
 		return nil // This release has never run.
 	}
 	return wal.Check(dir)
+}
+
+// checkRequests also holds the folder to the recent slices, which tell a lost file from a pruned one.
+func (e *exam) checkRequests(dir string) error {
+	err := checkIndex(dir)
+	if err == nil {
+		err = origins.Inspect(e.Policy, datadir.Layout(e.config.Data).Recent, dir, func(*origins.Origins) error { return nil })
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A missing folder is made again.
+	}
+	return err
 }
 
 func (e *exam) checkLog(dir string) error {

@@ -5,10 +5,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestAbsentFilesAreFound(t *testing.T) {
@@ -39,4 +43,32 @@ func TestTheCheckOfStoredFilesLooksForAbsentOnes(t *testing.T) {
 	e := &exam{config: &config.Config{Data: data}, Identity: &config.Identity{Policy: l.Policy(), Number: 1}}
 	e.stored(t.Context())
 	expectFinding(t, e.findings, Warn, "outcomes of 2 live batches are missing")
+}
+
+func TestALostFileOfRequestsIsFound(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{Instant: true}, 7)
+	script := originstest.New(t, p)
+	for batch := range uint64(2) {
+		script.Enter(sealtest.Item(p, int(batch), batch).Request)
+		script.Close()
+	}
+	e, dir := &exam{config: &config.Config{Data: script.Data}, Identity: &config.Identity{Policy: p}}, datadir.Layout(script.Data).Requests
+	must(t, e.checkRequests(dir))
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	if must(t, os.Remove(files[0])); e.checkRequests(dir) == nil {
+		t.Error("it passes")
+	}
+}
+
+func TestAKeyFileThatCannotRecordItsLogFails(t *testing.T) {
+	c := install(t, "127.0.0.1:1")
+	id, err := c.Identity()
+	must(t, err)
+	e := &exam{config: c, Identity: id}
+	if e.keyFiles(); len(e.findings) > 0 {
+		t.Errorf("one that can: %v", e.findings)
+	}
+	must(t, os.Remove(c.Keys)) // No mode keeps root out.
+	e.keyFiles()
+	expectFinding(t, e.findings, Fail, "must record which log")
 }

@@ -43,9 +43,9 @@ type Keys struct {
 
 	cosignSeed, peerSeed [seedSize]byte
 
-	// Of keys from a file: its path, and the policy whose log it names, or zero.
+	// Of keys from a file: its path, and what [parseLog] makes of it.
 	path string
-	log  mtc.Hash
+	log  string
 	// pledges are the amended policies that it names.
 	pledges []mtc.Hash
 }
@@ -126,7 +126,7 @@ func (k *Keys) Save(path string) error {
 		return fmt.Errorf("key file: %w", err)
 	}
 	text := slices.Concat(encode(cosignPrefix, k.cosignSeed), encode(peerPrefix, k.peerSeed))
-	if k.log != (mtc.Hash{}) {
+	if k.log != "" {
 		text = fmt.Appendf(text, "\n%s%s\n", logPrefix, k.log)
 	}
 	_, err = f.Write(text)

@@ -1,13 +1,13 @@
 package keys
 
 import (
-	"bytes"
 	"crypto"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -23,15 +23,18 @@ const logPrefix = "Signs only for the log of policy "
 
 func logLine(p *policy.Policy) string { return logPrefix + p.Hash().String() }
 
-// parseLog returns the policy that a key file names first, or zero.
-func parseLog(data []byte) (founding mtc.Hash, err error) {
-	_, rest, found := bytes.Cut(data, []byte(logPrefix))
-	if !found {
-		return founding, nil
-	}
-	line, _, _ := bytes.Cut(rest, []byte("\n"))
-	if err := founding.UnmarshalText(bytes.TrimSpace(line)); err != nil {
-		return founding, fmt.Errorf("the line that names its log is damaged: %w", err)
+// parseLog returns the hash of the policy that a key file names first, in hexadecimal. If a full disk or
+// a power cut has left that line unfinished, it has only some digits, until a later line has more.
+func parseLog(data []byte) (founding string, _ error) {
+	for _, rest := range strings.Split(string(data), logPrefix)[1:] {
+		line, _, _ := strings.Cut(rest, "\n")
+		digits := strings.ToLower(strings.TrimSpace(line))
+		if len(digits) > 2*mtc.HashSize || strings.Trim(digits, "0123456789abcdef") != "" {
+			return "", fmt.Errorf("the line that names its log is damaged: %.80q is no hash", line)
+		}
+		if strings.HasPrefix(digits, founding) {
+			founding = digits
+		}
 	}
 	return founding, nil
 }
@@ -39,8 +42,8 @@ func parseLog(data []byte) (founding mtc.Hash, err error) {
 // Allows returns an error if the keys have signed for another log than p's.
 func (k *Keys) Allows(p *policy.Policy) error { return allows(k.log, p) }
 
-func allows(founding mtc.Hash, p *policy.Policy) error {
-	if founding == (mtc.Hash{}) || founding == p.Hash() {
+func allows(founding string, p *policy.Policy) error {
+	if strings.HasPrefix(p.Hash().String(), founding) {
 		return nil
 	}
 	return fmt.Errorf("these keys have signed for the log of policy %v, and the policy file has hash %v: "+
@@ -54,20 +57,15 @@ func allows(founding mtc.Hash, p *policy.Policy) error {
 // it under the first release. The line is then added at once, and an unwritable
 // file is no reason to stop: this is not a second log.
 func (k *Keys) Dedicate(p *policy.Policy, begun bool, log *slog.Logger) error {
-	if err := k.Allows(p); err != nil || k.log == p.Hash() {
+	if err := k.Allows(p); err != nil || k.log == p.Hash().String() {
 		return err
 	}
-	f, err := os.OpenFile(k.path, os.O_WRONLY, 0)
-	if err != nil {
-		err = fmt.Errorf("the key file must record which log it signs for: make it writable, or add the line %q to it: %w", logLine(p), err)
+	if err := k.CheckRecording(p); err != nil {
 		if !begun {
 			return err
 		}
 		log.Warn("nothing stops these keys from signing for a second log", "error", err)
 		return nil
-	}
-	if err := f.Close(); err != nil {
-		return err
 	}
 	signer := &dedicated{Signer: k.Cosign, path: k.path, policy: p}
 	k.Cosign = signer
@@ -75,6 +73,23 @@ func (k *Keys) Dedicate(p *policy.Policy, begun bool, log *slog.Logger) error {
 		return signer.record()
 	}
 	return nil
+}
+
+// CheckRecording returns an error if the key file does not name p's log, and cannot be made to.
+func (k *Keys) CheckRecording(p *policy.Policy) error {
+	if err := k.CheckWritable(); err != nil && k.log != p.Hash().String() {
+		return fmt.Errorf("the key file must record which log it signs for: make it writable, or add the line %q to it: %w", logLine(p), err)
+	}
+	return nil
+}
+
+// CheckWritable returns an error if no line can be added to the key file.
+func (k *Keys) CheckWritable() error {
+	f, err := os.OpenFile(k.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // dedicated is a signer that records its log before its first signature. Until then
@@ -112,14 +127,14 @@ func (d *dedicated) record() error {
 // different policies only the first goes on.
 func appendLog(path string, p *policy.Policy) error {
 	founding, err := readLog(path)
-	if err != nil || founding != (mtc.Hash{}) && founding != p.Hash() {
-		return errors.Join(err, allows(founding, p))
+	if err := errors.Join(err, allows(founding, p)); err != nil {
+		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	if founding != p.Hash() {
+	if founding != p.Hash().String() {
 		_, err = f.WriteString("\n" + logLine(p) + "\n")
 	}
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
@@ -129,10 +144,10 @@ func appendLog(path string, p *policy.Policy) error {
 	return errors.Join(err, allows(founding, p))
 }
 
-func readLog(path string) (mtc.Hash, error) {
+func readLog(path string) (string, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return mtc.Hash{}, err
+		return "", err
 	}
 	return parseLog(data)
 }

@@ -70,8 +70,18 @@ func TestAKeySignsForOneLog(t *testing.T) {
 	if err := os.WriteFile(f.path, data[:len(data)-9], 0o600); err != nil {
 		t.Fatal(err)
 	}
+	k := f.load()
+	if err := errors.Join(dedicate(k, f.first, false), sign(k)); err != nil || k.Allows(f.second) == nil {
+		t.Errorf("with the line cut short, the key is free, or cannot sign for its own log: %v", err)
+	}
+	if mended, _ := os.ReadFile(f.path); !bytes.Contains(mended, []byte(f.first.Hash().String())) {
+		t.Error("the line is not written again")
+	}
+	if err := os.WriteFile(f.path, append(data[:len(data)-9], '?'), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := keys.Load(f.path); err == nil || !strings.Contains(err.Error(), "damaged") {
-		t.Errorf("with the line cut short: %v", err)
+		t.Errorf("with the line damaged: %v", err)
 	}
 }
 
