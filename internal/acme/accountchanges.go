@@ -154,7 +154,7 @@ func isRepeatedChange(c *call) bool {
 }
 
 func (s *Server) checkNewKey(c *call, key []byte) error {
-	if err := s.checkKey(key); err != nil {
+	if err := s.checkKey(c, key); err != nil {
 		return err
 	}
 	thumbprint, err := request.Thumbprint(key)

@@ -8,6 +8,7 @@ import (
 	"net/mail"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/limit"
@@ -200,19 +201,25 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	if err := s.count(c, limit.NewAccounts, 1); err != nil {
 		return err
 	}
-	if err := s.checkKey(c.message.Key); err != nil {
+	if err := s.checkKey(c, c.message.Key); err != nil {
 		return err
 	}
 	return s.charge(c, sizeOf(c.message.Key, in.Contact))
 }
 
-// checkKey refuses a key that is not fit to be an account's.
-func (s *Server) checkKey(key []byte) error {
+// checkKey refuses a key that is not fit to be an account's. No other operator looks at it.
+func (s *Server) checkKey(c *call, key []byte) error {
 	if err := s.Rules.CheckKey(key); err != nil {
 		return badRequest(typeBadPublicKey, "%v", err)
 	}
-	if verdict := s.Revoker.ScreenKey(key); !verdict.Yes() {
+	if err := s.awaitCurrent(c); err != nil {
+		return err
+	}
+	switch verdict := s.Revoker.ScreenKey(key); {
+	case verdict.Final:
 		return badRequest(typeBadPublicKey, "%s", verdict.Detail)
+	case !verdict.Yes():
+		return tryLater(time.Second, verdict.Detail)
 	}
 	return nil
 }

@@ -1,12 +1,15 @@
 package acme
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
@@ -100,20 +103,52 @@ func (s *Server) checkStillAllowed(c *call) error {
 	return c.account.Allows(signer)
 }
 
-// checkMayOrder is checkStillAllowed, but takes this operator's own word if that is current, or the others are
-// slow to give theirs. A stock client gives up if its newOrder or finalize fails, and each verdict asks again.
-func (s *Server) checkMayOrder(c *call) (err error) {
-	brief := *c
-	brief.deadline = time.Now() // which leaves the overtime
-	if !s.Accounts.IsCurrent() {
-		err = s.checkStillAllowed(&brief)
-	} else if a, unread := account.ByID(s.Accounts, c.account.ID); unread == nil {
-		err = a.Allows(c.account.Thumbprint)
+// checkBriefly is checkStillAllowed, but takes this operator's own word while that is current, and waits only for the overtime.
+func (s *Server) checkBriefly(c *call) error {
+	if s.Accounts.IsCurrent() {
+		return s.checkOwnCopy(c)
 	}
-	if errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
+	brief := *c
+	brief.deadline = time.Now()
+	return s.checkStillAllowed(&brief)
+}
+
+func (s *Server) checkOwnCopy(c *call) error {
+	a, err := s.lookUp(c, account.ByID, c.account.ID)
+	return cmp.Or(err, a.Allows(c.account.Thumbprint))
+}
+
+// checkMayBegin lets a new order queue while the others do not answer. It shows nothing of the
+// account and binds nothing, and each later step asks again.
+func (s *Server) checkMayBegin(c *call) error {
+	if err := s.checkBriefly(c); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
 		return err
 	}
 	return nil
+}
+
+// checkMayOrder keeps a key that may have ended from an order. A stock client gives up at a 503, so a door that
+// is cut off holds the call. One whose peers are there all along, and only slow to answer, goes by its own copy.
+func (s *Server) checkMayOrder(c *call) error {
+	for {
+		wasOpen := s.Issuer.Closed() == nil
+		switch err := s.checkBriefly(c); {
+		case isPassing(err) && wasOpen && s.current(c.Context()) == nil:
+			return s.checkOwnCopy(c)
+		case !isPassing(err) || !c.pause():
+			return err
+		}
+	}
+}
+
+// checkMayUse is checkMayOrder for a call about an order. A client that only waits for the operators is spared
+// it: a 503 in an outage would lose the order, and what it learns of a finalized one is public.
+func (s *Server) checkMayUse(c *call, o *order.Order) error {
+	underWay := slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing })
+	if s.statusBeforeOutcome(o) == statusProcessing || underWay && len(c.payload) == 0 {
+		return nil
+	}
+	return s.checkMayOrder(c)
 }
 
 // claimedAccount returns the ID in the call's "kid". The rest of that URL may be any
@@ -183,12 +218,21 @@ func (s *Server) authenticate(c *call) error {
 }
 
 // checkNotListed lets an account whose key is known to be compromised order nothing.
-// It may still revoke, change its key and be deactivated.
+// It may still revoke, change its key and be deactivated. The endorsers have the last word.
 func (s *Server) checkNotListed(c *call) error {
-	if s.Revoker.ScreenKey(c.account.Key).Yes() {
+	if !s.Revoker.ScreenKey(c.account.Key).Final {
 		return nil
 	}
 	return badRequest(typeBadPublicKey, "the account's key has been revoked as compromised; change it, or register a new account")
+}
+
+// awaitCurrent holds a call until this operator has all that the log had when the call came.
+func (s *Server) awaitCurrent(c *call) error {
+	for {
+		if err := s.current(c.Context()); err == nil || !c.pause() {
+			return err
+		}
+	}
 }
 
 // byAccount returns a call that is signed by an open account. If only that is in

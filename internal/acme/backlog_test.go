@@ -27,7 +27,7 @@ func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *test
 		}
 		start := time.Now()
 		w.catchUpFor(time.Minute)
-		a = w.owner()
+		a = must(w.client(1).Register(w.ctx, a.Key))
 		o := w.ready(a, "a.test")
 		if took := time.Since(start); took < time.Minute {
 			t.Errorf("the order was ready after %v, when it could not be finalized", took)
@@ -38,8 +38,8 @@ func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *test
 
 func TestAnAccountKeyThatTheDoorFindsListedOnceItHasCaughtUpFinalizesNothing(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		w.catchUpFor(time.Minute)
 		a := w.owner()
+		w.catchUpFor(time.Minute)
 		o := w.ready(a, "a.test")
 		w.revoker.listed = spki(a.Key)
 		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeBadPublicKey, "account's key")

@@ -49,13 +49,12 @@ func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
 	if err := s.authenticate(c); err != nil {
 		return err
 	}
-	if c.account.ID == o.Owner {
-		return nil
+	if c.account.ID != o.Owner {
+		if orderKey, _ := request.Thumbprint(o.Account); !c.account.Had(orderKey) { // without one it is nobody's
+			return unauthorized("the order is another account's")
+		}
 	}
-	if orderKey, _ := request.Thumbprint(o.Account); !c.account.Had(orderKey) { // without one it is nobody's
-		return unauthorized("the order is another account's")
-	}
-	return nil
+	return s.checkMayUse(c, o)
 }
 
 // mayStandIn reports whether an order's key may do without the account that a call claims. The caller

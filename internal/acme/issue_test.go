@@ -386,7 +386,8 @@ func TestRenewalInformation(t *testing.T) {
 		must(a.Post(w.ctx, renewal.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
 		w.ok(replace(a, id, "a.test"))
 
-		time.Sleep(w.policy.Period) // and this operator misses a batch
-		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "newest batch")
+		w.revoker.renewAt = time.Time{}
+		w.fallBehind()
+		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "behind")
 	})
 }

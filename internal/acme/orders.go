@@ -57,7 +57,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err := s.admit(c); err != nil {
 		return response{}, err
 	}
-	if err := s.checkMayOrder(c); err != nil {
+	if err := s.checkMayBegin(c); err != nil {
 		return response{}, err
 	}
 	var (

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -39,17 +40,31 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal. The window of a revoked certificate
 // is in the past, and that of one in the operators' notice is short. The client
-// is asked back soon by an operator that may have missed a revocation.
+// is asked back soon by an operator that may have missed a notice.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
-	batch, index, err := s.findCertificate(r.PathValue("certificate"))
+	index, err := s.indexIn(r.PathValue("certificate"))
 	if err != nil {
 		return response{}, err
+	}
+	// Nothing that this operator has missed could put off a renewal that is due.
+	at, unsure := s.Revoker.RenewEarly(index)
+	if at.IsZero() || at.After(s.Now()) {
+		if err := s.current(r.Context()); err != nil {
+			return response{}, err
+		}
+		at, unsure = s.Revoker.RenewEarly(index)
+		if lacking, ok := errors.AsType[*api.RetryError](unsure); ok {
+			return response{}, tryLater(s.pause(), lacking.Reason)
+		}
+	}
+	batch, found := s.batchOf(index)
+	if !found {
+		return response{}, noSuchSerial()
 	}
 	from := s.Policy.Close(batch)
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second
 	start := from.Add(life / 7 * 3).Round(time.Second)
 	length := max(life/7, time.Second)
-	at, unsure := s.Revoker.RenewEarly(index)
 	if !at.IsZero() && at.Before(start.Add(length)) {
 		start, length = at, min(s.Policy.Period, 30*time.Minute)
 	}
@@ -58,32 +73,28 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	info.SuggestedWindow.Start = timestamp(start)
 	info.SuggestedWindow.End = timestamp(start.Add(length))
 	again := min(6*s.Policy.Period, 6*time.Hour)
-	if unsure != nil || s.published() < s.Policy.OpenBatch(s.Now()) || s.Issuer.Closed() != nil {
-		again = jitter(min(s.Policy.Period, time.Hour) / 4) // In an outage, all clients get this.
+	if unsure != nil {
+		again = jitter(min(s.Policy.Period, time.Hour) / 4)
 	}
 	return response{body: info, retryAfter: again}, nil
 }
 
-// findCertificate returns the batch and the index of the certificate that an identifier names.
-func (s *Server) findCertificate(id string) (batch, index uint64, _ error) {
+// indexIn returns the index in the log that a certificate's identifier names.
+func (s *Server) indexIn(id string) (uint64, error) {
 	keyID, serial, err := parseCertificateID(id)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	if !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
-		return 0, 0, notFound("the authority key identifier is another CA's")
+		return 0, notFound("the authority key identifier is another CA's")
 	}
-	index, ok := mtc.SerialIndex(serial.Uint64())
-	batch, found := s.batchOf(index)
-	switch {
-	case ok && serial.IsUint64() && found:
-		return batch, index, nil
-	case s.published() < s.Policy.OpenBatch(s.Now()):
-		// After a 404 a client stays away for hours (section 4.3.3).
-		return 0, 0, tryLater(time.Minute, "this operator does not have the newest batch")
+	if index, ok := mtc.SerialIndex(serial.Uint64()); ok && serial.IsUint64() {
+		return index, nil
 	}
-	return 0, 0, notFound("this CA has no certificate with that serial number")
+	return 0, noSuchSerial()
 }
+
+func noSuchSerial() *problem { return notFound("this CA has no certificate with that serial number") }
 
 // checkReplaces applies RFC 9773, section 5. The log does not say which account
 // ordered a certificate, so each account's claims are kept apart: a claim gains it
@@ -93,11 +104,17 @@ func (s *Server) checkReplaces(c *call, id string, names []string) error {
 	if keyID, _, err := parseCertificateID(id); id == "" || err == nil && !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
 		return nil
 	}
-	_, index, err := s.findCertificate(id)
-	if p, ok := errors.AsType[*problem](err); ok && p.Status < http.StatusInternalServerError {
+	index, err := s.indexIn(id)
+	if err != nil {
 		return malformed(`"replaces": %v`, err)
-	} else if err != nil {
-		return err
+	}
+	if _, found := s.batchOf(index); !found {
+		if err := s.awaitCurrent(c); err != nil {
+			return err
+		}
+		if _, found = s.batchOf(index); !found {
+			return malformed(`"replaces": %v`, noSuchSerial())
+		}
 	}
 	// An entry that has expired, or that this operator is still copying, is taken on trust.
 	if entry, err := s.Log.Entry(index); err == nil && !slices.ContainsFunc(entry.Names, func(name string) bool { return slices.Contains(names, name) }) {

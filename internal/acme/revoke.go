@@ -59,6 +59,9 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 			return response{}, err
 		}
 	}
+	if err := s.awaitCurrent(c); err != nil { // A refusal is final.
+		return response{}, err
+	}
 	for {
 		err := s.submitRevocation(c, signer, cert, keys)
 		if refusal, ok := errors.AsType[*api.Problem](err); ok {

@@ -2,11 +2,8 @@ package acme
 
 import (
 	"bytes"
-	"crypto/x509"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -117,28 +114,6 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestClientIsAskedBackSoonByADoorThatMayHaveMissedARevocation(t *testing.T) {
-	for name, fallBehind := range map[string]func(*world){
-		"":                 func(*world) {},
-		"lacks a batch":    func(w *world) { w.skew.Store(int64(w.policy.Period)) },
-		"lacks the entry":  func(w *world) { w.revoker.unsure = errors.New("not yet") },
-		"lacks its quorum": func(w *world) { w.desk.set(func() { w.desk.closed = &api.RetryError{} }) },
-	} {
-		onFakeTime(t, Config{}, func(w *world) {
-			a := w.owner()
-			o := w.finalized(a, "a.test")
-			w.nextBatch()
-			o.RetryAfter = 0
-			leaf, encode := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0])), base64.RawURLEncoding.EncodeToString
-			fallBehind(w)
-			resp := must(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil))
-			if soon := resp.RetryAfter() <= 30*time.Minute; soon != (name != "") {
-				w.t.Errorf("door %q asks it back in %v", name, resp.RetryAfter())
-			}
-		})
-	}
 }
 
 func TestAuthorizationRevokesAfterManyOtherOrders(t *testing.T) {

@@ -8,6 +8,7 @@ package acme
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net/http"
@@ -44,6 +45,9 @@ type Issuer interface {
 	Closed() error
 	// CatchingUp reports whether it is closed only until it has fetched what it missed, from a quorum that it can reach.
 	CatchingUp() bool
+	// Current returns nil once the log here has all that any operator had acknowledged before the call.
+	// It waits a few seconds at most, and its error is an *api.RetryError.
+	Current(context.Context) error
 
 	// Submit has the operators check revocations, and returns once the log has them.
 	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
@@ -149,6 +153,14 @@ func (s *Server) Run(ctx context.Context) {
 	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
 		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
 	}
+}
+
+// current is the gate for an answer that reads the log, and does not prove itself.
+func (s *Server) current(ctx context.Context) error {
+	if behind, ok := errors.AsType[*api.RetryError](s.Issuer.Current(ctx)); ok {
+		return tryLater(s.pause(), behind.Reason)
+	}
+	return nil
 }
 
 // published returns the number of the first batch that is not published.

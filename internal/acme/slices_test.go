@@ -28,8 +28,8 @@ func TestACertificateOfFormat3IsFoundBeforeAndAfterItsClose(t *testing.T) {
 	for batch := range uint64(3) {
 		id := certificateID(ca.Slice(policytest.Subject{Key: spki(newKey()), Names: []string{"a.test"}, Validators: ca.Policy.Members()})[0])
 		find := func(when string) {
-			if got, _, err := s.findCertificate(id); err != nil || got != batch {
-				t.Errorf("%s the close of batch %d: batch %d, %v", when, batch, got, err)
+			if got, found := s.batchOf(must(s.indexIn(id))); !found || got != batch {
+				t.Errorf("%s the close of batch %d: batch %d, %v", when, batch, got, found)
 			}
 		}
 		find("before")

@@ -10,6 +10,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -67,8 +69,31 @@ func (s screen) Screen(r *request.Request) request.Verdict {
 	if r.Revocation != nil {
 		return s.judge.Screen(r)
 	}
-	if verdict := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenSubject(r.Key)); !verdict.Yes() {
-		return verdict
+	if v := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenSubject(r.Key), s.validator.Screen(r)); !v.Yes() {
+		return v
 	}
-	return s.validator.Screen(r)
+	if v := refusalOfAccount(s.validator.Rules, s.acme.Accounts, r); v.Final { // Otherwise its check looks again.
+		return v
+	}
+	return request.Verdict{}
+}
+
+// refusalOfAccount applies the operator's own refusals to every key that a request's account has had. The first ends its URL.
+func refusalOfAccount(rules *validate.Rules, accounts account.Records, r *request.Request) request.Verdict {
+	if !rules.RefusesAccounts() {
+		return request.Verdict{}
+	}
+	thumbprint, err := request.Thumbprint(r.Account)
+	if err != nil {
+		return request.Refusal(request.BadPublicKey, 0, err.Error())
+	}
+	owner, err := account.ByKey(accounts, thumbprint)
+	if err != nil {
+		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
+	}
+	thumbprints := []string{owner.Thumbprint}
+	for _, former := range owner.Former {
+		thumbprints = append(thumbprints, former.ID)
+	}
+	return rules.Refusal(nil, thumbprints...)
 }

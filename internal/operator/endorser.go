@@ -118,7 +118,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	f := e.desks[k].Facts(p, it)
 	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
-		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit[r]))
+		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit[r], refusalOfAccount(e.validator.Rules, e.acme.Accounts, r)))
 	}
 	if revoke.NeedsNoAccount(r) {
 		f.Account = verdict.Of(request.Verdict{})

@@ -63,6 +63,9 @@ func TestAnEndorserChecksTheProofTheRulesAndTheRation(t *testing.T) {
 	if v := e.Grant(parcel.Ref, good, verdict.Order{}); !v.Yes() || e.Sync() != nil || native.synced != 1 || orders.synced != 0 {
 		t.Errorf("it gets %+v, with %d syncs of its own desk and %d of another", v, native.synced, orders.synced)
 	}
+	if refuseAccount(t, o.validator.Rules, "any"); e.Facts(p, good).Rules.Holds() {
+		t.Error("the refusals are passed by an account that could not be looked up")
+	}
 	o.rations.Turn(p, 0, 0)
 	var v request.Verdict
 	for granted := 0; v.Yes(); granted++ {

@@ -5,18 +5,14 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
-	// barrierTimeout bounds the wait for peers to confirm that the log lacks a request.
-	barrierTimeout = 3 * time.Second
 	// A call looks up lookupTurn IDs, or builds about turnBytes of answers, before it queues again.
 	lookupTurn = 64
 	turnBytes  = 128 << 10
@@ -44,7 +40,7 @@ func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*a
 
 // Statuses implements frontdoor.Issuer.
 func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
-	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.awaitBarrier}.all(ctx, ids)
+	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.Current}.all(ctx, ids)
 }
 
 // status is what the log says of a request, or else this operator's doors. A door's rejection comes
@@ -62,25 +58,6 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 		return status, api.ErrUnknown
 	}
 	return status, nil
-}
-
-// awaitBarrier returns nil once enough peers have confirmed that this operator has every slice that was signed before the call.
-func (o *Operator) awaitBarrier(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-	defer cancel()
-	var barrier uint64
-	h, err := o.ready()
-	if err != nil || !h.Ask(ctx, func(c *slicer.Core) { barrier = c.Barrier() }) {
-		return slicehost.ErrCatchingUp()
-	}
-	for next := o.confirmed.wait(); h.View().Confirmed < barrier; next = o.confirmed.wait() {
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return &api.RetryError{Reason: "too few operators are reachable to rule this request out", After: time.Second}
-		}
-	}
-	return nil
 }
 
 // A lookup answers a call for many statuses, a few at a time.

@@ -88,13 +88,16 @@ func (r *Rules) Refusal(names []string, thumbprints ...string) request.Verdict {
 	return request.Verdict{}
 }
 
+// RefusesAccounts reports whether the operator refuses any account.
+func (r *Rules) RefusesAccounts() bool { return len(r.refusals.Load().accounts) > 0 }
+
 // refusalOf is Refusal for a request.
 func (r *Rules) refusalOf(req *request.Request) request.Verdict {
 	if req.Revocation != nil {
 		return request.Verdict{}
 	}
 	var thumbprint string
-	if len(r.refusals.Load().accounts) > 0 {
+	if r.RefusesAccounts() {
 		thumbprint, _ = request.Thumbprint(req.Account) // A key that has none fails the rules for keys.
 	}
 	return r.Refusal(req.Names, thumbprint)

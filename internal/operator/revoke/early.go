@@ -10,28 +10,30 @@ import (
 )
 
 // RenewEarly returns when the certificate at an index should be replaced, if it is revoked or the
-// operators have asked for that, and otherwise zero. An error means that this operator cannot tell yet.
+// operators have asked for that, and otherwise zero. Its error is an *api.RetryError if this operator
+// cannot tell whether it is revoked. Any other means that it may have missed the operators' notice.
 func (j *Judge) RenewEarly(index uint64) (time.Time, error) {
 	q, err := j.inquire()
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, later(err)
 	}
 	defer q.close()
 	if _, err := q.locate(index); errors.As(err, new(refusal)) {
 		return time.Time{}, nil
 	} else if err != nil {
-		return time.Time{}, err
+		return time.Time{}, later(err)
 	}
-	revoked, unsure := q.isRevoked(index)
-	if revoked {
+	if revoked, err := q.isRevoked(index); revoked {
 		return j.Now().Add(-time.Hour), nil
+	} else if err != nil {
+		return time.Time{}, later(err)
 	}
 	unheard := j.Board.doubt() // first, since a poll may end meanwhile
 	at, named, err := api.RenewAt(q.policy, q.window, j.Board.Notice(), index, q.origin)
 	if !named {
 		at = time.Time{}
 	}
-	return at, errors.Join(unsure, unheard, err)
+	return at, errors.Join(unheard, err)
 }
 
 // isRevoked reports whether a verifier refuses a live entry, or will from the next window on.

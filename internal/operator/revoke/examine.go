@@ -10,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -105,7 +104,7 @@ func (q *inquiry) unlessBehind(batch uint64, err error) error {
 // revocation again, and every relying party would have to download it again.
 func (q *inquiry) isNews(list *revocation.List) bool {
 	for _, key := range list.Keys() {
-		if !q.isListed(key) {
+		if listed, _ := q.isListed(key); !listed { // In doubt, listing a key twice is the lesser harm.
 			return true
 		}
 	}
@@ -214,6 +213,8 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 // checkSigner takes the key that ordered the certificate, or nil if that is not known.
 func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint64) error {
 	switch {
+	case r.Method == request.DNSPersist01: // Its record may have been there since before the key was stolen.
+		return q.checkUnlisted(r.Account)
 	case r.ByKey() || r.Method.IsChallenge():
 		return nil
 	case q.isNegation(r.Key):
@@ -223,22 +224,6 @@ func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint
 	case orderer == nil:
 		return refuse(request.Unauthorized, "no account is on record for this certificate; revoke it with its key, or by showing control of its names")
 	}
-	return q.checkAccount(orderer, r.Account, "the signer is neither the certificate's key nor the account that ordered it")
-}
-
-// checkAccount checks that a signer may revoke for the account that has, or had, another.
-func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
-	theirs, _ := request.Thumbprint(key) // It has been validated.
-	signers, bad := request.Thumbprint(signer)
-	owner, err := account.ForSigner(q.Accounts, theirs, signers)
-	if err != nil {
-		return err
-	}
-	if bad != nil || !owner.Had(signers) {
-		return refuse(request.Unauthorized, "%s", otherwise)
-	}
-	if err := owner.Allows(signers); err != nil {
-		return refuse(request.Unauthorized, "%v", err)
-	}
-	return nil
+	_, err := q.succession(orderer, r.Account, "the signer is neither the certificate's key nor the account that ordered it")
+	return err
 }

@@ -8,7 +8,6 @@ package revoke
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"sync"
@@ -23,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
@@ -74,39 +74,56 @@ func (j *Judge) Submit(job validate.Job) {
 		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
 		return
 	}
-	if verdict := j.ScreenSubject(job.Request.Key); !verdict.Yes() {
-		job.Done(verdict)
+	if v := j.ScreenSubject(job.Request.Key); !v.Yes() {
+		job.Done(v)
 		return
 	}
-	// An ACME order names its account by a key that may since have been changed.
-	if job.Request.Method != request.ACME && !j.ScreenKey(job.Request.Account).Yes() {
-		job.Done(request.Refusal(request.BadPublicKey, 0, "the account's key has been revoked as compromised; make a new key"))
+	if j.ScreenKey(job.Request.Account).Final {
+		job.Done(verdict.ListedAccount())
 		return
 	}
 	j.Validate(job)
 }
 
-// isListed reports whether a list that this operator holds, or a slice since, has the key with a hash.
-func (j *Judge) isListed(key mtc.Hash) bool {
-	if slices := j.Origins.Slices(); slices != nil && slices.Listed(key) {
-		return true
+// isListed reports whether a list, or a slice since the last, has the key with a hash.
+// It fails if it finds none, and this operator lacks some of them.
+func (j *Judge) isListed(key mtc.Hash) (bool, error) {
+	slices, open := j.Origins.Slices(), uint64(0)
+	if slices != nil {
+		if slices.Listed(key) {
+			return true, nil
+		}
+		_, open = slices.Last()
 	}
-	listed, _ := j.Log.KeyListed(key, 0)
-	return listed
+	if open = max(open, j.Log.Count()); open > 0 {
+		if listed, err := j.Log.KeyListed(key, open-1); listed || err != nil {
+			return listed, err
+		}
+	}
+	if slices == nil {
+		return false, logstore.ErrNotYet
+	}
+	return false, nil
 }
 
-// ScreenSubject is ScreenKey for a key that is to be certified.
+// ScreenSubject refuses early a key that is to be certified. It passes one of which it cannot tell, since the endorsers look again.
 func (j *Judge) ScreenSubject(spki []byte) request.Verdict {
 	if err := rules.OneForm(spki); err != nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
-	return j.ScreenKey(spki)
+	if v := j.ScreenKey(spki); v.Final {
+		return v
+	}
+	return request.Verdict{}
 }
 
-// ScreenKey refuses, for a front door, a key that is known to be listed, in any form.
+// ScreenKey refuses, for a front door, a key that is listed in any form. A no that is not final means that it cannot tell.
 func (j *Judge) ScreenKey(spki []byte) request.Verdict {
-	if twin := rules.Twin(spki); j.isListed(sha256.Sum256(spki)) || twin != nil && j.isListed(sha256.Sum256(twin)) {
+	switch listed, err := rules.AnyListed(j.isListed, spki); {
+	case listed:
 		return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
+	case err != nil:
+		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the lists of compromised keys"}
 	}
 	return request.Verdict{}
 }

@@ -29,7 +29,9 @@ type negation struct {
 // isNegation reports whether anyone may revoke a key's entries, which verifiers refuse already.
 func (j *Judge) isNegation(spki []byte) bool {
 	other := revocation.Negated(spki)
-	return other != nil && j.isListed(sha256.Sum256(other)) && !j.isListed(sha256.Sum256(spki))
+	negated, _ := j.isListed(sha256.Sum256(other))
+	itself, _ := j.isListed(sha256.Sum256(spki))
+	return other != nil && negated && !itself
 }
 
 // seekNegations keeps j.negations up to date until ctx ends. It searches again only if its log was behind.

@@ -29,6 +29,8 @@ func excuse(err error) string {
 	return "this operator is fetching the certificate's batch"
 }
 
+func later(err error) error { return &api.RetryError{Reason: excuse(err), After: time.Second} }
+
 // Origin returns what it takes to revoke the entry at an index. Its error is an
 // *api.Problem or an *api.RetryError.
 func (j *Judge) Origin(index uint64) (origin *api.Origin, err error) {
@@ -41,7 +43,7 @@ func (j *Judge) Origin(index uint64) (origin *api.Origin, err error) {
 		return nil, &api.Problem{Type: no.Problem.String(), Detail: no.Detail}
 	} else if err != nil {
 		j.note(err)
-		return nil, &api.RetryError{Reason: excuse(err), After: time.Second}
+		return nil, later(err)
 	}
 	return origin, nil
 }

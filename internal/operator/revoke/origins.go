@@ -148,18 +148,21 @@ func (t *tracer) addArchived(of *issuance) error {
 }
 
 // byID returns a request that has a live entry of format 2, or one that [origins.Origins.Find] knows, or nil.
-func (t *tracer) byID(id request.ID) (*request.Request, error) {
+func (t *tracer) byID(id request.ID) (*issuance, error) {
 	found, err := t.slices.Find(id)
 	if len(found.Entries) > 0 {
 		record, err := t.slices.RequestOf(found.Entries[0].Index)
-		return record.Request, err
+		if err != nil {
+			return nil, err
+		}
+		return t.gather(&issuance{Request: record.Request, id: id, indexes: []uint64{found.Entries[0].Index}})
 	}
 	if err != nil || t.archive == nil || id.Batch() >= firstSliced(t.window) {
 		return nil, err
 	}
 	of := &issuance{id: id}
 	if err := t.addArchived(of); !errors.Is(err, archive.ErrGone) && (err != nil || len(of.indexes) > 0) {
-		return of.Request, err
+		return of, err
 	}
 	return nil, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -77,19 +78,26 @@ func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) 
 			return refusal{request.Refusal(request.Unauthorized, i, "the account has not shown control of this name")}
 		}
 	}
-	return q.checkAccount(warrant.Account, r.Account, "the order that shows control of the names is another account's")
+	if err := q.checkHeir(warrant.Account, r.Account, "the order that shows control of the names is another account's"); err != nil {
+		return err
+	}
+	listed, err := rules.AnyListed(q.isListed, warrant.Key)
+	if listed || slices.ContainsFunc(warrant.indexes, q.revoked.HasIndex) {
+		return refuse(request.Unauthorized, "the certificate that is to show control of the names has been revoked")
+	}
+	return err
 }
 
 // entered returns a request that has a live entry, or nil. Format 3 keeps IDs only for a request's
 // lifetime, so after that it is found only if it is for the names.
-func (q *inquiry) entered(id request.ID, names []string) (_ *request.Request, doubt error) {
-	if r, err := q.byID(id); r != nil || err != nil || id.Batch() >= q.slices.Whole() {
-		return r, err
+func (q *inquiry) entered(id request.ID, names []string) (_ *issuance, doubt error) {
+	if of, err := q.byID(id); of != nil || err != nil || id.Batch() >= q.slices.Whole() {
+		return of, err
 	}
 	last := min(id.Batch()+q.policy.At(id.Batch()).Lifetime+1, q.next)
 	for of, err := range q.issuedFor(names, id.Batch(), last) {
 		if err == nil && of.id == id {
-			return of.Request, nil
+			return of, nil
 		}
 		doubt = cmp.Or(doubt, err)
 	}

@@ -1,12 +1,13 @@
 package slicedriver
 
 import (
-	"crypto/sha256"
 	"errors"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -98,6 +99,9 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 	if err == nil && it.Request.Revocation == nil {
 		f.KeyListed, err = with.listed(it.Request.Key)
 	}
+	if err == nil && f.Proof.Holds() && verdict.RestsOnAccount(it.Request) {
+		f.AccountListed, err = with.listed(order.AccountKeys(t.Policy, it.Request)...)
+	}
 	f.Indexed, f.Granted, f.Entries = true, granted, t.Entries(entries)
 	if errors.Is(err, ErrNotIndexed) {
 		f.Indexed, err = false, nil
@@ -105,16 +109,8 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 	return f, err
 }
 
-// listed reports whether a key or its negation is listed: one private key opens both.
-func (with Tools) listed(spki []byte) (bool, error) {
-	if listed, err := with.Origins.Listed(sha256.Sum256(spki)); listed || err != nil {
-		return listed, err
-	}
-	negated := revocation.Negated(spki)
-	if negated == nil {
-		return false, nil
-	}
-	return with.Origins.Listed(sha256.Sum256(negated))
+func (with Tools) listed(spkis ...[]byte) (bool, error) {
+	return rules.AnyListed(with.Origins.Listed, spkis...)
 }
 
 // logged returns what the log has of a request: see [verdict.Facts].

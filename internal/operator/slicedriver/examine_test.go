@@ -1,11 +1,14 @@
 package slicedriver_test
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -22,10 +25,11 @@ type index struct {
 	whole   uint64
 	lookups int
 	hidden  error
+	listed  mtc.Hash
 }
 
 func (*index) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false, nil }
-func (*index) Listed(mtc.Hash) (bool, error)                 { return false, nil }
+func (x *index) Listed(key mtc.Hash) (bool, error)           { return key == x.listed, nil }
 func (x *index) Whole() uint64                               { return x.whole }
 
 func (*index) MayRepeat(uint64) bool { return true }
@@ -116,5 +120,25 @@ func TestOnlyOrdersWaitForTheirDisk(t *testing.T) {
 	task := &slicer.Prepare{Items: []slicer.Preparing{{Request: it.Request}}}
 	if err := (slicedriver.Tools{Origins: &index{}, Desk: failing}).Perform(task); err != nil || !task.Unstamped {
 		t.Errorf("its door gets %+v, %v", task, err)
+	}
+}
+
+func TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	first, second, third, it := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3), sealtest.Item(p, 0, 0)
+	id, _ := request.Thumbprint(first.SPKI)
+	it.Request.Account = first.SPKI
+	if v := examine(t, p, &index{listed: sha256.Sum256(revocation.Negated(first.SPKI))}, desk{}, it); v.Problem != request.BadPublicKey {
+		t.Errorf("a native request gets %+v", v)
+	}
+	it.Request.Method = request.ACME
+	it.Request.Proof = order.Proof{KeyChanges: [][]byte{first.ChangeTo(id, second).Signed, second.ChangeTo(id, third).Signed}}.Marshal(p)
+	for i, key := range []*ordertest.Key{first, second, third} {
+		if v := examine(t, p, &index{listed: key.Hash()}, desk{}, it); v.Problem != request.BadPublicKey || !v.Final {
+			t.Errorf("with key %d listed, it gets %+v", i+1, v)
+		}
+	}
+	if v := examine(t, p, &index{listed: ordertest.NewKey(4).Hash()}, desk{}, it); !v.Yes() {
+		t.Errorf("with a stranger's listed, it gets %+v", v)
 	}
 }

@@ -62,16 +62,35 @@ func ParseProof(p *policy.Policy, b []byte) Proof {
 	return proof
 }
 
-// signer follows the key changes from the order's key.
-func (proof Proof) signer(key []byte) ([]byte, error) {
-	for _, signed := range proof.KeyChanges {
-		end, _, err := account.ReadEnd(key, signed)
+// keys follows the key changes from the order's key, which comes first, to the signer.
+func (proof Proof) keys(first []byte) ([][]byte, error) {
+	keys := [][]byte{first}
+	for i, signed := range proof.KeyChanges {
+		end, _, err := account.ReadEnd(keys[i], signed)
 		if err != nil {
 			return nil, fmt.Errorf("key change: %w", err)
 		}
-		key = end.Next
+		keys = append(keys, end.Next)
 	}
-	return key, nil
+	return keys, nil
+}
+
+func (proof Proof) signer(first []byte) ([]byte, error) {
+	keys, err := proof.keys(first)
+	if err != nil {
+		return nil, err
+	}
+	return keys[len(keys)-1], nil
+}
+
+// AccountKeys returns every key that has acted for a request whose proof holds. Only an order can have several.
+func AccountKeys(p *policy.Policy, r *request.Request) [][]byte {
+	var proof Proof
+	if r.Method == request.ACME && r.Revocation == nil {
+		proof = ParseProof(p, r.Proof)
+	}
+	keys, _ := proof.keys(r.Account) // VerifyProof has followed them.
+	return keys
 }
 
 // VerifyProof checks that r's account finalized exactly this order with exactly

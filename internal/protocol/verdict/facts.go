@@ -35,6 +35,9 @@ type Facts struct {
 	Indexed bool
 	// KeyListed says that the key to certify is listed, in any of its forms.
 	KeyListed bool
+	// AccountListed says the same of a key that has acted for the request's account: its signer, and
+	// for an order each key since the one that made it. It is read only if the request [RestsOnAccount].
+	AccountListed bool
 	// Granted says that the request is a revocation which the log has.
 	Granted bool
 	// Entries are those of the request. For a revocation they are the other entries of the

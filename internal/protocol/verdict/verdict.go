@@ -102,11 +102,25 @@ func logged(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	return request.Verdict{}
 }
 
+// RestsOnAccount reports whether a request counts on what its account has earned, which a listed key loses.
+// Such a key may still revoke what it has ordered, and what it can show fresh control of.
+func RestsOnAccount(r *request.Request) bool {
+	return r.Revocation == nil || r.Method == request.DNSPersist01 || r.Revocation.Warrant != (request.ID{}) && !r.ByKey()
+}
+
+// ListedAccount returns the verdict on a request that rests on a listed key.
+func ListedAccount() request.Verdict {
+	return request.Refusal(request.BadPublicKey, 0, "the account's key, or one that it had for this request, has been revoked as compromised; start again with a new key")
+}
+
 // forbidden is not final for a request that the log has, or a door that is behind would call it rejected.
 func forbidden(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	if it.Request.Revocation != nil {
 		if f.Granted {
 			return notYet("the log has this revocation")
+		}
+		if f.AccountListed && RestsOnAccount(it.Request) {
+			return ListedAccount()
 		}
 		return request.Verdict{}
 	}
@@ -119,6 +133,8 @@ func forbidden(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	switch {
 	case f.KeyListed:
 		return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
+	case f.AccountListed && len(f.Entries) == 0: // An entry has been acknowledged, and may be mended.
+		return ListedAccount()
 	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Revoked }):
 		return request.Refusal(request.AlreadyRevoked, 0, "the request's certificate has been revoked")
 	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Complete }):

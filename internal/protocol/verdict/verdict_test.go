@@ -83,16 +83,24 @@ func TestWhatAYesNeeds(t *testing.T) {
 		"held, and over":           {func(q *question) { held(q); q.Stamp--; q.HeldStamp-- }, "final: expired"},
 		"no index":                 {func(q *question) { q.Indexed = false }, "not yet: fetching"},
 		"a listed key":             {func(q *question) { q.KeyListed = true }, "final: compromised"},
-		"a revoked entry":          {func(q *question) { q.has(verdict.Entry{Index: 256, Revoked: true}) }, "final: revoked"},
-		"a complete entry":         {func(q *question) { q.has(verdict.Entry{Index: 256, Complete: true}) }, "not yet: has its certificate"},
-		"two from this door":       {func(q *question) { q.has(short(256, door), short(257, door), short(258, 1)) }, "yes"},
-		"three from this door":     {func(q *question) { q.has(short(256, door), short(257, door), short(258, door)) }, "not yet: all the entries"},
-		"an entry left out":        {func(q *question) { q.Entries = []verdict.Entry{short(256, 1)} }, "not yet: other entries"},
-		"a revocation":             {revoking, "yes"},
-		"of a listed key":          {func(q *question) { revoking(q); q.KeyListed = true }, "yes"},
-		"that the log has":         {func(q *question) { revoking(q); q.Granted = true }, "not yet: has this revocation"},
-		"of too many repeats":      {func(q *question) { revoking(q); q.has(scattered(request.MaxListSize)...) }, "final: fewer"},
-		"of a stranger's entry":    {func(q *question) { revoking(q); q.Related = sealtest.Entries(999) }, "not yet: other entries"},
+		"a listed account":         {func(q *question) { q.AccountListed = true }, "final: account's key"},
+		"listed since its entry":   {func(q *question) { q.AccountListed = true; q.has(short(256, door)) }, "yes"},
+		"by a listed orderer":      {func(q *question) { revoking(q); q.AccountListed = true }, "yes"},
+		"by a listed key's record": {func(q *question) { revoking(q); q.AccountListed, q.Request.Method = true, request.DNSPersist01 }, "final: account's key"},
+		"by a listed warrant": {func(q *question) {
+			revoking(q)
+			q.AccountListed, q.Request.Account, q.Request.Revocation.Warrant[9] = true, []byte{1}, 1
+		}, "final: account's key"},
+		"a revoked entry":       {func(q *question) { q.has(verdict.Entry{Index: 256, Revoked: true}) }, "final: revoked"},
+		"a complete entry":      {func(q *question) { q.has(verdict.Entry{Index: 256, Complete: true}) }, "not yet: has its certificate"},
+		"two from this door":    {func(q *question) { q.has(short(256, door), short(257, door), short(258, 1)) }, "yes"},
+		"three from this door":  {func(q *question) { q.has(short(256, door), short(257, door), short(258, door)) }, "not yet: all the entries"},
+		"an entry left out":     {func(q *question) { q.Entries = []verdict.Entry{short(256, 1)} }, "not yet: other entries"},
+		"a revocation":          {revoking, "yes"},
+		"of a listed key":       {func(q *question) { revoking(q); q.KeyListed = true }, "yes"},
+		"that the log has":      {func(q *question) { revoking(q); q.Granted = true }, "not yet: has this revocation"},
+		"of too many repeats":   {func(q *question) { revoking(q); q.has(scattered(request.MaxListSize)...) }, "final: fewer"},
+		"of a stranger's entry": {func(q *question) { revoking(q); q.Related = sealtest.Entries(999) }, "not yet: other entries"},
 	} {
 		yes := verdict.Yes(now)
 		q := question{sealtest.Item(p, 0, batch), verdict.Facts{Now: now, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true}}

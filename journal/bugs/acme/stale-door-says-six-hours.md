@@ -6,6 +6,6 @@
 
 **Fix.** A door that lacks the newest batch, its quorum or the entry asks the client back in 15 to 30 minutes.
 
-**Test.** `TestClientIsAskedBackSoonByADoorThatMayHaveMissedARevocation`.
+**Test.** `TestRenewalIsPutOffOnlyByADoorThatHasEveryRevocation`.
 
 **Cost.** In a long outage, clients ask about 16 times as often. **Not taken.** A 503, or a minute: all clients get this answer at once, and a 503 would withhold the window.

@@ -44,7 +44,7 @@ func (m *Machine) leaseEnd() (end time.Duration) {
 				vouching = vouching.With(peer)
 			}
 		}
-		if m.isQuorum(vouching) {
+		if m.knowsAll(vouching) {
 			end = max(end, m.lease.until[last])
 		}
 	}

@@ -94,12 +94,15 @@ func (m *Machine) review(r *round) bool {
 	case r.refused != 0 && !m.isQuorum(^r.refused):
 		m.out.Taken = append(m.out.Taken, r.Ticket)
 		return true
-	case m.isQuorum(r.kept) && r.parent != nil:
+	case m.knowsAll(r.kept) && r.parent != nil:
 		// If that led on, the claimant's next answer counts, or takes the next step.
 		if found, err := m.record(r.Record.ID); err == nil && len(found.Ends) > 0 {
 			r.parent.claimants &^= policy.Set(0).With(r.claimant)
 			r.parent.spared &^= policy.Set(0).With(r.claimant)
 		}
+		return true
+	case m.knowsAll(r.kept) && r.onlyAsks():
+		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
 	case m.isQuorum(r.kept &^ r.lacking):
 		if m.awaitsLeases(r) {
@@ -126,4 +129,12 @@ func (m *Machine) review(r *round) bool {
 
 func (m *Machine) isQuorum(s policy.Set) bool {
 	return min((s&m.members).Len(), (s&m.coming).Len()) >= m.Policy.Quorum
+}
+
+// knowsAll reports whether some operators have, between them, all that is confirmed. Every change
+// reaches a quorum of the policy in force, so a reader need not wait for those who are to come.
+func (m *Machine) knowsAll(s policy.Set) bool { return (s & m.members).Len() >= m.Policy.Quorum }
+
+func (r *round) onlyAsks() bool {
+	return r.recalled == nil && r.Record.Key == nil && r.Record.Revision == 0 && r.Record.Feed() == Keys
 }

@@ -1,0 +1,50 @@
+package revoke
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// succession checks that a signer acts for the account that has, or had, a key. It returns that key and each one since.
+func (q *inquiry) succession(key, signer []byte, otherwise string) ([][]byte, error) {
+	theirs, _ := request.Thumbprint(key) // It has been validated.
+	signers, bad := request.Thumbprint(signer)
+	owner, err := account.ForSigner(q.Accounts, theirs, signers)
+	if err != nil {
+		return nil, err
+	}
+	if bad != nil || !owner.Had(signers) {
+		return nil, refuse(request.Unauthorized, "%s", otherwise)
+	}
+	if err := owner.Allows(signers); err != nil {
+		return nil, refuse(request.Unauthorized, "%v", err)
+	}
+	keys := [][]byte{key}
+	if i := slices.IndexFunc(owner.Former, func(r account.Record) bool { return r.ID == theirs }); i >= 0 {
+		for _, former := range owner.Former[i:] {
+			keys = append(keys, former.Ends[0].Next)
+		}
+	}
+	return keys, nil
+}
+
+// checkHeir checks that a signer may count on the control that a key has shown. A listed key passes none on.
+func (q *inquiry) checkHeir(key, signer []byte, otherwise string) error {
+	keys, err := q.succession(key, signer, otherwise)
+	if err != nil {
+		return err
+	}
+	return q.checkUnlisted(keys...)
+}
+
+func (q *inquiry) checkUnlisted(accountKeys ...[]byte) error {
+	listed, err := rules.AnyListed(q.isListed, accountKeys...)
+	if listed {
+		return refusal{verdict.ListedAccount()}
+	}
+	return err
+}

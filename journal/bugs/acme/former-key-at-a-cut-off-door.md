@@ -1,0 +1,13 @@
+# At a door that was cut off, a replaced key read orders and ruined a ready one
+
+**Found by** a model-run test under faults. Ten seconds after a key change elsewhere, the old key's finalize got 503, but bound the order to its own key. The owner's then got 403.
+
+**Cause.** Calls about an order trusted the door's copy of the account at any age. Finalize took "no quorum" for a yes.
+
+**Fix.** They need the lease or a quorum's word, and are held until their deadline. A client that only waits, for a challenge under way or a finalized order, is still answered.
+
+**What failed.** Demanding a quorum's word in every case lost all 500 owners of `TestBurstAtADoorThatHardlyReadsLosesNoOwner`. Sparing only a door with a backlog of questions lost 50. So a door whose core is confirmed by a quorum, and whose question has gone unanswered for 5 s, still goes by its own copy. A former key can bind an order there, and gets no certificate.
+
+**Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`.
+
+**Cost.** With no quorum for over 20 s, reading an order that is not under way, or starting a challenge, gets 503.
