@@ -215,13 +215,16 @@ func (s *Server) checkKey(c *call, key []byte) error {
 	if err := s.awaitCurrent(c); err != nil {
 		return err
 	}
-	switch verdict := s.Revoker.ScreenKey(key); {
-	case verdict.Final:
-		return badRequest(typeBadPublicKey, "%s", verdict.Detail)
-	case !verdict.Yes():
-		return tryLater(time.Second, verdict.Detail)
+	for {
+		switch verdict := s.Revoker.ScreenKey(key); {
+		case verdict.Yes():
+			return nil
+		case verdict.Final:
+			return badRequest(typeBadPublicKey, "%s", verdict.Detail)
+		case !c.pause():
+			return tryLater(time.Second, verdict.Detail)
+		}
 	}
-	return nil
 }
 
 func checkContacts(contacts []string) error {

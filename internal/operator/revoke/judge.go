@@ -88,15 +88,16 @@ func (j *Judge) Submit(job validate.Job) {
 // isListed reports whether a list, or a slice since the last, has the key with a hash.
 // It fails if it finds none, and this operator lacks some of them.
 func (j *Judge) isListed(key mtc.Hash) (bool, error) {
-	slices, open := j.Origins.Slices(), uint64(0)
+	slices, closed := j.Origins.Slices(), order.NextBatch(j.Log)
 	if slices != nil {
 		if slices.Listed(key) {
 			return true, nil
 		}
-		_, open = slices.Last()
+		_, open := slices.Last()
+		closed = max(closed, max(open, 1)-1) // The slices still have the batch whose window is being signed.
 	}
-	if open = max(open, j.Log.Count()); open > 0 {
-		if listed, err := j.Log.KeyListed(key, open-1); listed || err != nil {
+	if closed > 0 {
+		if listed, err := j.Log.KeyListed(key, closed-1); listed || err != nil {
 			return listed, err
 		}
 	}
