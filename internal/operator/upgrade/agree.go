@@ -25,13 +25,15 @@ type agreement struct {
 	calls   sync.WaitGroup
 	asked   policy.Set
 	heard   policy.Set
-	level   policy.Set // the peers that have said they wait with no later window
+	level   policy.Set // the peers that have shown no later window
 	answers chan answer
 }
 
 type answer struct {
 	peer  int
 	*word // nil after a failure
+	// level says that it serves no later window, though it gave no word.
+	level bool
 }
 
 // agree returns a statement that has slice 0.
@@ -105,24 +107,32 @@ func (a *agreement) step() (pledge.Statement, error) {
 func (a *agreement) askAll(ctx context.Context) {
 	for peer := range (a.peers() &^ a.asked).All() {
 		a.asked = a.asked.With(peer)
+		own, unsure := a.end.Batch, a.Served != nil && a.end.Batch > 0 && !a.level.Has(peer) && !a.current.Load()
 		a.calls.Go(func() {
 			w, _ := a.ask(ctx, peer, pathPledges) // It is down, or has not upgraded.
-			a.answers <- answer{peer, w}
+			a.answers <- answer{peer, w, w == nil && unsure && a.servesAtMost(ctx, peer, own)}
 		})
 	}
 }
 
+func (u *Upgrade) servesAtMost(ctx context.Context, peer int, windows uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*retryPause)
+	defer cancel()
+	served, err := u.Served(ctx, peer)
+	return err == nil && served <= windows
+}
+
 func (a *agreement) receive(got answer) {
+	if p := a.Log.Policy().At(a.end.Batch); got.level || got.word != nil && !got.Begun && got.Batch <= a.end.Batch {
+		a.level = a.level.With(got.peer)
+		a.current.Store((a.level.With(a.Self) & p.Members()).Len() >= p.Quorum)
+	}
 	if a.asked &^= policy.Set(0).With(got.peer); got.word == nil {
 		return
 	}
 	a.machine.Receive(got.peer, got.Statement)
 	if a.heard = a.heard.With(got.peer); got.holds {
 		a.holds.Store(true)
-	}
-	if p := a.Log.Policy().At(a.end.Batch); !got.Begun && got.Batch <= a.end.Batch {
-		a.level = a.level.With(got.peer)
-		a.current.Store((a.level.With(a.Self) & p.Members()).Len() >= p.Quorum)
 	}
 	if w := a.unfinished(); w != nil && !w.Signers().Has(got.peer) {
 		if s, err := window.ParseSignature(got.signature); err == nil && s.Verify(a.old.policy, w.Window) == nil {
@@ -131,7 +141,7 @@ func (a *agreement) receive(got answer) {
 	}
 }
 
-// LogIsCurrent reports whether a quorum, waiting for slice 0, have had no window that the log lacks.
+// LogIsCurrent reports whether, before slice 0, a quorum have had no window that the log lacks.
 func (u *Upgrade) LogIsCurrent() bool { return u.current.Load() }
 
 // unfinished returns the window that the earlier release had decided, if the log lacks it.

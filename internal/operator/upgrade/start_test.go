@@ -131,3 +131,17 @@ func TestADirectoryThatHasSlicesAlreadyIsMarkedToo(t *testing.T) {
 		}
 	})
 }
+
+func TestThoseThatHaveNotUpgradedShowThatALogIsCurrent(t *testing.T) {
+	for windows, want := range map[uint64]bool{1: true, 2: false} {
+		inWorld(t, func(w *world) {
+			w.decide()
+			w.publish(1, 2, 3)
+			w.leave(1)
+			w.served = map[int]uint64{2: 1, 3: windows}
+			if w.start(w.operators[0]); w.operators[0].LogIsCurrent() != want {
+				t.Errorf("beside a peer with %d windows, current is not %t", windows, want)
+			}
+		})
+	}
+}

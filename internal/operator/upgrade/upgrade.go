@@ -58,6 +58,8 @@ type Options struct {
 	Mark func() error
 	// Peer returns a client whose calls go to what that operator has given to [Upgrade.Register].
 	Peer func(operator int) *http.Client
+	// Served returns how many windows an operator serves to the public, whichever release it runs. It may be nil.
+	Served func(ctx context.Context, operator int) (uint64, error)
 	// Caller returns the operator that has made such a call.
 	Caller func(*http.Request) int
 	Logger *slog.Logger

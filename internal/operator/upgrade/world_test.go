@@ -54,7 +54,8 @@ type world struct {
 	edge    mtc.Edge
 	written []wal.Entry // by the earlier release
 	serial  int
-	entered sync.Map // the request of each entry in format 3, and each request's first batch
+	served  map[int]uint64 // the windows of those that still run it
+	entered sync.Map       // the request of each entry in format 3, and each request's first batch
 }
 
 type operator struct {
@@ -277,6 +278,12 @@ func (o *operator) start() {
 	u, err := w.peers.Open(upgrade.Options{
 		Self: o.number, Data: o.data, Disk: o.disk, Keys: message.NewKeyring(o.number, w.Keys[o.number-1]), Log: o.log, Logger: slog.New(slog.DiscardHandler),
 		Mark: func() error { o.marked.Store(true); return nil },
+		Served: func(_ context.Context, operator int) (uint64, error) {
+			if windows, up := w.served[operator]; up {
+				return windows, nil
+			}
+			return 0, os.ErrDeadlineExceeded
+		},
 		Entered: func(id request.ID, before uint64) (bool, error) {
 			batch, ok := w.entered.Load(id)
 			return ok && batch.(uint64) < before, nil
