@@ -109,6 +109,10 @@ func TestOneHead(t *testing.T) {
 		{"P2/two-heads", "a checkpoint has another root", func(d *doctor) {
 			d.add("checkpoint", line{"source": "operator-1", "raw": []byte("log\n257\n" + strings.Repeat("A", 43) + "=\n")})
 		}},
+		{"P2/not-on-disk", "signed after it had stopped", func(d *doctor) {
+			d.disable("stop", d.policy.Close(1), 1)
+			d.add("fault", line{"operator": 1, "action": "stopped", "time": d.policy.Start.Add(-time.Second)})
+		}},
 		{"P2/not-on-disk", "signed on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), 1) }},
 		{"P2/decided-twice", "a second decision never leaves", func(d *doctor) {
 			d.add("fault", line{"operator": 1, "action": "decide", "batch": 1, "detail": "00"})

@@ -25,14 +25,14 @@ func (list spans) cover(from, to time.Time) bool {
 }
 
 // disabling reports whether an action leaves an operator unable to write to its
-// disk, and so to hold or to sign.
+// disk, and so to hold or to sign. One that is told to stop works until it has stopped.
 func disabling(action string) bool {
-	return slices.Contains([]string{"kill", "stop", "power-cut", "pause", "old-disk", "empty-disk", "full-disk"}, action)
+	return slices.Contains([]string{"kill", "stopped", "power-cut", "pause", "old-disk", "empty-disk", "full-disk"}, action)
 }
 
 // harmless reports whether a fault line only says what an operator did.
 func harmless(action string) bool {
-	return slices.Contains([]string{"decide", "reached", "save-disk"}, action)
+	return slices.Contains([]string{"decide", "reached", "save-disk", "stopped"}, action)
 }
 
 // readFaults finds the times at which each operator was disabled, and those at
@@ -58,7 +58,7 @@ func (c *checker) readFaults() {
 			c.violate("P3/crashed", "a process of operator %d ended by itself", l.Operator)
 		case action == "clock-offset":
 			c.wrongClocks |= format.SetOf(l.Operator)
-		case disabling(action) && over && down.Has(l.Operator):
+		case (disabling(action) || action == "stop") && over && down.Has(l.Operator):
 			recovers(l.Operator, l.Time)
 		case disabling(action) && !over:
 			if c.quorumWithout(down, l.Time) {

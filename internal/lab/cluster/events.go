@@ -42,7 +42,9 @@ func (c *Cluster) strike(e scenario.Event, number int) (undo func() error, err e
 	undos := make([]func() error, len(nodes))
 	c.reportEvent(e, number, "")
 	err = atOnce(nodes, func(i int, n *Node) (err error) {
-		undos[i], err = n.strike(e)
+		if undos[i], err = n.strike(e); e.Action == scenario.Stop && len(e.Workers) == 0 {
+			c.report(Fault{Operator: n.Number, Action: "stopped", Event: number})
+		}
 		return err
 	})
 	return func() error {
