@@ -2,18 +2,12 @@ package proxy
 
 import (
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"regexp"
 	"strings"
-	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/mtctls"
 )
@@ -57,14 +51,23 @@ func readResponse(dir, name string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxResponse))
 }
 
+// plainHost matches a DNS name and a port. Web servers differ on which host anything else means.
+var plainHost = regexp.MustCompile(`^([\w-]+(?:\.[\w-]+)*)\.?(:\d{1,5})?$`)
+
 // onlyFor refuses a host that is no site's, such as one that the web server keeps for its own machine.
+// It gives next the host as it was checked, and a target that can name no other.
 func onlyFor(sites *mtctls.Selector, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if host := hostOf(r); strings.Trim(host, ".") == "" || !sites.Has(host) {
+		switch host := plainHost.FindStringSubmatch(r.Host); {
+		case host == nil || !sites.Has(host[1]):
 			http.Error(w, "This server has no site of that name.", http.StatusMisdirectedRequest)
-			return
+		case r.URL.Opaque != "" || r.Method == http.MethodConnect:
+			http.Error(w, "The target of the call must be a path.", http.StatusBadRequest)
+		default:
+			checked := *r
+			checked.Host = strings.ToLower(host[1]) + host[2]
+			next.ServeHTTP(w, &checked)
 		}
-		next.ServeHTTP(w, r)
 	})
 }
 
@@ -85,40 +88,3 @@ func toHTTPS(secure net.Addr, web http.Handler) http.Handler {
 		http.Redirect(w, r, to.String(), http.StatusPermanentRedirect)
 	})
 }
-
-// newForwarder passes calls on with the visitor's Host, and X-Forwarded headers of its own.
-func newForwarder(target *url.URL, log *slog.Logger) http.Handler {
-	complaints := &rate.Sometimes{Interval: 10 * time.Second}
-	return &httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.RawQuery = r.In.URL.RawQuery // Nothing here reads it, so it needs no cleaning.
-			r.SetURL(target)
-			r.SetXForwarded()
-			r.Out.Header.Set("X-Real-IP", r.Out.Header.Get("X-Forwarded-For"))
-			r.Out.Host = r.In.Host
-			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") { // A tunnel of h2c would carry calls with any headers.
-				r.Out.Header.Del("Upgrade")
-				r.Out.Header.Del("Connection")
-			}
-		},
-		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: headerTimeout}).DialContext, TLSHandshakeTimeout: headerTimeout,
-			MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second, DisableCompression: true,
-		},
-		BufferPool: &buffers{sync.Pool{New: func() any { return new([bufferSize]byte) }}},
-		ErrorLog:   slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			if r.Context().Err() == nil {
-				complaints.Do(func() { log.Warn("the web server does not answer", "to", target.String(), "error", err) })
-			}
-			http.Error(w, "The site's web server does not answer.", http.StatusBadGateway)
-		},
-	}
-}
-
-const bufferSize = 32 << 10
-
-type buffers struct{ pool sync.Pool }
-
-func (b *buffers) Get() []byte  { return b.pool.Get().(*[bufferSize]byte)[:] }
-func (b *buffers) Put(s []byte) { b.pool.Put((*[bufferSize]byte)(s)) }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"time"
 
@@ -47,6 +48,11 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	if _, err := net.LookupPort("tcp", target.Port()); err != nil {
 		return fmt.Errorf("--to: %w", err)
+	}
+	if address, err := netip.ParseAddr(target.Hostname()); err == nil {
+		if _, err := findSource(address); err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
 	}
 	secure, err := net.Listen("tcp", c.Listen)
 	if err != nil {

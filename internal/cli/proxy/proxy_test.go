@@ -60,6 +60,14 @@ func newWorld(t *testing.T) *world {
 		fmt.Fprint(w, "web ", r.Header.Get("X-Forwarded-Proto"), "://", r.Host, r.RequestURI, " for ", r.Header["X-Forwarded-For"])
 	})
 	mux.HandleFunc("/headers", func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
+	mux.HandleFunc("/caller", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, "from ", r.RemoteAddr) })
+	mux.HandleFunc("/upload", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == "hints" {
+			w.WriteHeader(http.StatusEarlyHints)
+		}
+		w.Header()["Content-Type"] = nil
+		fmt.Fprint(w, "<script></script>")
+	})
 	mux.Handle("/echo", websocket.Handler(func(c *websocket.Conn) { _, _ = io.Copy(c, c) }))
 	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
 	t.Cleanup(w.web.Close)
@@ -131,15 +139,52 @@ func TestCallsReachTheWebServer(t *testing.T) {
 	}
 }
 
-func TestAVisitorCannotSpeakForTheProxy(t *testing.T) {
-	w := newWorld(t)
+// send returns the answer to the head of a call in HTTP/1.1.
+func (w *world) send(lines ...string) string {
 	conn, err := tls.Dial("tcp", w.Listen, &tls.Config{ServerName: "a.test", RootCAs: w.ca.Roots})
-	logtest.Must(t, err)
+	logtest.Must(w, err)
 	defer conn.Close()
-	fmt.Fprint(conn, "GET /headers HTTP/1.1\r\nHost: a.test\r\nX-Real-IP: 192.0.2.1\r\nUpgrade: h2c\r\nConnection: Upgrade, close\r\n\r\n")
+	fmt.Fprint(conn, strings.Join(lines, "\r\n"), "\r\nConnection: close\r\n\r\n")
 	answer, err := io.ReadAll(conn)
-	if got := string(answer); !strings.Contains(got, "X-Real-Ip: 127.") || strings.Contains(got, "h2c") {
-		t.Errorf("the web server got %q: %v", got, err)
+	logtest.Must(w, err)
+	return string(answer)
+}
+
+func TestAVisitorCannotSpeakForTheProxy(t *testing.T) {
+	got := newWorld(t).send("GET /headers HTTP/1.1", "Host: a.test", "Upgrade: h2c", "Connection: Upgrade", "Api_Key: kept", "X-Real-IP: forged",
+		"X_Real_IP: forged", "x.forwarded_for: forged", "X_Forwarded_Proto: forged", "X-Forwarded-Port: forged", "Forwarded: forged")
+	if !strings.Contains(got, "X-Real-Ip: 127.") || !strings.Contains(got, "kept") || strings.Contains(got, "h2c") || strings.Contains(got, "forged") {
+		t.Errorf("the web server got %q", got)
+	}
+}
+
+func TestTheWebServerGetsOnlyTheHostThatWasChecked(t *testing.T) {
+	w := newWorld(t)
+	sitetest.Write(t, filepath.Join(w.Sites[0], "a/wildcard.pem"), w.ca.Issue(t, "*.a.test"))
+	logtest.Eventually(t, "the wildcard loads", func() bool { return strings.Contains(w.get("https://x.a.test/", ""), "200 web") })
+	for _, c := range [][3]string{
+		{"GET /", "localhost:.a.test", " 421 "}, {"GET /", "[a.test]", " 421 "}, {"GET /", "localhost,x.a.test", " 421 "},
+		{"GET http://localhost/", "a.test", " 421 "}, {"GET http:http://localhost/", "a.test", " 400 "}, {"CONNECT a.test:22", "a.test", " 400 "},
+		{"GET /", "X_y.A.test.:8443", "web https://x_y.a.test:8443/ "}, {"GET https://a.test", "localhost", "web https://a.test/ "},
+	} {
+		if got := w.send(c[0]+" HTTP/1.1", "Host: "+c[1]); !strings.Contains(got, c[2]) {
+			t.Errorf("%q: got %q", c, got)
+		}
+	}
+}
+
+func TestAnAnswerWithNoTypeGetsNone(t *testing.T) {
+	w := newWorld(t)
+	for _, path := range []string{"/upload", "/upload?hints"} {
+		if got := w.send("GET "+path+" HTTP/1.1", "Host: a.test"); !strings.Contains(got, "<script>") || strings.Contains(got, "Content-Type") {
+			t.Errorf("%s: got %q", path, got)
+		}
+	}
+}
+
+func TestAVisitorDoesNotPassForTheWebServersOwnMachine(t *testing.T) {
+	if got := newWorld(t).get("https://a.test/caller", ""); !strings.Contains(got, "200 from ") || strings.Contains(got, "127.0.0.1:") {
+		t.Errorf("got %q", got)
 	}
 }
 
