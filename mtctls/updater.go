@@ -105,6 +105,11 @@ func (u *Updater) Refresh(ctx context.Context) error {
 	return errors.Join(err, u.save())
 }
 
+// Learn is the verifier's Update for a view that came some other way. It also keeps the state file up to date.
+func (u *Updater) Learn(view window.View) error {
+	return errors.Join(u.verifier.Update(view), u.save())
+}
+
 func (u *Updater) restore(encoded []byte) error {
 	view, err := window.ParseView(u.policy, encoded)
 	if err != nil {

@@ -14,9 +14,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
@@ -43,7 +45,7 @@ func (p *Profile) StateFile() (string, error) { return p.own("view"), os.MkdirAl
 
 // Write makes the profile trust a verified view, less what that revokes, and returns
 // the number of entries that it marked for lack of signing validators. If it cannot
-// tell which entries to mark, it leaves the profile as it was.
+// tell which entries to mark, or the profile has had a newer window, it leaves the profile as it was.
 func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (short uint64, err error) {
 	if err := view[0].CheckLists(); err != nil {
 		return 0, err
@@ -53,6 +55,14 @@ func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (s
 	}
 	if err := p.checkComponents(); err != nil {
 		return 0, err
+	}
+	lock := flock.New(p.own("lock"))
+	if _, err := lock.TryLockContext(ctx, 100*time.Millisecond); err != nil {
+		return 0, fmt.Errorf("locking %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	if view, err = p.advance(view); err != nil {
+		return 0, fmt.Errorf("the profile is left as it was: %w", err)
 	}
 	ranges, err := p.short(ctx, view)
 	if err != nil {
@@ -72,6 +82,16 @@ func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (s
 		short += r.End - r.Start
 	}
 	return short, nil
+}
+
+// advance adds a view to the profile's own, and returns the two merged.
+func (p *Profile) advance(view window.View) (window.View, error) {
+	u, err := mtctls.NewUpdater(p.Policy, mtctls.Options{StateFile: p.own("view")})
+	if err != nil {
+		return nil, err
+	}
+	err = u.Learn(view)
+	return u.Verifier().View(), err
 }
 
 // checkComponents refuses a profile in which Chromium would pass ours over.

@@ -86,7 +86,7 @@ func heads(p *policy.Policy, w *window.Window, revoked *revocation.List, now tim
 		ranges = append(ranges, message(4, number(1, mtc.Serial(r.Start)), number(2, mtc.Serial(r.End)))...)
 	}
 	return slices.Concat(
-		number(1, uint64(now.Unix())), // update time
+		number(1, uint64(min(now.Unix(), p.Close(w.Number+1).Unix()))), // update time, which an old window does not renew
 		message(2, ranges, message(5, mtc.KeyID(p.CAID)), message(6, log)),
 	)
 }

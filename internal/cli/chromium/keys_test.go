@@ -3,6 +3,7 @@ package chromium
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 func TestRevokesWhatTheListsCover(t *testing.T) {
@@ -81,5 +83,22 @@ func BenchmarkCompromised(b *testing.B) {
 			}
 			b.ReportMetric(float64(held>>20), "live-MiB")
 		})
+	}
+}
+
+func TestAnOlderViewTakesNoRevocationBack(t *testing.T) {
+	l := logtest.New(t, 10)
+	profile, old, now := &Profile{Dir: t.TempDir(), Policy: l.Policy()}, l.View(), time.Now()
+	revoked := revocation.New([]revocation.Range{revocation.One(l.Latest().Head().Start)}, nil)
+	l.Revoke(1, revoked)
+	_, err := profile.Write(t.Context(), l.View(), now)
+	logtest.Must(t, err)
+	_, err = profile.Write(t.Context(), old, now)
+	data, _ := os.ReadFile(filepath.Join(profile.Dir, headsComponent, componentVersion, "mtc_metadata.pb"))
+	if !errors.Is(err, verify.ErrRollback) || !bytes.Equal(data, heads(l.Policy(), l.Latest().Window, revoked, now)) {
+		t.Errorf("the profile has gone back: %v", err)
+	}
+	if !bytes.Equal(heads(l.Policy(), old[0].Window, revoked, now.AddDate(0, 1, 0)), heads(l.Policy(), old[0].Window, revoked, now.AddDate(0, 2, 0))) {
+		t.Error("an old window is dated as new")
 	}
 }
