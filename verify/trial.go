@@ -174,7 +174,11 @@ func (t *trial) mayBeCompact(err error) error {
 
 // checkSignatures judges a standalone certificate by the signatures in it.
 func (t *trial) checkSignatures() error {
-	if err := window.VerifyStandalone(t.p, t.c); err != nil {
+	check := window.VerifyStandalone
+	if len(t.view) > 0 && t.batch <= t.view[0].Number {
+		check = t.view[0].VerifyStandalone
+	}
+	if err := check(t.p, t.c); err != nil {
 		return invalid(err)
 	}
 	return nil

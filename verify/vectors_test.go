@@ -34,7 +34,7 @@ type vector struct {
 // TestVectors uses only the published files, so it also shows that what earlier
 // releases wrote is still read.
 func TestVectors(t *testing.T) {
-	for name, write := range map[string]func(*testing.T, string){".": writeVectors, "format3-draft5": writeDraft5Vectors, "format3-draft9": writeDraft9Vectors} {
+	for name, write := range map[string]func(*testing.T, string){".": writeVectors, "format3-draft5": writeDraft5Vectors, "format3-draft9": writeDraft9Vectors, "format3-retired": writeRetiredVectors} {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(vectorsDir, name)
 			if *rewrite {

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ type vectorWriter struct {
 }
 
 func newVectorWriter(t *testing.T, dir string, template policy.Policy) *vectorWriter {
-	template.WindowLength = 4
+	template.WindowLength = cmp.Or(template.WindowLength, 4)
 	w := &vectorWriter{T: t, dir: dir, ca: policytest.NewCA(template)}
 	wantError(t, dir, os.MkdirAll(dir, 0o755), nil)
 	w.file("policy.toml", w.ca.Policy.Marshal())

@@ -8,7 +8,9 @@
 // that vouch for the batch the same ones.
 //
 // That is the compact form. The standalone form carries the signatures of a quorum
-// of its validators on a subtree with its entry, so it needs no window.
+// of its validators on a subtree with its entry, so it needs no window. Once a window lists
+// its batch, either its path passes through that window's subtree, or more of its signers'
+// keys are still in force than there may be liars.
 //
 // A certificate of either form is refused if a revocation list of the newest known
 // window has its index, its key, or its key's negated point. A verifier knows of no

@@ -19,6 +19,8 @@ var (
 	ErrNeedsPath = errors.New("the standalone form of a format 3 certificate needs a path from the log")
 	// ErrNotInstant is the error for a slice whose signatures do not count for a certificate.
 	ErrNotInstant = errors.New("only signatures on a window count, since the policy is not instant")
+	// ErrRetired is the error for a standalone certificate that rests on retired keys alone.
+	ErrRetired = errors.New("too many of the keys that signed it are retired")
 )
 
 // Standalone returns the standalone form of a DER certificate of s's own batch, in
@@ -85,45 +87,100 @@ func (c claim) signedBy(certificate *mtc.Certificate, signatures []Signature) ([
 // Other cosigners' signatures are ignored, as the draft requires. It checks nothing that
 // the certificate says: package verify does.
 func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
-	signers, err := standaloneSigners(p, c)
-	if err == nil && signers.Len() < p.Quorum {
-		return fmt.Errorf("the certificate has %w from its validators: %d, want %d", ErrNoQuorum, signers.Len(), p.Quorum)
-	}
+	_, err := standaloneQuorum(p, c)
 	return err
+}
+
+// VerifyStandalone is the function of that name, for a reader whose newest window w lists c's
+// batch. A signature has no date, so retired keys could have made it today. They count only if
+// c's path shows that w has the entry, or beside more keys in force than there may be liars.
+func (w *Window) VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
+	signers, err := standaloneQuorum(p, c)
+	if err != nil {
+		return err
+	}
+	lasting := len(signers) - countRetired(signers, p.At(w.Number), p)
+	if lasting <= p.Faults() && !w.confirms(c) {
+		return fmt.Errorf("%w: %d are left, want %d. Its owner must make the standalone form again, or renew", ErrRetired, lasting, p.Faults()+1)
+	}
+	return nil
+}
+
+// Endangered reports whether one more amendment of p could end a standalone certificate
+// whose batch w lists, or one has. One that was signed on its own window never is.
+func (w *Window) Endangered(p *policy.Policy, c *mtc.Certificate) bool {
+	if batch, _ := p.BatchOfValidity(c.NotBefore, c.NotAfter); p.RetiredSince(batch) == 0 || w.confirms(c) {
+		return false
+	}
+	signers, _ := standaloneSigners(p, c)
+	return countRetired(signers, p, p) > 0
+}
+
+// confirms reports whether the start of c's path leads to the subtree that w has for its entry.
+func (w *Window) confirms(c *mtc.Certificate) bool {
+	_, to, listed := w.SubtreeOf(c.Index)
+	for length := 0; listed && length <= len(c.Proof); length++ {
+		if _, err := c.WithPath(to, c.Proof[:length]); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// countRetired returns how many signers have a key that no policy has, from one to a later one.
+func countRetired(signers []*policy.Operator, from, to *policy.Policy) (count int) {
+	for _, signer := range signers {
+		if !slices.ContainsFunc(identities(signer.Number, from, to), func(o *policy.Operator) bool { return o.CosignKey.Equal(signer.CosignKey) }) {
+			count++
+		}
+	}
+	return count
+}
+
+func standaloneQuorum(p *policy.Policy, c *mtc.Certificate) ([]*policy.Operator, error) {
+	signers, err := standaloneSigners(p, c)
+	if err == nil && len(signers) < p.Quorum {
+		return nil, fmt.Errorf("the certificate has %w from its validators: %d, want %d", ErrNoQuorum, len(signers), p.Quorum)
+	}
+	return signers, err
 }
 
 // StandaloneSigners returns the validators whose signatures VerifyStandalone counts. There
 // are none if any of theirs is invalid.
-func StandaloneSigners(p *policy.Policy, c *mtc.Certificate) policy.Set {
+func StandaloneSigners(p *policy.Policy, c *mtc.Certificate) (numbers policy.Set) {
 	signers, _ := standaloneSigners(p, c)
-	return signers
+	for _, o := range signers {
+		numbers = numbers.With(o.Number)
+	}
+	return numbers
 }
 
-func standaloneSigners(p *policy.Policy, c *mtc.Certificate) (signers policy.Set, _ error) {
+// standaloneSigners returns each validator that has signed c, as it was when it had that key.
+func standaloneSigners(p *policy.Policy, c *mtc.Certificate) (signers []*policy.Operator, _ error) {
 	if c.CAID != p.CAID {
-		return 0, fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
+		return nil, fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
 	}
 	head, err := c.Head()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	batch, ok := p.BatchOfValidity(c.NotBefore, c.NotAfter)
 	newest, sliced := p, c.NotBefore.Equal(p.Opening(batch))
 	p = p.At(batch)
 	switch {
 	case !ok:
-		return 0, errors.New("no batch has the certificate's validity")
+		return nil, errors.New("no batch has the certificate's validity")
 	case !sliced:
 		newest = p
 	case head.Start != 0:
-		return 0, fmt.Errorf("the certificate's subtree starts at %d, and operators sign only the whole log", head.Start)
+		return nil, fmt.Errorf("the certificate's subtree starts at %d, and operators sign only the whole log", head.Start)
 	}
 	for number := range (policy.Set(c.Validators) & p.Members()).All() {
-		switch present, valid := signedAs(identities(number, p, newest), p, c, head); {
-		case valid:
-			signers = signers.With(number)
+		switch present, signer := signedAs(identities(number, p, newest), p, c, head); {
+		case signer != nil:
+			signers = append(signers, signer)
 		case present:
-			return 0, fmt.Errorf("operator %d's signature on the certificate's subtree is invalid", number)
+			return nil, fmt.Errorf("operator %d's signature on the certificate's subtree is invalid", number)
 		}
 	}
 	return signers, nil
@@ -142,15 +199,15 @@ func identities(number int, from, to *policy.Policy) (all []*policy.Operator) {
 }
 
 // signedAs reports whether c has a signature under any of one operator's identities, and
-// whether one of those is valid for head.
-func signedAs(identities []*policy.Operator, p *policy.Policy, c *mtc.Certificate, head mtc.Subtree) (present, valid bool) {
+// returns the one for which it is valid for head, if any.
+func signedAs(identities []*policy.Operator, p *policy.Policy, c *mtc.Certificate, head mtc.Subtree) (present bool, signer *policy.Operator) {
 	for _, o := range identities {
 		id := mtc.BinaryID(o.CosignerID)
 		i := slices.IndexFunc(c.Signatures, func(s mtc.SubtreeSignature) bool { return bytes.Equal(s.Cosigner, id) })
 		if i >= 0 && verifyMLDSA(o, subtreeMessage(p, o, head), c.Signatures[i].Signature) {
-			return true, true
+			return true, o
 		}
 		present = present || i >= 0
 	}
-	return present, false
+	return present, nil
 }

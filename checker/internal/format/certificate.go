@@ -18,6 +18,8 @@ type Certificate struct {
 	Proves Batch
 
 	signatures map[string][]byte // by cosigner ID, as a relative OID
+	leaf       Hash
+	path       []Hash
 }
 
 // Standalone reports whether the certificate has any signature.
@@ -63,9 +65,34 @@ func (c *Certificate) follow(proof []byte, listLength uint64, leaf Hash) (err er
 	if errors.Join(r.end(), hashes.end(), list.end()) != nil {
 		return errors.New("the certificate's proof is malformed")
 	}
-	c.Proves = Batch{Start: start, End: end}
+	c.Proves, c.leaf, c.path = Batch{Start: start, End: end}, leaf, path
 	c.Proves.Head, err = climb(leaf, c.Index-start, end-start, path)
 	return err
+}
+
+// passesThrough reports whether some first part of c's path leads to a subtree.
+func (c *Certificate) passesThrough(b Batch) bool {
+	for n := range len(c.path) + 1 {
+		if head, err := climb(c.leaf, c.Index-b.Start, b.End-b.Start, c.path[:n]); err == nil && head == b.Head {
+			return true
+		}
+	}
+	return false
+}
+
+// signersFrom returns c's validators that have signed it with a key which is in force for a batch, or later.
+func (p *Policy) signersFrom(batch uint64, c *Certificate) (signers Set) {
+	for _, r := range p.revisions {
+		for number, o := range r.operators {
+			if !p.validators(c).Has(number) || r.hash != p.at(batch).hash && r.first <= batch {
+				continue
+			}
+			if id, err := relativeOID(o.cosigner); err == nil && o.signed(p.cosigned(o, 0, c.Proves), c.signatures[string(id)]) {
+				signers |= SetOf(number)
+			}
+		}
+	}
+	return signers
 }
 
 // validators returns those that c names and that are in force for its batch.

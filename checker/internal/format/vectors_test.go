@@ -69,7 +69,7 @@ func (f folder) judge(t *testing.T, c testVector) (otherwise string, err error) 
 }
 
 func TestEveryVectorHasItsPublishedResult(t *testing.T) {
-	for _, f := range []folder{".", draft5, draft9} {
+	for _, f := range []folder{".", draft5, draft9, "format3-retired"} {
 		var vectors []testVector
 		if err := json.Unmarshal(f.read(t, "vectors.json"), &vectors); err != nil || len(vectors) == 0 {
 			t.Fatalf("%s has %d vectors: %v", f, len(vectors), err)

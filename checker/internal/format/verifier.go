@@ -208,6 +208,9 @@ func (v *Verifier) checkListed(c *Certificate) error {
 	if !closing && !p.at(c.Batch).instant {
 		return errors.New("the certificate rests on a slice, and its batch is not instant")
 	}
+	if faults := (p.Quorum - 1) / 2; !c.passesThrough(subtree) && p.signersFrom(w.Number, c).Len() <= faults {
+		return errors.New("the window does not confirm the certificate, and too few keys in force have signed it")
+	}
 	return p.CheckStandalone(c)
 }
 
