@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/hook"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -238,9 +239,7 @@ func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
 	defer cancel()
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."
 	cmd := exec.CommandContext(ctx, h.Program, verb, record, request.TXTValue(c.KeyAuthorization))
-	cmd.Stdout, cmd.Stderr = h.Output, h.Output
-	cmd.WaitDelay = time.Second // a child of the hook may keep its output open
-	if err := cmd.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+	if err := hook.Run(cmd, h.Output); err != nil {
 		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, errors.Join(err, ctx.Err()))
 	}
 	return nil

@@ -3,16 +3,12 @@ package owner
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
@@ -77,7 +73,7 @@ func (c Challenge) from(f *folder) (_ Challenge, err error) {
 	return c, err
 }
 
-// solver returns the means to answer c. Sites with one address share its server.
+// solver returns the means to answer c.
 func (s *session) solver(c Challenge) (client.Solver, error) {
 	switch {
 	case c.DNSPersist:
@@ -90,19 +86,11 @@ func (s *session) solver(c Challenge) (client.Solver, error) {
 			wait = c.DNSWait.Duration
 		}
 		return client.DNSHook{Program: c.DNSHook, Propagation: wait, Parallel: min(c.DNSParallel, s.hooks), Output: s.printer}, nil
-	case s.servers[c.Standalone] == nil:
-		listener, err := net.Listen("tcp", c.Standalone)
-		if err != nil {
-			return nil, fmt.Errorf("--standalone wants a free address such as :80 (beside a running web server, use --webroot): %w", err)
-		}
-		if s.connections > 0 {
-			listener = netutil.LimitListener(listener, s.connections)
-		}
-		server := &http.Server{Handler: new(client.Standalone), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
-		go func() { _ = server.Serve(listener) }() // until the session is closed
-		s.servers[c.Standalone] = server
 	}
-	return s.servers[c.Standalone].Handler.(client.Solver), nil
+	if err := s.server.listen(c.Standalone, s.connections); err != nil {
+		return nil, fmt.Errorf("--standalone wants a free address such as :80 (beside a running web server, use --webroot): %w", err)
+	}
+	return &s.server.responses, nil
 }
 
 // persistRecord leaves the owner to fill in the CA's identity, if the policy has none.

@@ -43,6 +43,9 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 		return false, errors.Join(unkept, err)
 	}
 	untidy := v.tidy(ctx, all)
+	if len(all) > 0 {
+		v.result.describe(all[0]) // It may be due sooner.
+	}
 	return err == nil && (r.Force || v.isDue(all)), errors.Join(err, unkept, untidy)
 }
 
@@ -56,23 +59,6 @@ func (v *visit) isDue(all []*kept) bool {
 		asked = v.stillWishes()
 	}
 	return asked || !v.usable(all[0], all[0], v.now()) || !v.now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names)
-}
-
-// loadSettings reads the site's settings, and those of its unfinished request.
-func (s *site) loadSettings() (err error) {
-	s.recorded, err = load(s.folder, settingsFile, parseSettings)
-	s.settings = s.recorded
-	if err := s.loadPending(); err != nil {
-		s.pending = nil
-		return err
-	}
-	if s.pending == nil || s.pending.Settings == "" {
-		return err
-	}
-	if s.settings, err = parseSettings([]byte(s.pending.Settings)); err != nil {
-		return fmt.Errorf("%s: %w; delete the file to start a new request", s.path(pendingFile), err)
-	}
-	return nil
 }
 
 // adopt makes settings for a directory that has a certificate or a request, but

@@ -28,7 +28,7 @@ const (
 	cleanupFile  = "cleanup-due"  // a request that has its certificate, and may still have DNS records
 	reloadFile   = "reload-due"   // the server has yet to hear of a change
 	reloadedFile = "reloaded"     // the commands that have run since the last change
-	ordinaryFile = "ordinary.pem" // another CA's certificate, which was in certificateFile
+	ordinaryFile = "ordinary.pem" // another CA's certificate, which was in one of derivedFiles
 
 	keptDir = "certs" // every unexpired certificate, with its key
 	keysDir = "keys"  // every key that the directory has had
@@ -43,7 +43,7 @@ const (
 var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
-var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped|retired)|reloaded|renewal-due|cleanup-due)\d+$`)
+var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped|retired|displaced|old)|reloaded|renewal-due|cleanup-due)\d+$`)
 
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.
@@ -51,6 +51,7 @@ type folder struct {
 	dir   string
 	lock  *os.File
 	theft *theftNote // as loadTheft last found it
+	notes *printer   // is told of the owner's files that move; may be nil
 }
 
 func openFolder(dir string) (*folder, error) {

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -36,6 +38,33 @@ func (s *site) addStandalone(ctx context.Context, k *kept) error {
 	}
 	k.standalone = der
 	return nil
+}
+
+// outliveSigners makes again, on a window, each standalone form that an amendment could end.
+// A certificate for which that fails is due at once.
+func (s *site) outliveSigners(ctx context.Context, all []*kept) error {
+	for _, k := range all {
+		if k.standalone == nil || k.compact == nil || !s.isLive(k) || !s.isEndangered(ctx, k.standalone) {
+			continue
+		}
+		der := s.standalones.from(ctx, k.compact)
+		if der == nil || s.isEndangered(ctx, der) {
+			if from, _ := s.revocations.updater.Verifier().Policy().Replacement(s.batchOf(k)); k.early.IsZero() {
+				k.early, k.endangered = cmp.Or(from, k.NotBefore), true
+			}
+			continue
+		}
+		if err := s.store(k, standaloneSuffix, der); err != nil {
+			return err
+		}
+		k.standalone = der
+	}
+	return nil
+}
+
+func (s *session) isEndangered(ctx context.Context, standalone []byte) bool {
+	c, err := mtc.ParseCertificate(standalone)
+	return err == nil && s.newestWindow(ctx).Endangered(s.revocations.updater.Verifier().Policy(), c)
 }
 
 // addCompact gives its compact form to each slice's certificate whose batch has closed.
@@ -111,6 +140,7 @@ type maker struct {
 	what      string
 	make      func(context.Context, []byte) ([]byte, error)
 	restUntil atomic.Int64 // in Unix nanoseconds
+	waited    atomic.Bool  // in vain, for a late signature
 }
 
 // from returns a certificate in m's form, or nil.
@@ -120,12 +150,14 @@ func (m *maker) from(ctx context.Context, other []byte) []byte {
 		if err == nil || errors.Is(err, window.ErrNoStandalone) {
 			return der
 		}
-		passing := errors.Is(err, mtctls.ErrNoSource) || errors.Is(err, window.ErrNoQuorum)
+		passing := errors.Is(err, mtctls.ErrNoSource) || errors.Is(err, window.ErrNoQuorum) && !m.waited.Load()
 		if passing && try < buildTries && pace.For(ctx, 2*time.Second) {
 			continue
 		}
-		if passing { // One certificate's own fault must not stop the others.
+		if errors.Is(err, mtctls.ErrNoSource) { // One certificate's own fault must not stop the others.
 			m.restUntil.Store(time.Now().Add(sourceRest).UnixNano())
+		} else if passing {
+			m.waited.Store(true)
 		}
 		m.once("Warning: there is no %s yet, and lantern renew will try again: %v", m.what, err)
 		break

@@ -130,6 +130,8 @@ func (s *site) checkRenewed(newest *kept, now time.Time) error {
 		why = "it is revoked"
 	case newest.invalid:
 		why = "it does not verify"
+	case newest.endangered && !now.Before(newest.early):
+		why = "operators are retiring the keys that signed its standalone form"
 	case !newest.early.IsZero() && !now.Before(newest.early):
 		why = "the operators are going to revoke it"
 	case newest.NotAfter.Sub(now) < overdueLags*newest.lag():

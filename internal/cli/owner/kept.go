@@ -37,6 +37,7 @@ type kept struct {
 	arrived    time.Time // when clients could first hear of its batch, if that is not its notBefore
 	revoked    bool
 	invalid    bool // it does not verify
+	endangered bool // an amendment could end its standalone form, so it is due early
 	// If it is going to be revoked: when to renew it, and to stop serving it.
 	early, leaveBy time.Time
 }
@@ -244,6 +245,9 @@ func (s *site) keep(ctx context.Context, der []byte, arrived time.Time) (*kept, 
 	if k.key = s.keyOf(k.Certificate); k.compact != nil {
 		k.standalone = nil // It is fetched, and so verified.
 		s.noteArrival(ctx, k, arrived)
+	}
+	if err := s.spareDerived(); err != nil {
+		return nil, err
 	}
 	if err := s.makeDir(keptDir); err != nil {
 		return nil, err

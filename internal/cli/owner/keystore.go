@@ -3,8 +3,8 @@ package owner
 import (
 	"crypto"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,17 +20,22 @@ import (
 var endOfKey = regexp.MustCompile(`-----END [A-Z0-9 ]*PRIVATE KEY-----`)
 
 // savedKeyFile is where the key with this public half is saved.
-func savedKeyFile(spki []byte) string {
-	hash := sha256.Sum256(spki)
-	return filepath.Join(keysDir, fmt.Sprintf("%x.key", hash[:8]))
+func savedKeyFile(spki []byte) string { return filepath.Join(keysDir, shortHash(spki)+".key") }
+
+func shortHash(data []byte) string {
+	hash := sha256.Sum256(data)
+	return hex.EncodeToString(hash[:8])
 }
 
-// spare saves the private key that a file has, if it has one.
+// spare saves the private key that a file has, and any certificate of another CA's.
 func (f *folder) spare(file string) error {
 	data, err := userfile.Read(f.path(file))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := f.spareOrdinary(file, data); err != nil {
 		return err
 	}
 	key, err := userfile.PrivateKey(data)

@@ -88,6 +88,9 @@ func (r *renewer) reload(ctx context.Context, group map[*visit]bool) {
 // leave judges a site by what it serves, reports it, and lets other runs have it. Every
 // site of a run ends here, even one that could not be opened.
 func (r *renewer) leave(ctx context.Context, v *visit) {
+	if r.awaitsClose(ctx, v) {
+		return
+	}
 	r.working <- struct{}{}
 	defer func() { <-r.working }()
 	result := v.result

@@ -51,7 +51,10 @@ func (l loot) merge(other loot) {
 
 // loot returns every key that the site has asked with. Its error names each live
 // certificate whose key is not among them, and what cannot be read.
-func (s *site) loot() (loot, error) {
+func (s *site) loot() (loot, error) { return s.lootOf(func([]byte) bool { return true }) }
+
+// lootOf is loot that names such a certificate only if its key is taken.
+func (s *site) lootOf(taken func(spki []byte) bool) (loot, error) {
 	kept, unlisted := s.list(keptDir, "")
 	saved, err := s.list(keysDir, ".key")
 	errs, found := []error{unlisted, err}, make(loot)
@@ -78,7 +81,7 @@ func (s *site) loot() (loot, error) {
 		if key := found[spki]; key != nil {
 			key.certificate, err = k.WithSignatures(nil) // which are most of its size
 			errs = append(errs, err)
-		} else if !lacking[spki] && !s.has(k.file(revokedSuffix)) && !s.compromised(k.PublicKey) {
+		} else if !lacking[spki] && taken(k.PublicKey) && !s.has(k.file(revokedSuffix)) && !s.compromised(k.PublicKey) {
 			lacking[spki] = true
 			errs = append(errs, fmt.Errorf("the key of %s is not in the directory, so this has not revoked it: give lantern revoke that file, and --key", s.path(file)))
 		}
@@ -199,8 +202,8 @@ func (l loot) acknowledged() (count int, last uint64) {
 	return count, last
 }
 
-// awaitList waits until a batch has closed, and checks that the signed lists have the keys that were acknowledged.
-func (s *session) awaitList(ctx context.Context, keys loot, last uint64) error {
+// awaitWindow waits until the run has a batch's window.
+func (s *session) awaitWindow(ctx context.Context, last uint64) error {
 	s.printf("%s", closing(s.Policy, last, s.now()))
 	updater, pause := s.revocations.updater, min(s.Policy.Period/4, 5*time.Second)
 	for s.blind() || updater.Verifier().View()[0].Number < last {
@@ -210,6 +213,14 @@ func (s *session) awaitList(ctx context.Context, keys loot, last uint64) error {
 		if err := updater.Refresh(ctx); err != nil && ctx.Err() == nil {
 			s.once("Still waiting for batch %d: %v", last, err)
 		}
+	}
+	return nil
+}
+
+// awaitList waits until a batch has closed, and checks that the signed lists have the keys that were acknowledged.
+func (s *session) awaitList(ctx context.Context, keys loot, last uint64) error {
+	if err := s.awaitWindow(ctx, last); err != nil {
+		return err
 	}
 	for _, key := range keys {
 		if key.batch != nil && !s.compromised(key.spki) {

@@ -7,15 +7,13 @@
 // by one rename, and every file that servers read is derived from those kept.
 //
 // Each rule has one place. toServe alone chooses what server.pem has, spare keeps every
-// private key, and alarm judges a site by what it serves, however its run went.
+// private key and other CA's certificate, and alarm judges a site by what it serves, however its run went.
 package owner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 
 	"github.com/lantern-trust/lantern/client"
@@ -48,9 +46,8 @@ type session struct {
 	stores sync.Map
 	// reloading has a *sync.Mutex for each reload command, held while it runs.
 	reloading sync.Map
-	// servers answer http-01, by address. They are started one at a time.
-	servers map[string]*http.Server
-	// connections is how many each server may have; 0 means any number.
+	server    challengeServer
+	// connections is how many each of its addresses may have; 0 means any number.
 	connections int
 	fileShares
 }
@@ -60,7 +57,7 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server), fileShares: newFileShares(files.OfProcess())}
+	s := &session{Options: o, printer: newPrinter(o.Progress), fileShares: newFileShares(files.OfProcess())}
 	s.standalones = &maker{printer: s.printer, what: standaloneFile, make: builder.Standalone}
 	s.compacts = &maker{printer: s.printer, what: "compact form", make: builder.Compact}
 	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP, Now: o.Client.Now}); err != nil {
@@ -77,9 +74,4 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 	return s, nil
 }
 
-func (s *session) Close() (err error) {
-	for _, server := range s.servers {
-		err = errors.Join(err, server.Close())
-	}
-	return err
-}
+func (s *session) Close() error { return s.server.Close() }

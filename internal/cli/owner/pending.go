@@ -24,6 +24,8 @@ type pending struct {
 	// Settings, if set, replace the site's once they have brought a certificate, so that a
 	// mistake in a later command cannot stop its renewals.
 	Settings string `json:"settings,omitempty"`
+	// Replaces is the edition of the site's settings that those are meant for.
+	Replaces string `json:"replaces,omitempty"`
 
 	request *request.Request
 }
@@ -88,7 +90,7 @@ func (s *site) savePending(p *pending) error {
 		if err != nil {
 			return err
 		}
-		p.Settings = string(settings)
+		p.Settings, p.Replaces = string(settings), s.edition
 	}
 	data, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {

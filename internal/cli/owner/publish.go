@@ -31,6 +31,10 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		unserved = s.derive(serverFile, s.form(k, now), s.writeSecret)
 		served = k
 	}
+	s.needsClose = time.Time{}
+	if served != nil && served.compact != nil && !served.holdsOut(now) && all[0].compact == nil && s.usable(all[0], all[0], now) {
+		s.needsClose = s.Policy.Close(s.batchOf(all[0]))
+	}
 
 	usable := only(all, func(k *kept) bool { return s.usable(k, all[0], now) })
 	current := s.current(all, usable)
@@ -83,12 +87,29 @@ func (s *site) isClients(by *settings, file string) bool {
 // current returns the certificate for cert.pem: the newest, or if that is of no use,
 // one that goes with the same key.pem.
 func (s *site) current(all, usable []*kept) *kept {
+	if pair := s.wholePair(all[0], usable); pair != nil {
+		s.once("Warning: %s keeps its key until the new certificate has a standalone form.", s.path(keyFile))
+		return pair
+	}
 	for _, k := range usable {
 		if k == all[0] || covers(k.Certificate, s.names(all)) && (bytes.Equal(k.PublicKey, all[0].PublicKey) || !s.has(keyFile)) {
 			return k
 		}
 	}
 	return all[0]
+}
+
+// wholePair returns the certificate of standalone.pem, if a change of key.pem would leave that file with none.
+func (s *site) wholePair(newest *kept, usable []*kept) *kept {
+	if newest.standalone != nil || !slices.Contains(usable, newest) {
+		return nil
+	}
+	old := s.certificateIn(standaloneFile)
+	i := slices.IndexFunc(usable, old.is)
+	if i < 0 || old.standalone == nil || bytes.Equal(old.PublicKey, newest.PublicKey) || !usable[i].holdsOut(s.now()) || s.findKey(old.PublicKey, keyFile) == nil {
+		return nil
+	}
+	return usable[i]
 }
 
 // publishCurrent writes cert.pem and standalone.pem, and key.pem if its change has brought k.
@@ -102,6 +123,9 @@ func (s *site) publishCurrent(k *kept, usable []*kept) error {
 	} else if old := s.certificateIn(standaloneFile); old != nil && old.standalone != nil && bytes.Equal(old.PublicKey, k.PublicKey) &&
 		(old.is(k) || slices.ContainsFunc(usable, old.is)) { // a server may go on using it
 		contents[standaloneFile] = encodeCertificate(old.standalone)
+	} else if s.has(standaloneFile) { // A server that reads it could not start without it.
+		contents[standaloneFile] = contents[certificateFile]
+		s.once("Warning: %s has the compact form, until the standalone one can be made.", s.path(standaloneFile))
 	}
 	if contents[keyFile] == nil {
 		return errors.Join(s.derive(standaloneFile, contents[standaloneFile], s.write), s.derive(certificateFile, contents[certificateFile], s.write))

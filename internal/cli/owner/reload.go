@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/base/hook"
 )
 
 const (
@@ -90,6 +92,24 @@ func (d debt) settle() error {
 	return d.remove(reloadFile)
 }
 
+// fallBack is for a command that has failed. A server that cannot read another draft could not start
+// again either, so server.pem goes back to what it has loaded, while that is good. The next run tries anew.
+func (d debt) fallBack() error {
+	d.noting.Lock()
+	defer d.noting.Unlock()
+	loaded, served := d.certificateIn(reloadFile), d.certificateIn(serverFile)
+	if d.changes != d.asOf || loaded == nil || served == nil || loaded.Draft == served.Draft || d.has(loaded.file(leavingSuffix)) {
+		return nil
+	}
+	k, err := load(d.folder, loaded.file(loaded.suffix()), parseKept) // One that is revoked has no such file.
+	if k == nil || d.now().After(k.NotAfter) {
+		return err
+	}
+	d.printf("Warning: the server may be unable to read draft %d, so %s is back at draft %d, which expires at %s.",
+		served.Draft, d.path(serverFile), k.Draft, k.NotAfter.UTC().Format(time.RFC3339))
+	return d.writeSecret(serverFile, k.withKey(k.der()))
+}
+
 // reload runs each command of some debts, once for them all, with their directories on
 // its standard input. It tells done of each debt as soon as its own commands have
 // ended. It does all this even after ctx has ended, since the files have changed.
@@ -121,7 +141,9 @@ func (s *session) reload(ctx context.Context, debts []debt, done func(d debt, ok
 				continue
 			}
 			settling.Go(func() error {
-				if !failed[i] {
+				if failed[i] {
+					unsettled[i] = debts[i].fallBack()
+				} else {
 					unsettled[i] = debts[i].settle()
 				}
 				done(debts[i], !failed[i])
@@ -180,10 +202,6 @@ func (s *session) runReload(ctx context.Context, command string, dirs []string) 
 	s.printf("Running %s", command)
 	cmd := exec.CommandContext(ctx, "/bin/sh", "-c", command)
 	cmd.Dir = "/" // as under a timer, so that a relative path fails while the owner is watching
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input.String()), s.printer, s.printer
-	cmd.WaitDelay = time.Second // a server that it starts may keep the output open
-	if err := cmd.Run(); !errors.Is(err, exec.ErrWaitDelay) {
-		return err
-	}
-	return nil
+	cmd.Stdin = strings.NewReader(input.String())
+	return hook.Run(cmd, s.printer)
 }

@@ -51,10 +51,11 @@ type renewer struct {
 	reloads    sync.WaitGroup
 	working    chan struct{} // holds a token for each site whose files are in use, after the first look
 
-	mu         sync.Mutex // held for the rest, the session's solvers, and Report
-	visits     []*visit   // that hold their locks beyond the first look
-	putOff     []*visit   // that have work, and found no lock to spare
-	adopted    bool       // some site recorded no settings
+	mu         sync.Mutex        // held for the rest, the session's solvers, and Report
+	visits     []*visit          // that hold their locks beyond the first look
+	putOff     []*visit          // that have work, and found no lock to spare
+	late       map[string]*visit // that wait for a close, by directory
+	adopted    bool              // some site recorded no settings
 	reloadErrs []error
 }
 
@@ -91,11 +92,10 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	})
 	r.session.connections, r.session.fileShares = r.fileShares.connections(len(dirs)), r.fileShares
 	stop := r.tally.show(len(dirs))
-	r.wave(ctx, dirs)
-	for len(r.putOff) > 0 {
-		r.wave(ctx, r.takePutOff(ctx))
-	}
+	r.waves(ctx, dirs)
 	stop()
+	r.Force, r.NewKey = false, false
+	r.waves(ctx, r.takeLate(ctx))
 	if !r.adopted && (r.ways() > 0 || r.Account+r.Key+r.CSR != "") {
 		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
 	}
@@ -107,7 +107,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 
 func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
 	fileShares := newFileShares(cmp.Or(renewal.openFiles, files.OfProcess()))
-	r = &renewer{Renewal: &renewal, fileShares: fileShares, working: make(chan struct{}, fileShares.parallel)}
+	r = &renewer{Renewal: &renewal, fileShares: fileShares, working: make(chan struct{}, fileShares.parallel), late: make(map[string]*visit)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
 			return nil, err
@@ -136,7 +136,13 @@ func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
 
 func (r *renewer) newVisit(dir string) *visit {
 	s := &site{session: r.session, folder: &folder{dir: dir}, runsReload: r.Reload, say: func(string, ...any) {}}
-	return &visit{site: s, result: Result{Dir: dir, State: NotDue}}
+	v := &visit{site: s, result: Result{Dir: dir, State: NotDue}}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if first := r.late[dir]; first != nil {
+		v.result.State = first.result.State
+	}
+	return v
 }
 
 // visit tidies a site, and then either leaves it or holds it for its order and its reload.
@@ -148,7 +154,7 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 		r.leave(ctx, v)
 		return
 	}
-	v.folder = f
+	v.folder, f.notes = f, r.session.printer
 	due, err := r.examine(ctx, v)
 	if v.trusted {
 		v.owed = v.debt()

@@ -38,7 +38,16 @@ func simulateDays(t *testing.T, name string, test func(*world)) {
 }
 
 func simulateDaysBy(t *testing.T, name string, newIssuer func(testing.TB, policy.Policy) *issuertest.Issuer, test func(*world)) {
-	simulateBy(t, name, newIssuer, policy.Policy{WindowLength: 14}, func(w *world) {
+	simulateBy(t, name, newIssuer, policy.Policy{WindowLength: 14}, closingByItself(test))
+}
+
+// simulateInstant has certificates that come at once, in the standalone form, and last for 14 batches.
+func simulateInstant(t *testing.T, name string, test func(*world)) {
+	simulateUnder(t, name, policy.Policy{WindowLength: 14, Instant: true}, closingByItself(test))
+}
+
+func closingByItself(test func(*world)) func(*world) {
+	return func(w *world) {
 		w.issuer.AtOnce = func(r *request.Request) policy.Set {
 			if _, bad := w.bad.Load(r.Names[0]); bad {
 				return 0
@@ -60,7 +69,7 @@ func simulateDaysBy(t *testing.T, name string, newIssuer func(testing.TB, policy
 		defer closing.Wait()
 		defer stop()
 		test(w)
-	})
+	}
 }
 
 // request makes a site for each name, in one batch, and returns their folder.

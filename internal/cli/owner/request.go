@@ -2,7 +2,6 @@ package owner
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
-	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -75,8 +73,11 @@ func (s *session) openSite(dir string, wanted *settings) (*site, error) {
 	f, err := openFolder(dir)
 	if errors.Is(err, errBusy) {
 		return nil, fmt.Errorf("%s: %w: wait for it, stop it, or give this one its own --out", dir, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return &site{session: s, folder: f, settings: wanted, say: s.printf}, err
+	f.notes = s.printer
+	return &site{session: s, folder: f, settings: wanted, say: s.printf}, nil
 }
 
 // takeOver makes safe what the directory has, before the request changes it.
@@ -91,7 +92,10 @@ func (s *site) takeOver(ctx context.Context) error {
 			}
 		}
 	}
-	s.recorded, _ = load(s.folder, settingsFile, parseSettings) // if it is damaged, it is going to be replaced
+	_ = s.loadRecorded() // If it is damaged, it is going to be set aside.
+	if _, err := s.listedOrdinary(); err != nil {
+		return err
+	}
 	if s.recorded != nil && s.recorded.Reload != "" && s.settings.Reload == "" {
 		s.printf("Note: without --reload, renewals will no longer run %q.", s.recorded.Reload)
 	}
@@ -100,25 +104,12 @@ func (s *site) takeOver(ctx context.Context) error {
 		return err
 	}
 	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !s.isTheirs(certificateFile) {
-		if err := errors.Join(s.write(previousFile, certificatesOf(other)), s.keepOrdinary(other)); err != nil {
+		if err := s.write(previousFile, certificatesOf(other)); err != nil {
 			return err
 		}
 		s.printf("Note: the certificate that was here is copied to %s. Any key that is replaced goes to %s.", s.path(previousFile), s.path(keysDir))
 	}
 	return s.loadPending()
-}
-
-// keepOrdinary copies another CA's certificate, from a cert.pem that is about to be replaced, to
-// a file where the proxy and Go servers still find it. Its key goes with it, if that may be replaced too.
-func (s *site) keepOrdinary(text []byte) error {
-	der, _ := userfile.Certificate(text)
-	leaf, _ := x509.ParseCertificate(der)
-	if ours, _ := newKept(der); ours != nil || leaf == nil || len(leaf.DNSNames) == 0 || s.has(ordinaryFile) {
-		return nil
-	}
-	s.printf("Note: lantern proxy goes on serving the ordinary certificate, from %s.", s.path(ordinaryFile))
-	key := s.findKey(leaf.RawSubjectPublicKeyInfo, certificateFile, keyFile)
-	return errors.Join(s.writeSecret(ordinaryFile, append(certificatesOf(text), key...)), s.sync(""))
 }
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {

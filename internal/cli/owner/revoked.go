@@ -118,6 +118,9 @@ func (s *site) soundSubject(change bool) ([]byte, error) {
 	if s.isStolen(spki) && s.settings.Key != "" {
 		return nil, fmt.Errorf("the key in %s is stolen, and only you can replace it: put a new one there", s.path(s.settings.Key))
 	}
+	if s.isStolen(spki) && s.settings.PublicKey != "" {
+		return nil, errors.New("the key of its CSR is stolen, and only you can replace it: run lantern request with a CSR for a new one")
+	}
 	return s.rekey()
 }
 

@@ -31,7 +31,9 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 	fit := only(all, func(k *kept) bool { return s.usable(k, all[0], now) && answersFor(k.Names, working...) })
 	choices := only(fit, func(k *kept) bool { return covers(k.Certificate, names) })
 
-	if served != nil && s.usable(served, all[0], now) && answersFor(served.Names, working...) && served.lasts(now) {
+	works := served != nil && s.usable(served, all[0], now) && answersFor(served.Names, working...)
+	switch {
+	case works && served.lasts(now):
 		if s.blind() { // it may not know what the last run knew, or that a newer one is revoked
 			return served
 		}
@@ -40,10 +42,17 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 			choices = fit // an added name does not hold back the names that work
 		}
 		choices = append(only(choices, newer), served)
-	} else if len(choices) == 0 {
+	case len(choices) == 0:
 		choices = fit
 	}
+	next := mostKnown(choices, now)
+	if works && next != nil && s.outshines(served, next, now) {
+		return served
+	}
+	return next
+}
 
+func mostKnown(choices []*kept, now time.Time) *kept {
 	lasting := only(choices, func(k *kept) bool { return k.lasts(now) })
 	switch i := slices.IndexFunc(lasting, func(k *kept) bool { return k.widelyKnown(now) }); {
 	case i >= 0:
@@ -54,6 +63,12 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 		return choices[0]
 	}
 	return nil
+}
+
+// outshines reports whether a certificate, though near its end, still suits more visitors than its successor:
+// to the last while no browser takes that, and for all but two gaps of the timer while some do not.
+func (s *site) outshines(k, next *kept, now time.Time) bool {
+	return k.compact != nil && !s.isStolen(k.PublicKey) && (next.compact == nil || !next.widelyKnown(now) && k.holdsOut(now))
 }
 
 // usable reports whether a server could present k, and clients would accept it.
@@ -110,6 +125,12 @@ func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.l
 // lasts reports whether k is safe to serve until a later run.
 func (k *kept) lasts(now time.Time) bool {
 	return !k.nearlyOver(now) && (k.leaveBy.IsZero() || now.Before(k.leaveBy))
+}
+
+// holdsOut reports whether two more runs of the timer come before k expires, or may be revoked.
+func (k *kept) holdsOut(now time.Time) bool {
+	twoGaps := k.lag() / (mtctls.DefaultLag / time.Hour) * leavePeriods
+	return k.NotAfter.Sub(now) > twoGaps && (k.leaveBy.IsZero() || now.Before(k.leaveBy))
 }
 
 // lacking returns one of the names that is not in a certificate, if any is not.

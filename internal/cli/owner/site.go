@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/request"
@@ -20,6 +21,7 @@ type site struct {
 	*folder
 	recorded   *settings // those of settingsFile, if it can be read
 	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
+	edition    string    // of settingsFile, when settings were chosen
 	pending    *pending
 	newest     struct{ batch, index uint64 }    // of the certificates that were last read
 	fresh      *kept                            // has just been issued, so no window or notice has news of it
@@ -29,6 +31,7 @@ type site struct {
 	runsReload string                           // the run's own command, beside the site's
 	unverified bool                             // cert.pem is new, and cannot be checked yet
 	mayBeStale bool                             // a reload that is owed has failed, or its command cannot be read
+	needsClose time.Time                        // if server.pem may not last until the timer's next run: when its successor gets a compact form
 	say        func(format string, args ...any) // for what matters only when it is the one site
 
 	noting  sync.Mutex // held for changes and reloadFile, since a reload runs beside the order
@@ -164,7 +167,7 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if s.answered {
 		err = errors.Join(err, s.saveSettings())
 	}
-	err = errors.Join(err, s.addCompact(ctx, all), s.addStandalone(ctx, all[0]), s.publish(ctx, all))
+	err = errors.Join(err, s.addCompact(ctx, all), s.addStandalone(ctx, all[0]), s.outliveSigners(ctx, all), s.publish(ctx, all))
 	// Any later run can write the other files, with no need of the request.
 	if s.answered && (err == nil || s.settings == s.recorded && s.certificateIn(certificateFile).is(all[0]) && !s.changingKey()) {
 		err = errors.Join(err, s.endRequest())
@@ -185,22 +188,4 @@ func (s *site) endRequest() (err error) {
 		return err
 	}
 	return s.forget()
-}
-
-func (s *site) saveSettings() error {
-	if s.settings == s.recorded {
-		return nil
-	}
-	if s.recorded != nil {
-		s.settings.Ordinary = s.recorded.Ordinary
-	}
-	text, err := s.settings.marshal()
-	if err != nil {
-		return err
-	}
-	if err := s.write(settingsFile, text); err != nil {
-		return err
-	}
-	s.recorded = s.settings
-	return nil
 }

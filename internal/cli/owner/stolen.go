@@ -3,12 +3,9 @@ package owner
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,52 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
-
-// A site whose keys are stolen first gets a note of them. From then on every run, the timer's
-// too, takes their certificates to be due, leaves those as soon as it can, and never asks
-// with such a key. The note also tells a run that resumes which keys are the new ones.
-
-const (
-	theftFile = keysDir + "/stolen.json"
-	// resumeFor is how long a note stands for the theft at hand. After that, a run is for another.
-	resumeFor = 24 * time.Hour
-)
-
-type theftNote struct {
-	Noted time.Time `json:"noted"`
-	Keys  []string  `json:"keys"` // as savedKeyFile names them
-}
-
-func parseTheftNote(data []byte) (*theftNote, error) {
-	note := new(theftNote)
-	return note, json.Unmarshal(data, note)
-}
-
-// loadTheft reads the note afresh. One that is damaged must stop no renewal, and a later window lists its keys.
-func (f *folder) loadTheft() {
-	note, err := load(f, theftFile, parseTheftNote)
-	if f.theft = note; err != nil {
-		f.theft = nil
-	}
-}
-
-func (f *folder) isStolen(spki []byte) bool {
-	return f.theft != nil && slices.Contains(f.theft.Keys, savedKeyFile(spki))
-}
-
-// retireAccount puts the directory's account key away if it is stolen, since it could revoke the next certificate.
-func (f *folder) retireAccount() error {
-	if f.theft == nil {
-		return nil
-	}
-	if spki, _ := userfile.Load(f.path(accountFile), userfile.PublicKey); f.isStolen(spki) {
-		return os.Rename(f.path(accountFile), f.path(strings.TrimSuffix(savedKeyFile(spki), ".key")+".account"))
-	}
-	return nil
-}
 
 // A Theft is the loss of every key that some sites have had.
 type Theft struct {
@@ -86,10 +38,11 @@ type recovery struct {
 	*Theft
 	session *session
 	// uncompacted is the last batch of a served certificate that lacks its compact form. It can be later than the revocations'.
-	uncompacted uint64
+	uncompacted *uint64
 
 	mu      sync.Mutex // held for the rest
 	keys    loot
+	fresh   map[string]bool // by public half: the keys made since, if the run resumes
 	bySite  map[string]loot
 	left    map[string]error    // by directory
 	notes   map[string][]string // the directories of which each is true
@@ -104,7 +57,7 @@ func Recover(ctx context.Context, theft Theft) error {
 	if err != nil {
 		return err
 	}
-	r := &recovery{Theft: &theft, session: session, keys: make(loot), bySite: map[string]loot{}, left: map[string]error{}, notes: map[string][]string{}}
+	r := &recovery{Theft: &theft, session: session, keys: make(loot), fresh: map[string]bool{}, bySite: map[string]loot{}, left: map[string]error{}, notes: map[string][]string{}}
 	session.newestWindow(ctx)
 	r.noteAll(ctx, findSites(r.Dirs, r.leave))
 
@@ -118,15 +71,17 @@ func Recover(ctx context.Context, theft Theft) error {
 	}
 	served, left := r.summarize(results)
 	listed, last := r.keys.acknowledged()
-	if r.NoWait || listed == 0 || served == 0 {
+	if r.NoWait || listed == 0 && r.uncompacted == nil || served == 0 {
 		return errors.Join(left, unreloaded)
 	}
 
 	session.printf("You may stop this now. The timer then adds the compact forms, which browsers need, at its next run after the close.")
-	if err := session.awaitList(ctx, r.keys, max(last, r.uncompacted)); err != nil {
+	if err := session.awaitList(ctx, r.keys, max(last, *cmp.Or(r.uncompacted, &last))); err != nil {
 		return errors.Join(err, left, unreloaded)
 	}
-	r.Say("Batch %d has revoked the keys.", last)
+	if listed > 0 {
+		r.Say("Batch %d has revoked the keys.", last)
+	}
 	results, unreloaded = r.renew(ctx)
 	_, left = r.summarize(results)
 	return errors.Join(left, unreloaded)
@@ -145,20 +100,50 @@ func (r *recovery) leave(dir string, err error) {
 func (r *recovery) noteAll(ctx context.Context, dirs []string) {
 	var noted atomic.Int64
 	defer r.session.showWhile(func() string { return fmt.Sprintf("Noted the keys of %d of %d sites.", noted.Load(), len(dirs)) }, nil)()
+	r.eachSite(dirs, r.findFresh)
+	r.eachSite(dirs, func(s *site) {
+		err := ctx.Err()
+		if err == nil {
+			err = r.note(s)
+		}
+		r.leave(s.dir, err)
+		noted.Add(1)
+	})
+}
+
+func (r *recovery) eachSite(dirs []string, visit func(*site)) {
 	var group errgroup.Group
 	group.SetLimit(r.session.parallel)
 	for _, dir := range dirs {
 		group.Go(func() error {
-			err := ctx.Err()
-			if err == nil {
-				err = r.note(&site{session: r.session, folder: &folder{dir: dir}})
-			}
-			r.leave(dir, err)
-			noted.Add(1)
+			visit(&site{session: r.session, folder: &folder{dir: dir}})
 			return nil
 		})
 	}
 	_ = group.Wait()
+}
+
+// resumes reads a site's settings and its note, and reports whether that is of the theft at hand.
+func (r *recovery) resumes(s *site) bool {
+	s.recorded, _ = load(s.folder, settingsFile, parseSettings) // The renewal reports the error.
+	s.loadTheft()
+	return s.theft != nil && !r.New && time.Since(s.theft.Noted).Abs() < resumeFor
+}
+
+// findFresh notes the keys that a site has got since the theft. A site that has no note may share them.
+func (r *recovery) findFresh(s *site) {
+	if s.checkTrusted() != nil || !r.resumes(s) {
+		return
+	}
+	keys, _ := s.loot() // note reports the error
+	s.addNextKeys(keys)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for spki := range keys {
+		if !s.isStolen([]byte(spki)) {
+			r.fresh[spki] = true
+		}
+	}
 }
 
 // note adds a site's stolen keys to the run's. They are revoked even if the note cannot be written.
@@ -166,14 +151,22 @@ func (r *recovery) note(s *site) error {
 	if err := s.checkTrusted(); err != nil { // Its settings could name another's key.
 		return err
 	}
-	s.recorded, _ = load(s.folder, settingsFile, parseSettings) // The renewal reports the error.
-	keys, err := s.loot()
-	s.loadTheft()
-	resumes := s.theft != nil && !r.New && time.Since(s.theft.Noted).Abs() < resumeFor
+	resumes := r.resumes(s)
+	var elsewhere [][]byte
+	keys, err := s.lootOf(func(spki []byte) bool {
+		elsewhere = append(elsewhere, spki)
+		return !resumes || s.isStolen(spki)
+	})
+	var notes []string
 	if resumes {
 		maps.DeleteFunc(keys, func(spki string, _ *takenKey) bool { return !s.isStolen([]byte(spki)) })
 	} else {
-		err = errors.Join(err, s.noteTheft(keys))
+		s.addNextKeys(keys)
+		found := len(keys)
+		if maps.DeleteFunc(keys, func(spki string, _ *takenKey) bool { return r.fresh[spki] }); len(keys) < found {
+			notes = append(notes, "it has a key that other sites have got since the theft, and that is kept. If it is stolen too, add --new")
+		}
+		err = errors.Join(err, s.noteTheft(keys, elsewhere))
 	}
 
 	r.mu.Lock()
@@ -182,64 +175,10 @@ func (r *recovery) note(s *site) error {
 	if r.bySite[s.dir] = keys; resumes && (r.resumed.IsZero() || s.theft.Noted.Before(r.resumed)) {
 		r.resumed = s.theft.Noted
 	}
-	for _, note := range s.beyondReach() {
+	for _, note := range append(notes, s.beyondReach()...) {
 		r.notes[note] = append(r.notes[note], s.dir)
 	}
 	return err
-}
-
-// noteTheft adds to keys those that the site would ask with next, and notes them all as stolen.
-func (s *site) noteTheft(keys loot) error {
-	if key, err := s.readKey(keyFile); err == nil {
-		keys.add(key)
-	}
-	if s.recorded != nil {
-		if key, err := s.givenKey(s.recorded); err == nil {
-			keys.add(key)
-		}
-	}
-	note := theftNote{Noted: time.Now().UTC().Truncate(time.Second)}
-	for _, key := range keys {
-		if _, err := s.saveSigner(key.Signer); err != nil { // for a run that resumes
-			return err
-		}
-		note.Keys = append(note.Keys, savedKeyFile(key.spki))
-	}
-	if account, err := userfile.Load(s.path(accountFile), userfile.PublicKey); err == nil {
-		note.Keys = append(note.Keys, savedKeyFile(account))
-	}
-	slices.Sort(note.Keys)
-	data, err := json.Marshal(note)
-	if err := cmp.Or(err, s.makeDir(keysDir)); err != nil {
-		return err
-	}
-	return errors.Join(s.write(theftFile, append(data, '\n')), s.sync(keysDir))
-}
-
-// beyondReach names the site's other keys, which only its owner can replace.
-func (s *site) beyondReach() (notes []string) {
-	if s.recorded != nil && s.recorded.Account != "" {
-		account, _ := filepath.Abs(s.path(s.recorded.Account))
-		notes = append(notes, "the account's key "+account+" can revoke the new certificates. If it is stolen too, replace it, and any CAA record that names it, and run lantern renew --force")
-	}
-	if s.recorded != nil && s.recorded.Certificate != "" {
-		notes = append(notes, "the ACME client's account can revoke the new certificates. If its key is stolen too, deactivate it and register again")
-	}
-	if s.recorded != nil && s.recorded.DNSPersist {
-		notes = append(notes, "whoever has the old account's key can get certificates until you remove its _validation-persist records. A new account needs new ones, which lantern request --dns-persist prints")
-	}
-	files, _ := s.list("", ".pem") // The renewal reports the error.
-	if s.recorded != nil && len(s.recorded.Ordinary) > 0 || slices.ContainsFunc(files, func(file string) bool {
-		return !slices.Contains([]string{keyFile, certificateFile, standaloneFile, previousFile, serverFile}, file) && s.certificateIn(file) == nil && s.hasCertificate(file)
-	}) {
-		notes = append(notes, "there is an ordinary certificate too. Replace its key, and have its own CA revoke it")
-	}
-	return notes
-}
-
-func (f *folder) hasCertificate(file string) bool {
-	_, err := userfile.Load(f.path(file), userfile.Certificate)
-	return err == nil
 }
 
 func (r *recovery) renew(ctx context.Context) (results []Result, _ error) {
@@ -263,11 +202,12 @@ func (r *recovery) summarize(results []Result) (served int, err error) {
 				left[result.Dir] = append(left[result.Dir], why)
 			}
 		}
-		k := (&folder{dir: result.Dir}).pairIn(serverFile)
-		if k != nil && len(k.key) > 0 && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
+		f := &folder{dir: result.Dir}
+		f.loadTheft()
+		if k := f.certificateIn(serverFile); k != nil && !f.isStolen(k.PublicKey) && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
 			if served++; k.compact == nil {
 				batch, _ := r.Policy.BatchOfValidity(k.NotBefore, k.NotAfter)
-				r.uncompacted = max(r.uncompacted, batch)
+				r.uncompacted = new(max(batch, *cmp.Or(r.uncompacted, &batch)))
 			}
 		}
 	}

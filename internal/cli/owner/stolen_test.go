@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // look returns a site that is not locked.
@@ -23,6 +27,69 @@ func (w *world) noteTheft(dir string, anew bool) loot {
 	r := &recovery{Theft: &Theft{New: anew}, session: s.session, keys: loot{}, bySite: map[string]loot{}, notes: map[string][]string{}}
 	must(0, r.note(s))
 	return r.keys
+}
+
+// recoverFor runs the command for some time, and returns what it says.
+func (w *world) recoverFor(limit time.Duration, dirs ...string) (said string, err error) {
+	ctx, cancel := context.WithTimeout(w.Context(), limit)
+	defer cancel()
+	err = Recover(ctx, Theft{Options: w.Options, Dirs: dirs, Say: func(format string, args ...any) { said += fmt.Sprintf(format+"\n", args...) }})
+	return said, err
+}
+
+// begin is a recovery that reaches no operator, after which the owner has the site's key listed.
+func (w *world) begin(dir string) (said string) {
+	w.offline(func() { said, _ = w.recoverFor(time.Minute, dir) })
+	w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{certificateIn(dir, serverFile).KeyHash}))
+	time.Sleep(day + day/8)
+	return said
+}
+
+func TestARecoveryThatResumes(t *testing.T) {
+	simulateInstant(t, "keeps a new key that a later site shares", func(w *world) {
+		w.Key = w.file([]byte(newKeyText()))
+		w.begin(w.site())
+		put(newKeyText(), w.Key)
+		w.timer()
+		if said, err := w.recoverFor(2*day, w.Dir, w.request("b.test")); err != nil || !strings.Contains(said, "2 of 2 sites") || !strings.Contains(said, "b.test: it has a key") {
+			w.Errorf("%v, after: %s", err, said)
+		}
+	})
+	simulateInstant(t, "waits for the compact form", func(w *world) {
+		w.Key = w.file([]byte(newKeyText()))
+		w.begin(w.site())
+		put(newKeyText(), w.Key)
+		must(w.recoverFor(2*day, w.Dir))
+		w.wantForm(serverFile, certificateIn(w.Dir, certificateFile), false)
+	})
+	simulateInstant(t, "tells a new CSR from the stolen one", func(w *world) {
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		old := w.compactSite()
+		if said, err := w.recoverFor(time.Minute, w.Dir); err == nil || !strings.Contains(said, "0 of 1 sites") {
+			w.Errorf("%v, after: %s", err, said)
+		}
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		if _, err := Run(w.Context(), w.Job); err != nil {
+			w.Fatal(err)
+		}
+		if said, err := w.recoverFor(2*day, w.Dir); err == nil || !strings.Contains(said, (&kept{Certificate: old}).file("")) {
+			w.Errorf("with the old key not revoked: %v, after: %s", err, said)
+		}
+		w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{old.KeyHash}))
+		time.Sleep(day + day/8)
+		if said, err := w.recoverFor(2*day, w.Dir); err != nil || !strings.Contains(said, "1 of 1 sites") {
+			w.Errorf("%v, after: %s", err, said)
+		}
+	})
+	simulateInstant(t, "still names an account that a link had shared", func(w *world) {
+		shared := w.file([]byte(newKeyText()))
+		link := filepath.Join(w.site(), accountFile)
+		must(0, errors.Join(os.Remove(link), os.Symlink(shared, link)))
+		first := w.begin(w.Dir)
+		if second, _ := w.recoverFor(time.Minute, w.Dir); !strings.Contains(first, shared) || !strings.Contains(second, shared) {
+			w.Errorf("it says %s, and then %s", first, second)
+		}
+	})
 }
 
 // These operators cannot revoke, so the drills have the whole command.

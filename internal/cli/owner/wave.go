@@ -13,6 +13,12 @@ import (
 // A site is locked by an open file from its first look until its reload. So a renewal
 // goes in waves, each of as many sites as leave it the files to work with.
 
+func (r *renewer) waves(ctx context.Context, dirs []string) {
+	for ; len(dirs) > 0; dirs = r.takePutOff(ctx) {
+		r.wave(ctx, dirs)
+	}
+}
+
 // wave sees some sites through, or as many of those with work as can be locked at once.
 func (r *renewer) wave(ctx context.Context, dirs []string) {
 	r.visits = nil

@@ -1,0 +1,75 @@
+package owner
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/lantern-trust/lantern/client"
+)
+
+// A challengeServer answers http-01 for all of a run's sites, at all of their addresses. It is for one goroutine at a time.
+type challengeServer struct {
+	responses client.Standalone
+	http      *http.Server
+	listeners map[*net.TCPAddr]net.Listener
+}
+
+// listen has it answer at an address, however that is spelt. With 0 it takes any number of connections.
+func (c *challengeServer) listen(typed string, connections int) error {
+	address, err := net.ResolveTCPAddr("tcp", typed)
+	if err != nil {
+		return err
+	}
+	var narrower []*net.TCPAddr
+	for held, listener := range c.listeners {
+		if includes(held, address) {
+			return nil
+		} else if includes(address, held) { // The kernel would not allow both.
+			narrower = append(narrower, held)
+			delete(c.listeners, held)
+			_ = listener.Close() // or else the next call fails
+		}
+	}
+	if err = c.open(address, connections); err != nil {
+		for _, held := range narrower {
+			err = errors.Join(err, c.open(held, connections))
+		}
+	}
+	return err
+}
+
+func includes(wide, narrow *net.TCPAddr) bool {
+	return wide.Port == narrow.Port && (wide.IP == nil || wide.IP.IsUnspecified() || wide.IP.Equal(narrow.IP))
+}
+
+func (c *challengeServer) open(address *net.TCPAddr, connections int) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return err
+	}
+	if connections > 0 {
+		listener = netutil.LimitListener(listener, connections)
+	}
+	if c.http == nil {
+		c.http = &http.Server{Handler: &c.responses, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+		c.listeners = make(map[*net.TCPAddr]net.Listener)
+	}
+	c.listeners[address] = listener
+	go func() { _ = c.http.Serve(listener) }() // until it is closed
+	return nil
+}
+
+func (c *challengeServer) Close() error {
+	if c.http == nil {
+		return nil
+	}
+	err := c.http.Close()
+	for _, listener := range c.listeners {
+		_ = listener.Close() // in case it was not yet being served
+	}
+	return err
+}
