@@ -74,16 +74,14 @@ func TestCompactProfileWaitsForTheCloseAtEveryOperator(t *testing.T) {
 	})
 }
 
-func TestSlowFinalizeSaysProcessingOnlyOnceSealed(t *testing.T) {
+func TestASealPromisesNothing(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
 		w.sealTime.Store(int64(holdPoll * 3 / 2))
 		w.sliceTime.Store(int64(holdPoll * 3 / 2))
 		w.unsealed(a.Finalize(w.ctx, o, key))
-		if w.ok(a.Finalize(w.ctx, o, key)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
-			t.Errorf("once sealed it is %s, with Retry-After %v", o.Status, o.RetryAfter)
-		}
+		w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal, "yet to sign it into the log")
 		there, began := &acmeclient.Order{URL: urlAt(2, o.URL)}, time.Now()
 		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Status != statusValid || time.Since(began) > holdPoll/2+time.Second {
 			t.Errorf("a poll that was held across its slice says %s after %v", there.Status, time.Since(began))

@@ -71,7 +71,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission,
 }
 
 // awaitEntry holds a finalize until the order has ended, or is in the log and must wait for the close.
-// If its client can wait no longer, it is promised nothing before a quorum has said yes. u may be nil.
+// If its client can wait no longer, it is promised nothing before a signed slice has the order: no disk has a seal. u may be nil.
 func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, error) {
 	for inTime := true; ; {
 		var changed <-chan struct{}
@@ -93,10 +93,12 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 			return response{}, whyUnendorsed(s.newest(), o)
 		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()
-		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage >= slicer.Sealed && stage <= slicer.Complete):
+		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage == slicer.Included || stage == slicer.Complete):
 			return s.showOutcome(c.base, o, known), nil
 		case !inTime && u == nil:
 			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")
+		case !inTime && stage == slicer.Sealed:
+			return response{}, tryLater(time.Second, "five operators have endorsed the order, but have yet to sign it into the log; repeat the call, or poll the order")
 		case !inTime:
 			return response{}, tryLater(time.Second, "five operators have yet to endorse the order; repeat the call, or poll the order")
 		}
