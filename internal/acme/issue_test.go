@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -67,18 +66,18 @@ func TestWildcardIsOfferedOnlyDNS(t *testing.T) {
 	})
 }
 
-// Two of five early yeses could be lies, and the client takes its response down on "valid".
-func TestValidWaitsTwoSecondsForTheRest(t *testing.T) {
+func TestValidWaitsForTheRestWhileAClientWould(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
+		const longest = 20 * time.Second
 		a := w.owner()
-		for slow, want := range map[time.Duration]time.Duration{0: 0, 1500 * time.Millisecond: 1500 * time.Millisecond, 20 * time.Second: passes.Grace} {
+		for _, slow := range []time.Duration{0, 1500 * time.Millisecond, longest - time.Second, 2 * longest} {
 			w.sitesShow(operators(6, 7), request.Verdict{}, slow)
 			start := time.Now()
 			o := w.ready(a, "a.test")
-			if took := time.Since(start); took < want || took > want+time.Second/2 {
+			if took, want := time.Since(start), min(slow, longest); took < want || took > want+time.Second/2 {
 				t.Errorf("with two that take %v it took %v", slow, took)
 			}
-			if w.ok(a.Finalize(w.ctx, o, newKey())); (w.validators(o.Request) == w.policy.Members()) != (slow < passes.Grace) {
+			if w.ok(a.Finalize(w.ctx, o, newKey())); (w.validators(o.Request) == w.policy.Members()) != (slow < longest) {
 				t.Errorf("with two that take %v it is validated by %v", slow, w.validators(o.Request))
 			}
 		}
@@ -307,6 +306,7 @@ func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
 		w.stop(6)
 		w.stop(7)
 		o := w.ready(a, "a.test")
+		w.sitesShow(operators(6, 7), cannotTell, 0)
 		w.start(6)
 		w.start(7)
 		w.mu.Lock()

@@ -34,6 +34,7 @@ func TestLateOperatorIsAwaitedOnlyWhileOthersAreDoubted(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		healthy := w.slowest(time.Second)
 		w.sitesShow(operators(7), request.Verdict{}, 20*time.Second)
+		w.slowest(time.Second) // The door learns that it is late.
 		for _, doubted := range []policy.Set{0, operators(6), operators(5, 6), 0} {
 			w.doubted.Store(uint64(doubted))
 			time.Sleep(time.Second)

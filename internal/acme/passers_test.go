@@ -14,6 +14,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+var cannotTell = request.Refusal(request.ServerInternal, 0, "its resolver is down")
+
 func TestNoPromiseWhileTooFewPassersAreUp(t *testing.T) {
 	for name, down := range map[string]time.Duration{"for a while": time.Minute, "just now": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -35,7 +37,7 @@ func TestALatePasserTakesThePlaceOfOneThatDies(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()
 		w.stop(7)
-		w.sitesShow(operators(6), request.Verdict{}, 15*time.Second)
+		w.sitesShow(operators(6), request.Verdict{}, 33*time.Second)
 		o := w.ready(a, "a.test", "b.test")
 		w.stop(5)
 		time.Sleep(3 * time.Second)
@@ -49,9 +51,9 @@ func TestALatePassOfOneNameMakesNoPasser(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		w.site = func(operator int, c validate.Challenge) (request.Verdict, time.Duration) {
 			if operator == 7 && c.Name == "a.test" {
-				return timedOut, 10 * time.Second
+				return timedOut, 28 * time.Second
 			}
-			return request.Verdict{}, map[int]time.Duration{7: 15 * time.Second}[operator]
+			return request.Verdict{}, map[int]time.Duration{7: 33 * time.Second}[operator]
 		}
 		o := w.ready(w.owner(), "a.test", "b.test")
 		if time.Sleep(time.Minute); must(w.operator(1).Orders.Store.Order(idOf(o))).Missed != operators(7) {
@@ -119,6 +121,7 @@ func TestWithOneDownASlowOperatorCostsTwoSeconds(t *testing.T) {
 		healthy := w.slowest(time.Second)
 		for _, slow := range []time.Duration{8 * time.Second, 10 * time.Minute} {
 			w.sitesShow(operators(6), request.Verdict{}, slow)
+			w.slowest(time.Second) // The door learns that it is late.
 			if took := w.slowest(time.Second); took > healthy+passes.Grace+time.Second/2 {
 				t.Errorf("with a sixth that takes %v, an order that five passed at once took %v", slow, took)
 			}
@@ -228,6 +231,38 @@ func TestAnotherDoorGivesAnOrderNoStamp(t *testing.T) {
 		desk, it := w.operator(5).Desk, seal.Item{Request: r, ID: r.ID(w.policy), Stamp: r.Batch + 1}
 		if v := desk.Grant(seal.Ref{Door: 2, Batch: it.Stamp}, it, verdict.Order{}); !v.Yes() || !w.verdictOf(5, r).Yes() {
 			t.Errorf("it says %+v to the other door, and then %+v to the order's own", v, w.verdictOf(5, r))
+		}
+	})
+}
+
+func TestARollingRestartFailsNoOrderOfSeveralNames(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test", "b.test", "c.test"))
+		for i, url := range o.Authorizations {
+			w.stop(5 + i)
+			w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
+			w.start(5 + i)
+			time.Sleep(5 * time.Second)
+		}
+		w.restartFrom(6, t.TempDir()) // It has only the pass that it made up.
+		time.Sleep(5 * time.Second)
+		if w.ok(a.Finalize(w.ctx, o, newKey())); w.validators(o.Request) != w.policy.Members() {
+			t.Errorf("validated by %v", w.validators(o.Request))
+		}
+	})
+}
+
+func TestADoorSeeksPassersForAnOrderWhoseEntryIsShort(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.stop(7)
+		o := w.finalized(a, "a.test", "b.test")
+		w.restartFrom(1, w.dirs[1])
+		w.start(6)
+		if time.Sleep(10 * time.Second); !w.verdictOf(6, w.requests[o.Request]).Yes() {
+			t.Error("an operator that came back has not tried the order")
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -35,7 +36,9 @@ func TestOperatorThatLostItsDiskKnowsItsOwnPass(t *testing.T) {
 		w.stop(6)
 		w.sitesShow(operators(7), timedOut, 0)
 		o := w.ready(a, "a.test", "b.test", "c.test")
+		w.sitesShow(operators(6, 7), timedOut, 0) // The responses have been taken down.
 		w.start(6)
+		time.Sleep(5 * time.Second)
 		for n := 2; n <= 7; n++ {
 			w.restartFrom(n, t.TempDir())
 		}
@@ -175,6 +178,14 @@ func TestAllNamesMustPassAtTheSameOperators(t *testing.T) {
 			w.stop(2)
 			w.stop(5)
 			w.ok(a.Validate(w.ctx, half(o, 0), request.DNS01))
+			w.locked(func() {
+				w.site = func(operator int, c validate.Challenge) (request.Verdict, time.Duration) {
+					if operators(2, 5).Has(operator) && c.Name == "a.test" {
+						return cannotTell, 0
+					}
+					return request.Verdict{}, 0
+				}
+			})
 			w.start(2)
 			w.start(5)
 			w.stop(7)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -40,7 +39,7 @@ func TestBusyOperatorsShareJunkAndAllTryAGoodSite(t *testing.T) {
 			visits++
 			return request.Verdict{}, slow + time.Duration(visits/7)*10*time.Second
 		}
-		if w.ready(a, "good.test"); visits != 7 || (time.Since(began)-2*slow).Truncate(time.Second) != passes.Grace {
+		if w.ready(a, "good.test"); visits != 7 || (time.Since(began)-2*slow).Truncate(time.Second) != 10*time.Second {
 			t.Errorf("a slow site was valid after %v, and had %d visits", time.Since(began), visits)
 		}
 	})

@@ -111,10 +111,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		return u
 	case u.withdraw == nil:
 		u.place = s.backlog.join()
-		u.lagging = time.AfterFunc(slowSeal, func() {
-			s.Orders.Line.Lag(len(u.names))
-			s.recruit(u)
-		})
+		u.lagging = time.AfterFunc(slowSeal, func() { s.Orders.Line.Lag(len(u.names)) })
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:
@@ -125,13 +122,6 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 	s.Orders.Look(func(m *order.Machine) { passers = m.Passers(o.ID) }) // after Issue, or a late pass could fall between
 	s.Issuer.Passed(u.id, passers)
 	return u
-}
-
-// recruit looks for more passers until the request is sealed.
-func (s *Server) recruit(u *submission) {
-	if stage, _ := u.progress(); stage == 0 && s.Orders.Recruit(u.order) {
-		time.AfterFunc(slowSeal, func() { s.recruit(u) })
-	}
 }
 
 // hear takes the core's news of a request. It does not block.

@@ -73,6 +73,9 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 		Policy: o.Policy, Self: o.Self, Life: s.life, Secret: o.Secret, Timeout: o.Validator.Timeout(),
 		Storage: s.Store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
 	})
+	for _, unsent := range s.unsent {
+		s.machine.Resume(unsent)
+	}
 	s.posted.drained, s.clients.enter = s.flush, s.enter
 	return s, nil
 }
@@ -175,12 +178,6 @@ func (s *Orders) TakeUnsent() (orders []*order.Order) {
 // Settle is [order.Machine.Settle]. It never blocks.
 func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
-}
-
-// Recruit is [order.Machine.Recruit], and reports whether the runner still runs. It never blocks.
-func (s *Orders) Recruit(id mtc.Hash) bool {
-	s.post(id, func(m *order.Machine) { m.Recruit(id) })
-	return !s.stopped.isSettled()
 }
 
 // Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.

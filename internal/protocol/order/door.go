@@ -120,8 +120,12 @@ func (m *Machine) Finalize(id mtc.Hash, r *request.Request) error {
 		return err
 	}
 	m.edit(o).Unsent = r.Append(nil)
+	m.enlist(m.edit(o))
 	return nil
 }
+
+// Resume takes up an order that has an unsent request on the disk, after a start.
+func (m *Machine) Resume(o *Order) { m.enlist(o) }
 
 // Settle takes the core's last word on an order's request, with the noes if it got no entry.
 func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
@@ -130,7 +134,7 @@ func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
 			o.Refusals = refusals
 		}
 		o.Unsent = nil
-		m.door.dismissRecruits(o)
+		m.enlist(o)
 	}
 }
 

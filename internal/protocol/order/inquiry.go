@@ -20,6 +20,9 @@ const (
 	maxAskGap = 8 * time.Second
 	// leastShare is what any name may wait for a spare, so that one which is only busy is not left out.
 	leastShare = 10 * time.Second
+	// spareWait is how long after a quorum's passes a name waits for the rest, unless they are always late. Two of
+	// that quorum may fail, and the client takes its response down at "valid". Apache's mod_md gives up after 30 s.
+	spareWait = 20 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
 )
@@ -44,7 +47,8 @@ type door struct {
 	open      int // those that are not concluded
 	byOrder   map[mtc.Hash]*siblings
 	outboxes  [policy.MaxOperator + 1]outbox
-	recruits  map[recruit]int // the name that each has been asked for
+	musters   []*muster
+	musterOf  map[mtc.Hash]*muster
 
 	readying readying
 	placed   credit
@@ -85,7 +89,9 @@ type inquiry struct {
 	noes      []OperatorResult
 	passes    Passes
 
-	// graceless are those that are always late, if the order has given them the grace for an earlier name.
+	// tardy are those that were always late when it began. They get only [passes.Grace].
+	tardy policy.Set
+	// graceless are the same, if the order has given them the grace for an earlier name.
 	// Some clients take a hundred names one by one.
 	graceless policy.Set
 
@@ -120,7 +126,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	in := &inquiry{
 		id: AuthzID{o.ID, name}, method: o.Authzs[name].Method, siblings: s, passes: make(Passes, passesSize(m.Policy)),
-		began: m.now, lastCall: m.now + m.spareTime(o),
+		began: m.now, lastCall: m.now + m.spareTime(o), tardy: m.pace.late,
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
 	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
@@ -128,6 +134,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 		in.graceless = m.pace.late
 	}
 	m.chooseScouts(in, o)
+	m.enlist(o) // A restart forgets it.
 	return in
 }
 
@@ -263,7 +270,6 @@ func (m *Machine) addPasser(in *inquiry, operator int, pass Pass) {
 		return
 	}
 	m.madeUp(o, operator)
-	in.lost = m.lostTo(o)
 }
 
 // patience is how long the answers to a challenge may take.
@@ -320,7 +326,8 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		awaited  = hopedFor &^ m.pace.silent
 		noMore   = hopedFor == 0 || m.now >= max(in.lastCall, in.overdue+passes.Grace-lateBy)
 		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for, or no time.
-		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), hopedFor&^in.graceless) == passes.Valid || noMore && (in.Passed&counted).Len() >= quorum
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), hopedFor&^in.graceless) == passes.Valid && !m.awaitsSpare(in, awaited) ||
+			noMore && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
@@ -331,6 +338,12 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
 	}
+}
+
+// awaitsSpare reports whether a name that has had its grace waits on for some of those operators.
+func (m *Machine) awaitsSpare(in *inquiry, awaited policy.Set) bool {
+	graced, _ := in.Due()
+	return awaited&^in.tardy != 0 && m.now < graced-passes.Grace+min(spareWait, m.Policy.Period/4)
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and could endorse it now.
@@ -381,6 +394,7 @@ func (m *Machine) conclude(in *inquiry) {
 	}
 	m.setAuthz(o, in.id.Name, outcome)
 	in.lost = m.lostTo(o)
+	m.enlist(o)
 	m.out.Concluded = append(m.out.Concluded, Conclusion{o, in.id.Name, in.source})
 }
 

@@ -131,7 +131,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
-		door:    door{byOrder: map[mtc.Hash]*siblings{}, recruits: map[recruit]int{}},
+		door:    door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
 	m.followPolicy()
@@ -156,6 +156,7 @@ func (m *Machine) review() {
 	m.reviewed = m.now
 	m.reviewHearings()
 	m.reviewPace()
+	m.reviewMusters()
 	m.reviewInquiries()
 	m.reviewOutboxes()
 	m.reviewSeeks()
@@ -214,7 +215,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
+	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send)}

@@ -1,65 +1,157 @@
 package order
 
 import (
+	"crypto/subtle"
+	"slices"
+	"time"
+
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
-// An order that only a quorum passed has no spare. If it then gets no seal, its front door asks the operators
-// that missed its challenges to try them now. That works for as long as the client leaves its responses up.
+// Until an order has its certificate, its front door asks the operators that missed a valid name to try
+// that now, as soon as they are up. That works for as long as the client leaves its responses up.
 
-// A recruit is such an operator. It is asked for one name after another.
-type recruit struct {
-	order    mtc.Hash
-	operator int
+// A muster is that effort for one order.
+type muster struct {
+	order  mtc.Hash
+	expiry time.Time
+	// lost is [Machine.lostTo] of the order, and wanted those of them that have failed nothing. So waiting reads no order.
+	lost, wanted policy.Set
+	recruits     map[int]*recruit // those of wanted that have been asked
 }
 
-// Recruit looks for more passers of an order that is slow to be sealed. It is to be repeated while that lasts.
-func (m *Machine) Recruit(id mtc.Hash) {
-	o, err := m.ownOrder(id)
-	if err != nil || len(o.Unsent) == 0 || !o.IsReady() || (m.countedOn(o)&^(m.pace.silent|m.pace.doubted)).Len() >= m.Policy.Quorum {
+// A recruit is asked for one valid name after another, since the order does not say which it missed.
+type recruit struct {
+	name           int // that it has been asked for
+	passed         [request.MaxNames]bool
+	pass           Pass // of those
+	began, nextAsk time.Duration
+}
+
+// enlist brings an order's muster up to date.
+func (m *Machine) enlist(o *Order) {
+	u, wanted := m.door.musterOf[o.ID], o.Missed&^o.Failed
+	if o.Has(Invalid) || o.Has(Deactivated) || o.IsFinalized() && len(o.Unsent) == 0 {
+		wanted = 0
+	}
+	if u == nil && wanted != 0 {
+		u = &muster{order: o.ID, expiry: o.Expiry(m.Policy)}
+		m.door.musters, m.door.musterOf[o.ID] = append(m.door.musters, u), u
+	}
+	if u != nil {
+		u.lost, u.wanted = m.lostTo(o), wanted
+	}
+}
+
+func (m *Machine) reviewMusters() {
+	// More work would put these further behind, so they are asked only for an order that cannot do without.
+	burdened := m.pace.mute
+	if len(m.door.musters) > 0 && m.Busy() {
+		burdened = m.members
+	}
+	for _, u := range m.door.musters {
+		whom := u.wanted & m.serving &^ m.pace.silent
+		if (m.serving &^ (u.lost | m.pace.silent | m.pace.doubted)).Len() >= m.Policy.Quorum {
+			whom &^= burdened
+		}
+		for operator := range (u.wanted & m.pace.silent).All() {
+			delete(u.recruits, operator) // It is asked as soon as it is back.
+		}
+		for operator := range whom.All() {
+			m.remind(u, operator)
+		}
+	}
+	m.door.musters = slices.DeleteFunc(m.door.musters, func(u *muster) bool {
+		over := u.wanted == 0 || !m.clock.Before(u.expiry) // No operator tries an order after that.
+		if over {
+			delete(m.door.musterOf, u.order)
+		}
+		return over
+	})
+}
+
+// remind asks a recruit for the first time, or again if that is due.
+func (m *Machine) remind(u *muster, operator int) {
+	if u.recruits == nil {
+		u.recruits = map[int]*recruit{}
+	}
+	if u.recruits[operator] == nil {
+		u.recruits[operator] = &recruit{began: m.now}
+	}
+	if m.now >= u.recruits[operator].nextAsk {
+		m.askRecruit(u, operator, true)
+	}
+}
+
+// askRecruit asks for the next valid name, or counts on the recruit if there is none.
+func (m *Machine) askRecruit(u *muster, operator int, inFull bool) {
+	r, b := u.recruits[operator], &m.door.outboxes[operator]
+	if b.isFull() || len(b.held) > 0 {
 		return
 	}
-	for operator := range (m.serving & o.Missed &^ (o.Failed | m.pace.silent)).All() {
-		m.askRecruit(o, operator, m.door.recruits[recruit{id, operator}])
+	r.nextAsk = m.now + min(max(askAfter, m.now-r.began), m.patience())
+	o, err := m.ownOrder(u.order)
+	if err != nil {
+		return
 	}
-}
-
-func (m *Machine) askRecruit(o *Order, operator, name int) {
-	m.door.recruits[recruit{o.ID, operator}] = name
-	if b := &m.door.outboxes[operator]; !b.isFull() {
-		b.fresh.add(o.size())
-		m.send(operator, Ask{Order: o.ID, Terms: o.Terms, Name: name, Method: o.Authzs[name].Method})
+	for name, authz := range o.Authzs {
+		if authz.State != Valid || r.passed[name] {
+			continue
+		}
+		ask := Ask{Order: o.ID, Name: name, Method: authz.Method}
+		if r.name = name; inFull {
+			ask.Terms = o.Terms
+		}
+		if operator != m.Self {
+			b.fresh.add(len(ask.Order) + ask.Terms.size())
+		}
+		m.send(operator, ask)
+		return
 	}
+	o = m.edit(o)
+	o.Passes = slices.Clone(o.Passes)
+	clear(o.Passes.of(m.Policy, operator))
+	o.Passes = o.Passes.add(m.Policy, operator, r.pass)
+	m.madeUp(o, operator)
 }
 
 func (m *Machine) hearRecruit(from int, a Answer) {
-	who := recruit{a.Authz.Order, from}
-	if name, asked := m.door.recruits[who]; !asked || name != a.Authz.Name || !a.Tried {
+	u := m.door.musterOf[a.Authz.Order]
+	if u == nil || !u.wanted.Has(from) || !a.Tried || a.Verdict.Problem == request.ServerInternal {
 		return
 	}
-	delete(m.door.recruits, who)
-	switch o, err := m.ownOrder(who.order); {
-	case err != nil || !o.IsReady():
-	case !a.Verdict.Yes():
-		m.edit(o).Failed = o.Failed.With(from)
-	case a.Authz.Name+1 < len(o.Names):
-		m.askRecruit(o, from, a.Authz.Name+1)
+	switch r := u.recruits[from]; {
+	case r == nil || r.nextAsk == 0 || r.name != a.Authz.Name || r.passed[r.name]:
+	case a.Verdict.Yes():
+		r.passed[r.name], r.began = true, m.now
+		subtle.XORBytes(r.pass[:], r.pass[:], a.Pass[:])
+		m.askRecruit(u, from, false)
 	default:
-		m.madeUp(m.edit(o), from)
+		if o, err := m.ownOrder(u.order); err == nil {
+			m.edit(o).Failed = o.Failed.With(from)
+			m.enlist(m.edit(o))
+		}
 	}
 }
 
 // madeUp counts on an operator that has now passed every name that it had missed.
 func (m *Machine) madeUp(o *Order, operator int) {
-	delete(m.door.recruits, recruit{o.ID, operator})
-	if o.Missed &^= policy.Set(0).With(operator); len(o.Unsent) > 0 {
+	one := policy.Set(0).With(operator)
+	if o.Missed &^= one; len(o.Unsent) > 0 {
 		m.out.Passed = append(m.out.Passed, Passing{o.RequestID(m.Policy), m.countedOn(o)})
 	}
-}
-
-func (d *door) dismissRecruits(o *Order) {
-	for operator := range o.Missed.All() {
-		delete(d.recruits, recruit{o.ID, operator})
+	if u := m.door.musterOf[o.ID]; u != nil {
+		delete(u.recruits, operator)
+		m.enlist(o)
+	}
+	if s := m.door.byOrder[o.ID]; s != nil {
+		s.missedBefore, s.lost = s.missedBefore&^one, m.lostTo(o)
+		for _, in := range s.byName {
+			if in != nil {
+				in.missed &^= one
+			}
+		}
 	}
 }

@@ -160,7 +160,11 @@ func (r *run) auditPace(w *wish) {
 	case laggard, laggards:
 		r.require(issued, "lost-order", "an order is lost, with no liar")
 		const review = time.Second / 4 // The door looks so often whether the grace is over.
-		r.require(w.validAt-w.answeredAt < time.Second+passes.Grace+review, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
+		grace := passes.Grace
+		if since < 10*time.Second { // It has yet to see that the lateness is a habit.
+			grace = period / 4
+		}
+		r.require(w.validAt-w.answeredAt < time.Second+grace+review, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
 	case both:
 		r.require(issued || since < 18*time.Second, "lost-order", "an order is lost %v after the withholding began", since)
 		if !issued {

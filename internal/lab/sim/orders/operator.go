@@ -100,6 +100,7 @@ func (o *operator) start() {
 	}
 	for _, id := range store.ids {
 		if open := store.Orders[id]; len(open.Unsent) > 0 {
+			o.orders.Resume(open)
 			o.pursue(o.requests[open.RequestID(o.policy)])
 		}
 	}

@@ -42,7 +42,7 @@ const (
 	// withholders has five honest operators that are usually prompt, and two liars that
 	// pass at once and give no verdict. No order may be lost.
 	withholders
-	// laggard has one operator that is slow, or silent. Orders wait only two seconds for it.
+	// laggard has one operator that is slow, or silent. Orders soon wait only two seconds for it.
 	laggard
 	// both has the liars and a slow operator. Orders may be lost only until the front
 	// door has had time to see the withholding.

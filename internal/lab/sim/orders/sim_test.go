@@ -32,3 +32,10 @@ func TestSeedReplays(t *testing.T) {
 		}
 	}
 }
+
+// Two liars have just begun to withhold their yeses, and one honest check takes over two seconds.
+func TestOneSlowCheckBesideTwoWithholdersLosesNoOrder(t *testing.T) {
+	if v := Run(920215, nil).Violation; v != nil {
+		t.Error(v)
+	}
+}
