@@ -1,0 +1,13 @@
+# A name was valid while a healthy operator was still visiting its site
+
+**Found by** a model-run test of ACME orders under faults. Sites answered one operator four seconds late, and two others died at finalize: 19 of 20 orders hung. The simulator's `--acme` seed 920215 lost an order in the same way, to two liars that withheld their yeses.
+
+**Cause.** The door said `valid` two seconds after the fifth pass. The client took its response down, the last visit failed, and six passers cannot bear two faults.
+
+**Fix.** The door waits for every operator that is up, for 20 s after the fifth pass, or a quarter of a shorter period. One that was habitually late when the challenge began still gets two seconds.
+
+Waiting for the challenge's whole 72 s was not taken: the source of Apache's mod_md shows that it gives a challenge 30 s. Nor was waiting for the habitually late: at 1,500 orders a second, one slow operator would keep 30,000 more polls held.
+
+**Tests.** `TestValidWaitsForTheRestWhileAClientWould`, `TestOneSlowCheckBesideTwoWithholdersLosesNoOrder`. Three tests and the simulator's rule `waited` bounded the wait at two seconds from the first order. They now do so once the door has seen the habit, and bound the wait before that.
+
+**Cost.** A slow site's order takes its slowest visit. When an operator turns slow, the orders of the first two seconds, or the first six names, wait up to 20 s.
