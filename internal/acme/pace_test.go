@@ -94,3 +94,15 @@ func TestTheWaitForASpareLeavesAnOrderTimeToEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorThatCannotCheckHoldsUpOnlyOneOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(7), cannotTell, 0)
+		w.ready(a, "a.test")
+		began := time.Now()
+		if w.ready(a, "b.test"); time.Since(began) > passes.Grace+time.Second/2 {
+			t.Errorf("the next waited %v", time.Since(began))
+		}
+	})
+}

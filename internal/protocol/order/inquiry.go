@@ -89,7 +89,7 @@ type inquiry struct {
 	noes      []OperatorResult
 	passes    Passes
 
-	// tardy are those that were always late when it began. They get only [passes.Grace].
+	// tardy are those that were late or idle when it began. They get only [passes.Grace].
 	tardy policy.Set
 	// graceless are the same, if the order has given them the grace for an earlier name.
 	// Some clients take a hundred names one by one.
@@ -126,7 +126,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	in := &inquiry{
 		id: AuthzID{o.ID, name}, method: o.Authzs[name].Method, siblings: s, passes: make(Passes, passesSize(m.Policy)),
-		began: m.now, lastCall: m.now + m.spareTime(o), tardy: m.pace.late,
+		began: m.now, lastCall: m.now + m.spareTime(o), tardy: m.pace.late | m.pace.idle,
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
 	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
@@ -214,6 +214,7 @@ func (m *Machine) hear(from int, a Answer) {
 	if a.Tried {
 		m.pace.operators[from].answeredAt = m.now
 		m.pace.mute &^= policy.Set(0).With(from)
+		m.pace.idle &^= policy.Set(0).With(from)
 	}
 	m.hearRecruit(from, a)
 	in := m.door.find(a.Authz)
@@ -389,6 +390,7 @@ func (m *Machine) conclude(in *inquiry) {
 		o.Failed |= in.blaming()
 		in.missed = m.members &^ (in.Passed | in.blaming())
 		o.Missed |= in.missed | in.missedBefore
+		m.pace.idle |= m.resultless(in)
 	} else {
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o, m.lostTo(o))
 	}

@@ -23,6 +23,8 @@ type pace struct {
 	gone policy.Set
 	// mute are up, but have given no result for as long as a challenge may take. They are not waited for either.
 	mute policy.Set
+	// idle are the same, but only for as long as some name waited for them. Their resolver may be down.
+	idle policy.Set
 }
 
 type conduct struct {
@@ -81,12 +83,18 @@ func (m *Machine) learnFrom(in *inquiry) (done bool) {
 	if m.now-in.began < m.patience() {
 		return in.scored && unheard&^m.pace.silent == 0
 	}
-	for operator := range (unheard &^ m.pace.silent).All() {
+	m.pace.mute |= m.resultless(in)
+	return in.scored
+}
+
+// resultless returns the operators that are up, and have given no result at all since an inquiry began.
+func (m *Machine) resultless(in *inquiry) (operators policy.Set) {
+	for operator := range (m.members &^ (in.heard() | m.pace.silent)).All() {
 		if m.pace.operators[operator].answeredAt < in.began {
-			m.pace.mute = m.pace.mute.With(operator)
+			operators = operators.With(operator)
 		}
 	}
-	return in.scored
+	return operators
 }
 
 func (m *Machine) reviewPace() {

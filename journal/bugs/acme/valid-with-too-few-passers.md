@@ -4,7 +4,7 @@
 
 **Cause.** The door said `valid` two seconds after the fifth pass. The client took its response down, the last visit failed, and six passers cannot bear two faults.
 
-**Fix.** The door waits for every operator that is up, for 20 s after the fifth pass, or a quarter of a shorter period. One that was habitually late when the challenge began still gets two seconds.
+**Fix.** The door waits for every operator that is up, for 20 s after the fifth pass, or a quarter of a shorter period. One that was habitually late when the challenge began still gets two seconds. So does one that has given no result since it last held a name up: without that rule, a broken resolver cost every order of a drill 20 s.
 
 Waiting for the challenge's whole 72 s was not taken: the source of Apache's mod_md shows that it gives a challenge 30 s. Nor was waiting for the habitually late: at 1,500 orders a second, one slow operator would keep 30,000 more polls held.
 
