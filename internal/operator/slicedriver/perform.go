@@ -25,6 +25,8 @@ func (with Tools) Perform(task slicer.Task) (err error) {
 		return with.follow(t)
 	case *slicer.Recall:
 		return t.Run(archive{with.Origins, with.Log})
+	case *slicer.Compare:
+		return t.Run(archive{with.Origins, with.Log})
 	case *slicer.Backfill:
 		return t.Run(archive{with.Origins, with.Log})
 	case *slicer.Prune:

@@ -90,6 +90,9 @@ func New(p *policy.Policy, self int, batch, slice uint64, rhythm Rhythm) *Instan
 	}
 }
 
+// IsOn reports whether the agreement is on that slice of that batch.
+func (in *Instance) IsOn(batch, slice uint64) bool { return in.batch == batch && in.slice == slice }
+
 // Leader returns who proposes in a round.
 func (in *Instance) Leader(round int) int { return in.leaders[round%len(in.leaders)] }
 

@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -106,12 +107,25 @@ func (a *amender) saveOffer() {
 	}
 }
 
-// offer judges an amendment as the first close that could record it would.
+// offer takes an amendment. Only one can amend a policy, so it keeps its place for as long as it can be recorded.
 func (a *amender) offer(amendment *policy.Amendment) error {
-	p := a.state.Policy()
 	if known := a.newest.Amendment(); known != nil && known.Hash() == amendment.Hash() && a.newest.First() > a.state.Batch() {
 		return nil // It was sent to several operators, and another was quicker.
 	}
+	if err := a.judge(amendment); err != nil || a.offerName() == amendment.Hash() {
+		return err
+	}
+	if a.offered != nil && !a.restoring && a.judge(a.offered) == nil {
+		return fmt.Errorf("another change to the same policy came first, and waits for a close: amendment %v", a.offerName())
+	}
+	a.offered, a.offeredAt = amendment, a.now
+	a.saveOffer()
+	return nil
+}
+
+// judge judges an amendment as the first close that could record it would.
+func (a *amender) judge(amendment *policy.Amendment) error {
+	p := a.state.Policy()
 	if p.Revision() < a.newest.Revision() {
 		return errors.New("this operator is catching up")
 	}
@@ -123,10 +137,6 @@ func (a *amender) offer(amendment *policy.Amendment) error {
 		err = a.state.Amendable(amendment, a.proofs())
 	} else if next.TallyVersion != p.TallyVersion {
 		err = errors.New("the amendment asks for a tally version that this release does not have")
-	}
-	if err == nil && a.offerName() != amendment.Hash() {
-		a.offered, a.offeredAt = amendment, a.now
-		a.saveOffer()
 	}
 	return err
 }

@@ -89,3 +89,24 @@ func TestAnEmptyOperatorWaitsForTheNewPolicysAnswers(t *testing.T) {
 		t.Error("it has not recovered")
 	}
 }
+
+func TestAnAmendmentThatWasTakenIsNotReplaced(t *testing.T) {
+	for _, pending := range []bool{false, true} {
+		c := newCast(t, instant, 4)
+		if pending {
+			c.op(1).amend(policytest.Rotate(3))
+			c.passClose()
+		}
+		c.op(1).amend(policytest.Rotate(1))
+		first := c.op(1).summary().Offered
+		c.op(1).event(func(core *Core) {
+			if c.check(core.Amend(first)); core.Amend(policytest.Amendment(c.newest, policytest.Rotate(2))) == nil {
+				t.Error("it takes a rival")
+			}
+		})
+		c.passClose()
+		if c.passClose(); c.newest.Amendment().Hash() != first.Hash() {
+			t.Error("the first is not recorded")
+		}
+	}
+}

@@ -11,8 +11,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// refresh is how often an operator that is behind asks how far the others have come.
-const refresh = 4 * time.Second
+// stuckAfter is how long a replay may stand still before it is given up for a leap.
+const stuckAfter = 4 * time.Second
 
 // catchup brings the core to a head that a quorum signed without it. It walks the heads back
 // from that one, and then replays the changes forwards. Each has a hash that is known before it
@@ -25,11 +25,10 @@ type catchup struct {
 	notary  *notary
 	amender *amender
 
-	latest   *window.SignedSlice // the newest that is ahead, or nil
-	latestAt time.Time
-	target   *window.SignedSlice // the one that is being worked towards
-	trail    []mtc.Hash          // the hashes of the target and the heads before it, newest first
-	pages    pages
+	latest *window.SignedSlice // the newest that is ahead, or nil
+	target *window.SignedSlice // the one that is being worked towards
+	trail  []mtc.Hash          // the hashes of the target and the heads before it, newest first
+	pages  pages
 
 	leap    *Follow // that is wanted, or running
 	leaping bool
@@ -38,7 +37,7 @@ type catchup struct {
 // receiveSigned takes a head that is ahead, with a quorum's signatures. Retired keys could sign one for a past batch.
 func (c *catchup) receiveSigned(s *window.SignedSlice) {
 	if s.Batch >= c.state.Batch() && (c.latest == nil || s.Number > c.latest.Number) {
-		c.latest, c.latestAt = s, c.now
+		c.latest = s
 	}
 }
 
@@ -80,7 +79,7 @@ func (c *catchup) landing() uint64 {
 		return 0
 	}
 	horizon, open := c.horizon(c.latest.Batch), c.state.Batch()
-	if horizon <= open || horizon == open+1 && !c.due(c.enteredAt.Add(refresh)) {
+	if horizon <= open || horizon == open+1 && !c.due(c.enteredAt.Add(stuckAfter)) {
 		return 0
 	}
 	return horizon
@@ -96,7 +95,11 @@ func (c *catchup) repair() {
 	having := func(slice uint64) policy.Set {
 		return c.peers.where(func(s *message.Pulse) bool { return s.Published >= slice })
 	}
-	if ahead := having(c.next()); ahead != 0 && (c.latest == nil || c.due(c.latestAt.Add(refresh))) {
+	unknown := c.next()
+	if c.latest != nil { // It may be a liar's choice, so it puts off no question.
+		unknown = c.latest.Number + 1
+	}
+	if ahead := having(unknown); ahead != 0 {
 		c.fetcher.need(need{name: signedName(c.newest, 0), from: ahead, atOnce: 1, after: c.ripening()})
 	}
 	switch {
@@ -116,10 +119,10 @@ func (c *catchup) repair() {
 	}
 }
 
-func (c *catchup) receiveHeads(from *remote, heads message.Heads) {
+func (c *catchup) receiveHeads(heads message.Heads) {
 	for _, head := range heads {
 		if c.target != nil && c.lowest() >= c.next() && head.Hash() == c.trail[len(c.trail)-1] {
-			c.trail, from.lastAsk = append(c.trail, head.Previous), 0
+			c.trail = append(c.trail, head.Previous)
 		}
 	}
 }
@@ -137,13 +140,13 @@ func (c *catchup) replay(link message.Link) *apply.State {
 	return state
 }
 
-func (c *catchup) receiveOpening(from *remote, o *message.Opening) {
+func (c *catchup) receiveOpening(o *message.Opening) {
 	// The landing may have moved on by a batch since it was asked for.
 	if batch := o.Signed.Number + 1; c.leap != nil || batch <= c.state.Batch() || batch > c.landing() || batch+1 < c.landing() {
 		return
 	}
 	if state, err := apply.ParseOpening(c.newest, o.Signed.Window, o.Body); err == nil && c.amender.proves(state) {
-		c.leap, from.lastAsk = &Follow{Signed: o.Signed, Opening: o.Body, state: state}, 0
+		c.leap = &Follow{Signed: o.Signed, Opening: o.Body, state: state}
 	}
 }
 

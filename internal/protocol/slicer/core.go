@@ -14,9 +14,10 @@
 //	fetch.go    asking peers for what is missing
 //	store.go    decided slices on their way to the log
 //	sign.go     heads: signed once, and published; heads.go says which entries they complete
+//	compare.go  past heads that peers send, against the stored ones
 //	amend.go    the policy as it changes, and the amendment that waits for a close
 //	pool.go     parcels and seals that are not yet settled
-//	endorse.go  answering each door's parcels
+//	endorse.go  answering each door's parcels; waste.go bounds those that get no entry
 //	vote.go     agreement on the next slice; propose.go says when one is due, and what it lists
 //	catchup.go  reaching a head that was signed without this operator; pages.go asks, and recall.go serves
 //	backfill.go the requests of the entries that a leap passed over
@@ -73,6 +74,7 @@ type Core struct {
 	fetcher  *fetcher
 	storer   *storer
 	notary   *notary
+	comparer *comparer
 	amender  *amender
 	pool     *pool
 	endorser *endorser
@@ -95,6 +97,7 @@ func newCore(config Config, clock time.Time) *Core {
 	c := &Core{env: e, peers: &peers{env: e}, storer: &storer{env: e}}
 	c.fetcher = &fetcher{env: e, peers: c.peers, wants: map[mtc.Hash]*want{}}
 	c.notary = &notary{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
+	c.comparer = &comparer{env: e, peers: c.peers, storer: c.storer, notary: c.notary}
 	c.amender = &amender{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, chain: window.NewChain(config.Policy)}
 	c.pool = &pool{env: e, peers: c.peers, fetcher: c.fetcher, byName: map[mtc.Hash]*held{}, charged: map[int]int{}, settled: map[mtc.Hash]uint64{}}
 	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool}
@@ -129,6 +132,7 @@ func (c *Core) Advance() Ready {
 	}
 	if c.catchup.startLeap(); c.catchup.leap == nil {
 		c.storer.store()
+		c.comparer.compare()
 		c.notary.sign()
 		c.notary.publish(c.amender.chain)
 		c.saveIfDue()
@@ -170,6 +174,7 @@ func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 		c.needsSync = true // It is then on disk by the time that the entries are.
 	}
 	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})
+	c.endorser.waste.entered(outcome.Change)
 	c.enter(state, outcome.Proof, outcome.Settled)
 }
 
@@ -212,8 +217,8 @@ func (c *Core) Passed(id request.ID, passers policy.Set) { c.door.passed(id, pas
 // Withdraw ends the answers to a request, and its packing. A parcel that has left may still get it an entry.
 func (c *Core) Withdraw(id request.ID) { c.door.withdraw(id) }
 
-// Amend has the first close that can record an amendment do so. It takes the place of any
-// other that waits here. An error says why it is refused.
+// Amend has the first close that can record an amendment do so. It takes the place of no
+// other that can still be recorded. An error says why it is refused.
 func (c *Core) Amend(a *policy.Amendment) error { return c.amender.offer(a) }
 
 // Learn takes the chain of amendments that the operator's public log has.
@@ -258,6 +263,8 @@ func (c *Core) Done(task Task, err error) {
 		c.backfill.leapt()
 		c.notary.receive(t.Signed.SignedSlice())
 		c.save()
+	case *Compare:
+		c.comparer.compared(t)
 	case *Backfill:
 		c.backfill.filled(t)
 	case *Recall:

@@ -24,6 +24,7 @@ type endorser struct {
 	queue []*held
 	busy  policy.Set // the doors whose parcels a task has
 	own   func(*message.Reply)
+	waste waste
 }
 
 func notYet(detail string) request.Verdict {
@@ -39,15 +40,25 @@ func (e *endorser) receive(from int, c *seal.Parcel) {
 	}
 	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && !e.peers.isFarBehind() && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
 	if offered {
-		if h = e.pool.hold(c.Ref, Budget); h == nil {
-			e.reply(c, slices.Repeat([]request.Verdict{notYet("too many of this front door's requests are unsettled")}, c.Count), nil)
+		debt := e.waste.ofParcel(c)
+		if from != e.Self && debt.isTooLarge(e.now) {
+			e.putOff(c, "too many of this front door's requests have got no entry")
 			return
 		}
+		if h = e.pool.hold(c.Ref, Budget); h == nil {
+			e.putOff(c, "too many of this front door's requests are unsettled")
+			return
+		}
+		debt.add(c.Size)
 		h.offered, h.until, e.queue = true, max(h.until, e.pool.lapse()), append(e.queue, h)
 	}
 	if h != nil && h.parcel == nil {
 		e.pool.fill(h, c)
 	}
+}
+
+func (e *endorser) putOff(c *seal.Parcel, why string) {
+	e.reply(c, slices.Repeat([]request.Verdict{notYet(why)}, c.Count), nil)
 }
 
 // examine starts a task for each door that has parcels waiting, once the stores can answer for the open batch.
@@ -90,6 +101,7 @@ func (e *endorser) examined(t *Examine) {
 		}
 		if yes.Len() == 0 {
 			refused[c.Name] = c.Door != e.Self
+			e.waste.ofParcel(c).add(-c.Size)
 			e.reply(c, t.Verdicts[i], nil)
 			continue
 		}

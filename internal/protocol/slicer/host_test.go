@@ -106,6 +106,8 @@ func (a *actor) perform(task Task) {
 		a.leaps, a.wholeFrom = a.leaps+1, t.Signed.Number+1
 	case *Recall:
 		a.check(t.Run(a.disk))
+	case *Compare:
+		a.check(t.Run(a.disk))
 	case *Backfill:
 		a.check(t.Run(a.disk))
 	case *Prune:

@@ -10,7 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// staleAfter is how old a fresh proposal may be when it arrives.
+// staleAfter is how old a fresh proposal may be when it gets a vote. Its leader can hold back what it names.
 const staleAfter = 5 * time.Minute
 
 // maxStep bounds what an outage or a liar can add to the timeouts of later slices.
@@ -92,7 +92,7 @@ func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	}
 	closes := v.state.Closes(body.Time)
 	switch {
-	case v.arrived[c.Round].Sub(body.Time) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
+	case v.clock.Sub(body.Time) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
 		return agree.Stale
 	case closes && body.Amendment == nil && c.Round < v.newest.Faults() && v.amender.isOverdue():
 		return agree.Stale // Liars lead no more than those rounds in a row.

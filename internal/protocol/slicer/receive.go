@@ -20,6 +20,8 @@ func (c *Core) Receive(from int, m *message.Message) {
 	if slice, ok := c.momentOf(m); ok && slice != c.next() {
 		if slice > c.next() {
 			p.keepEarly(m)
+		} else {
+			c.voter.receiveLate(m)
 		}
 		return
 	}
@@ -35,7 +37,7 @@ func (c *Core) Receive(from int, m *message.Message) {
 	case *agree.Proposal, agree.Votes:
 		c.receiveAgreement(m)
 	case *window.SignedSlice:
-		c.receiveSigned(b)
+		c.receiveSigned(from, b)
 	case *message.Pulse:
 		c.receivePulse(p, b)
 	case message.Want:
@@ -43,12 +45,12 @@ func (c *Core) Receive(from int, m *message.Message) {
 	case *message.Recall:
 		c.gossip.serveRecall(p, b)
 	case message.Heads:
-		c.catchup.receiveHeads(p, b)
+		c.catchup.receiveHeads(b)
 	case message.Changes:
 		c.catchup.pages.add(page{from, b, m.Revision})
 		c.replayPages()
 	case *message.Opening:
-		c.catchup.receiveOpening(p, b)
+		c.catchup.receiveOpening(b)
 	case *message.Records:
 		c.backfill.receive(from, b)
 	case message.ChainRecord:
@@ -117,11 +119,12 @@ func (c *Core) receiveAgreement(m *message.Message) {
 	}
 }
 
-func (c *Core) receiveSigned(s *window.SignedSlice) {
+func (c *Core) receiveSigned(from int, s *window.SignedSlice) {
 	if s.Number >= c.next() {
 		c.catchup.receiveSigned(s)
 	} else {
 		c.notary.receive(s)
+		c.comparer.receive(from, s)
 	}
 }
 

@@ -156,7 +156,7 @@ func (c *Core) restoreSigned(s *window.SignedSlice) {
 			c.notary.insert(s).Window = step.After.Window()
 		}
 	}
-	c.notary.receive(s)
+	c.notary.take(s)
 }
 
 // restoreParcel takes even one that is settled, since a locked proposal may list it again.

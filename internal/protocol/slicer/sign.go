@@ -35,6 +35,8 @@ type head struct {
 	Head
 	hash   mtc.Hash
 	logged *window.SignedSlice // as the log has it
+	// rivals are other heads of its number, each with a signer that those before lack. That one may yet sign this too.
+	rivals []*window.SignedSlice
 }
 
 func (n *notary) find(number uint64) *head {
@@ -62,28 +64,56 @@ func (n *notary) open() {
 	}
 }
 
-// receive takes good signatures on a head whose number has been decided.
+// receive takes good signatures on a head whose number has been decided, if the notary keeps that one.
 func (n *notary) receive(s *window.SignedSlice) {
 	h := n.find(s.Number)
 	switch {
-	case h != nil && h.hash != s.Hash():
-		n.peers.accuse(h.Signers()&s.Signers(), message.SliceSigned, h.SignedSlice, s)
-		if len(s.Signatures) >= n.newest.Quorum {
-			n.Log.Error("a quorum has signed a head that contradicts this operator's", "slice", s.Number, "signers", s.Signers())
-		}
-		return
-	case h == nil && (len(s.Signatures) < n.newest.Quorum || !n.lacks(summarize(s)) || n.state.Head().Agrees(s.Slice) != nil):
-		return
 	case h == nil:
-		h = n.insert(s)
+		return
+	case h.hash != s.Hash():
+		n.noteRival(h, s)
+		return
 	case s.Signers()&^h.Signers() == 0:
 		return
-	default:
-		h.SignedSlice = h.Merge(s.Signatures...)
+	}
+	h.SignedSlice = h.Merge(s.Signatures...)
+	for _, rival := range h.rivals {
+		n.accuse(h, rival)
 	}
 	if n.isSigned(h) {
 		n.published = max(n.published, h.Number)
 		n.save(h)
+	}
+}
+
+func (n *notary) noteRival(h *head, s *window.SignedSlice) {
+	news := s.Signers()
+	for _, rival := range h.rivals {
+		news &^= rival.Signers()
+	}
+	if n.accuse(h, s); news == 0 {
+		return
+	}
+	if h.rivals = append(h.rivals, s); len(s.Signatures) >= n.newest.Quorum {
+		n.Log.Error("a quorum has signed a head that contradicts this operator's", "slice", s.Number, "signers", s.Signers())
+	}
+}
+
+func (n *notary) accuse(h *head, rival *window.SignedSlice) {
+	n.peers.accuse(h.Signers()&rival.Signers(), message.SliceSigned, h.SignedSlice, rival)
+}
+
+// wants reports whether a past head would be worth keeping, if it is true.
+func (n *notary) wants(s *window.SignedSlice) bool {
+	return n.find(s.Number) == nil && len(s.Signatures) >= n.newest.Quorum && n.lacks(summarize(s))
+}
+
+// take is receive for a head that is known to be true.
+func (n *notary) take(s *window.SignedSlice) {
+	if n.wants(s) {
+		n.save(n.insert(s))
+	} else {
+		n.receive(s)
 	}
 }
 

@@ -23,8 +23,9 @@ type voter struct {
 	// concluded hears of each slice that is decided by votes, with its parcels.
 	concluded func([]*seal.Parcel, *apply.Result)
 
-	last agree.Votes   // the precommits that decided the last slice, if they did
-	step time.Duration // see Step
+	last agree.Votes     // the precommits that decided the last slice, if they did
+	past *agree.Instance // the one before this ballot's, for evidence
+	step time.Duration   // see Step
 	ballot
 }
 
@@ -32,10 +33,9 @@ type voter struct {
 type ballot struct {
 	agreement  *agree.Instance
 	candidates map[mtc.Hash]*candidate
-	arrived    map[int]time.Time // by round: the clock when its proposal came
-	active     bool              // a proposal or a vote has been seen
-	joined     bool              // this operator has begun to take part
-	began      uint64            // the round of pulses in which that was
+	active     bool   // a proposal or a vote has been seen
+	joined     bool   // this operator has begun to take part
+	began      uint64 // the round of pulses in which that was
 }
 
 // A candidate is a proposal's body, and what it yields.
@@ -50,7 +50,8 @@ type candidate struct {
 }
 
 func (v *voter) open(proof agree.Votes) {
-	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}, arrived: map[int]time.Time{}}
+	v.past = v.agreement
+	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}}
 	v.agreement = agree.New(v.inForce(), v.Self, v.state.Batch(), v.next(), v)
 }
 
@@ -85,27 +86,48 @@ func (v *voter) receiveBody(p *remote, body *apply.Proposal) {
 }
 
 func (v *voter) receiveProposal(c *agree.Proposal, raw []byte) {
-	news, rival := v.agreement.AddProposal(c)
-	if news {
+	if v.addProposal(v.agreement, c) {
 		v.stir()
 		v.candidate(c.Cut)
-		v.arrived[c.Round] = v.clock
 		v.write(c.Slice, mtc.Hash{}, raw)
 	}
+}
+
+func (v *voter) addProposal(to *agree.Instance, c *agree.Proposal) (news bool) {
+	news, rival := to.AddProposal(c)
 	if rival != nil {
 		v.peers.accuse(only(c.Operator), message.SliceProposal, rival, c)
 	}
+	return news
 }
 
 // receiveVotes stores others' votes too, for a peer that has lost its own.
 func (v *voter) receiveVotes(votes agree.Votes, raw []byte) {
-	news, conflicts := v.agreement.AddVotes(votes)
-	if news {
+	if v.addVotes(v.agreement, votes) {
 		v.stir()
 		v.write(votes[0].Slice, mtc.Hash{}, raw)
 	}
+}
+
+func (v *voter) addVotes(to *agree.Instance, votes agree.Votes) (news bool) {
+	news, conflicts := to.AddVotes(votes)
 	for _, pair := range conflicts {
 		v.peers.accuse(only(pair[0].Operator), message.SliceVotes, agree.Votes{pair[0]}, agree.Votes{pair[1]})
+	}
+	return news
+}
+
+// receiveLate takes a statement on a slice that is decided. It can still show that its signer contradicts itself.
+func (v *voter) receiveLate(m *message.Message) {
+	switch b := m.Body.(type) {
+	case *agree.Proposal:
+		if v.past != nil && v.past.IsOn(b.Batch, b.Slice) {
+			v.addProposal(v.past, b)
+		}
+	case agree.Votes:
+		if v.past != nil && v.past.IsOn(b[0].Batch, b[0].Slice) {
+			v.addVotes(v.past, b)
+		}
 	}
 }
 
@@ -137,6 +159,9 @@ func (v *voter) conclusion() (*apply.State, *message.Outcome) {
 		return nil, nil
 	}
 	v.keep(value.Cut)
+	if first, end := v.state.Size(), c.result.State.Head().Size; len(c.parcels) > 0 && end > first && v.clock.Sub(c.body.Time) > 2*staleAfter {
+		v.Log.Warn("entries are issued long after their slice's time, on checks that are older still", "slice", v.next(), "dated", c.body.Time, "first_index", first, "last_index", end-1)
+	}
 	outcome := &message.Outcome{Change: c.result.Change, Head: head, Proof: proof}
 	for _, h := range c.parcels {
 		outcome.Settled = append(outcome.Settled, h.Name)
@@ -209,7 +234,6 @@ func (v *voter) Propose(c *agree.Proposal) {
 		v.relay(v.others(), frame(message.SliceBody, body))
 		v.keep(c.Cut)
 	}
-	v.arrived[c.Round] = v.clock
 	c.Signature = v.signer()(c.Message(v.newest))
 	v.declare(frame(message.SliceProposal, c))
 }

@@ -1,0 +1,61 @@
+package slicer
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+const (
+	// maxWaste leaves room for all that an honest door has under way, and for most of that to fail.
+	maxWaste = 64 << 20
+	// wastePerSecond is how fast it is forgiven.
+	wastePerSecond = 128 << 10
+)
+
+// waste has the bytes of parcels that each door has had written here, and that no entry has paid for. One yes has a
+// whole parcel synced, and any slice gives its door the [Budget] back, so that alone would let a door write without end.
+//
+// Revocations and repeats are counted apart. Liars can leave an honest door entries that nobody can mend.
+type waste [policy.MaxOperator + 1]struct{ revocations, repeats, others debt }
+
+type debt struct {
+	bytes int
+	at    time.Time
+}
+
+// of returns the debt that a request counts towards.
+func (w *waste) of(door int, r *request.Request, related *revocation.List) *debt {
+	switch {
+	case r.Revocation != nil:
+		return &w[door].revocations
+	case related.Count() > 0:
+		return &w[door].repeats
+	}
+	return &w[door].others
+}
+
+// ofParcel goes by the first item, since an honest door packs each [class] apart.
+func (w *waste) ofParcel(c *seal.Parcel) *debt {
+	return w.of(c.Door, c.Items[0].Request, c.Items[0].Related)
+}
+
+// entered lets each record pay for the largest proof that a client can send.
+func (w *waste) entered(c *apply.Change) {
+	for _, r := range c.Records {
+		w.of(r.Door, r.Request, r.Related).add(-r.Size() - request.MaxProofSize)
+	}
+}
+
+func (d *debt) add(bytes int) { d.bytes = max(d.bytes+bytes, 0) }
+
+// isTooLarge first forgives what is due.
+func (d *debt) isTooLarge(now time.Time) bool {
+	d.add(-int(min(now.Sub(d.at), time.Hour).Seconds() * wastePerSecond))
+	d.at = now
+	return d.bytes >= maxWaste
+}
