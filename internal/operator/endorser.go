@@ -129,7 +129,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 }
 
 func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
-	if !it.Held && !e.rations.Grant(parcel.Door, it.ID, it.Request) {
+	if !it.Held && !e.rations.Grant(parcel.Door, was.Door, it) {
 		return rationSpent
 	}
 	return e.use(it).Grant(parcel, it, was)

@@ -2,6 +2,7 @@ package validate
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"hash/maphash"
 	"time"
@@ -36,6 +37,8 @@ type Job struct {
 	LastCall time.Time
 	// Need is asked often and under locks, so it should be an atomic load.
 	Need func() Need
+	// Wanted, if set, ends when the job is Unwanted for good. That frees it from the wait for a retry.
+	Wanted context.Context
 	// Started, if set, is called for a name when its first visit begins, or its first
 	// attempt ends without one. Names that a verdict makes needless never start. It must not block.
 	Started func()
@@ -120,7 +123,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	o := &order{
 		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
 		turns: maphash.Bytes(v.seed, r.Account), door: job.Door,
-		timeout: v.config.Timeout.Duration, need: job.Need, started: job.Started, done: job.Done,
+		timeout: v.config.Timeout.Duration, need: job.Need, wanted: job.Wanted, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)
 	if !o.revokes { // The account's URL outlasts its key.

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type order struct {
 	deadline   time.Time     // zero for a job
 	lastCall   time.Time     // may be zero
 	need       func() Need
+	wanted     context.Context // may be nil
 	started    func()
 	done       func(request.Verdict)
 	method     request.Method

@@ -1,6 +1,8 @@
 package validate
 
 import (
+	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -25,7 +27,7 @@ const (
 func (c *check) failed(r *Result) schedule.Signal {
 	switch f := r.Failure; {
 	case r.Ours:
-		time.AfterFunc(c.firstWait(), c.enqueue) // it uses up no try
+		c.enqueueAfter(c.firstWait()) // it uses up no try
 	case f.Cause == challenge.Final:
 		if f.FreshAfter == 0 || !c.awaitFresh(f) {
 			c.order.fail(c.refusal(f))
@@ -55,7 +57,7 @@ func (c *check) awaitFresh(f *challenge.Failure) bool {
 		return false
 	}
 	*fresh = true
-	time.AfterFunc(wait, c.enqueue)
+	c.enqueueAfter(wait)
 	return true
 }
 
@@ -74,7 +76,7 @@ func (c *check) throttled(f *challenge.Failure) {
 		return
 	}
 	v.counters.retries.Add(1)
-	time.AfterFunc(wait+rand.N(wait/4), c.enqueue)
+	c.enqueueAfter(wait + rand.N(wait/4))
 }
 
 // blame counts a passing failure against the name.
@@ -103,7 +105,20 @@ func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 		o.awaitLastCall(wait)
 	}
 	o.v.counters.retries.Add(1)
-	time.AfterFunc(wait, c.enqueue)
+	c.enqueueAfter(wait)
+}
+
+// enqueueAfter lets go of a job that is dropped meanwhile, since nobody pays for its memory any more.
+func (c *check) enqueueAfter(wait time.Duration) {
+	wanted := cmp.Or(c.order.wanted, context.Background())
+	waiting, release := context.WithTimeout(wanted, wait)
+	context.AfterFunc(waiting, func() {
+		if release(); wanted.Err() != nil {
+			c.Drop()
+		} else {
+			c.enqueue()
+		}
+	})
 }
 
 // firstWait is set so that all attempts fit in the period that every request is

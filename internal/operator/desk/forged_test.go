@@ -38,3 +38,21 @@ func TestALiarThatAsksFirstCannotSpoilAnACMERevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestTheValidatorHearsOfADropAtOnce(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.silent, true)
+		key := ordertest.NewKey("site")
+		r := &request.Request{Method: request.HTTP01, Account: key.SPKI, Key: key.SPKI, Names: []string{"a.test"}}
+		o.Receive(7, native.Marshal(native.Ask{Request: r}))
+		o.wantChecked("after the question", "a.test")
+		wanted := locked(o, &o.jobs)[0].Wanted
+		if wanted.Err() != nil {
+			o.t.Fatal("the job is unwanted from the start")
+		}
+		o.Receive(7, native.Marshal(native.Drop{ID: r.ID(o.policy)}))
+		if o.wantChecked("after the drop", "a.test"); wanted.Err() == nil {
+			o.t.Error("the job is still wanted")
+		}
+	})
+}

@@ -219,7 +219,7 @@ func (d *Desk) effects() (_ []native.Packet, jobs []validate.Job, issuing []func
 	}
 	for _, c := range ready.Dropped {
 		w := c.Runner.(*watch)
-		w.dropped.Store(true)
+		w.drop()
 		d.checks.end(w)
 	}
 	issuing, d.issuing = d.issuing, nil
@@ -233,11 +233,13 @@ func (d *Desk) job(c *native.Check) validate.Job {
 		names = len(c.Request.Names)
 	}
 	w := d.watch(c.Door, names)
-	c.Runner = w
+	wanted, drop := context.WithCancel(context.Background())
+	c.Runner, w.drop = w, drop
 	return validate.Job{
 		ID: c.ID, Request: c.Request, Door: c.Door, LastCall: d.lastCall(c.Request), Started: func() { d.started(w) },
+		Wanted: wanted,
 		Need: func() validate.Need {
-			if w.dropped.Load() {
+			if wanted.Err() != nil {
 				return validate.Unwanted
 			}
 			return validate.Urgent

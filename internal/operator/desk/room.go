@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -74,7 +73,7 @@ func (d *Desk) Load() slicer.Load {
 type watch struct {
 	door            int
 	waiting, trying int
-	dropped         atomic.Bool
+	drop            func() // of a job
 }
 
 // watch needs mu.

@@ -1,6 +1,8 @@
 package native
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/limit"
@@ -15,19 +17,25 @@ const (
 	keepTime = 10 * time.Minute
 	// perResult is the memory of a result, less its detail.
 	perResult = 192
+	// turnPatience is how long a check may go with no verdict in one door's turn, before it runs in another asker's too.
+	turnPatience = 5 * time.Second
 )
 
 // A Check is this operator's own validation of a request.
 type Check struct {
 	ID      request.ID
 	Request *request.Request
-	Door    int // the first to ask, which pays for its evidence
+	Door    int // in whose turn it runs, and which pays for its evidence
 
 	// Runner is for whoever runs the check.
 	Runner any
 
 	askers  policy.Set
 	passing *request.Verdict // its no so far
+	began   time.Duration
+	// A check that is slow has seconds, in other askers' turns. The first of them all to give a verdict gives its own.
+	seconds []*Check
+	first   *Check // of a second
 }
 
 // A result is the last verdict of a check. It stays while any door that has asked pays for it,
@@ -99,7 +107,7 @@ func (m *Machine) asked(door int, a Ask) {
 	}
 	c := m.checks[a.ID]
 	if c == nil {
-		c = &Check{ID: a.ID, Request: a.Request, Door: door}
+		c = &Check{ID: a.ID, Request: needed(a.Request), Door: door, began: m.now}
 	}
 	if !c.askers.Has(door) {
 		if excuse := m.excuse(door, c.Request); excuse != "" {
@@ -110,12 +118,30 @@ func (m *Machine) asked(door int, a Ask) {
 	}
 	if c.passing != nil {
 		m.send(only(door), Answer{a.ID, *c.passing})
+	} else if m.now-c.began >= turnPatience && door != c.Door && c.secondOf(door) < 0 && c.Request.Method.IsChallenge() {
+		second := &Check{ID: c.ID, Request: c.Request, Door: door, first: c}
+		c.seconds, m.out.Checks = append(c.seconds, second), append(m.out.Checks, second)
 	}
+}
+
+func (c *Check) secondOf(door int) int {
+	return slices.IndexFunc(c.seconds, func(second *Check) bool { return second.Door == door })
+}
+
+// needed returns what a verdict needs of a request, in memory of its own. Only that on an ACME revocation reads the proof.
+func needed(r *request.Request) *request.Request {
+	if r.Method == request.ACME || len(r.Proof) == 0 {
+		return r
+	}
+	unsigned := *r
+	unsigned.Proof = nil
+	copied, _ := request.Parse(unsigned.Append(nil)) // Only one of this door's own could be malformed.
+	return cmp.Or(copied, r)
 }
 
 // excuse says why a door cannot have a request checked just now.
 func (m *Machine) excuse(door int, r *request.Request) string {
-	switch price := costOf(r); {
+	switch price := priceOf(r); {
 	case r.Batch > m.Batch+1 || m.Batch >= r.Batch+m.Policy.At(r.Batch).Lifetime:
 		return "the request is not for the batch that is open at this operator"
 	case m.account(door).checking[price.part]+price.bytes > peerBudget[price.part]:
@@ -126,28 +152,34 @@ func (m *Machine) excuse(door int, r *request.Request) string {
 	return ""
 }
 
+// join charges the first door for the proof too, until the check ends.
 func (m *Machine) join(door int, c *Check) {
+	price := priceOf(c.Request)
 	if c.askers == 0 {
 		m.checks[c.ID], m.out.Checks = c, append(m.out.Checks, c)
+		m.account(door).checking[price.part] += len(c.Request.Proof)
 	}
-	price := costOf(c.Request)
 	c.askers = c.askers.With(door)
 	m.account(door).checking[price.part] += price.bytes
 }
 
 func (m *Machine) leave(door int, c *Check) {
-	price := costOf(c.Request)
+	price := priceOf(c.Request)
 	m.account(door).checking[price.part] -= price.bytes
+	if i := c.secondOf(door); i >= 0 {
+		m.out.Dropped = append(m.out.Dropped, c.seconds[i])
+		c.seconds = slices.Delete(c.seconds, i, i+1)
+	}
 	if c.askers &^= only(door); c.askers == 0 {
 		delete(m.checks, c.ID)
+		m.account(c.Door).checking[price.part] -= len(c.Request.Proof)
+		m.out.Dropped = append(m.out.Dropped, c)
 	}
 }
 
 func (m *Machine) dropped(door int, id request.ID) {
 	if c := m.checks[id]; c != nil && c.askers.Has(door) {
-		if m.leave(door, c); c.askers == 0 {
-			m.out.Dropped = append(m.out.Dropped, c)
-		}
+		m.leave(door, c)
 	}
 }
 
@@ -156,6 +188,7 @@ func (m *Machine) Checked(c *Check, v request.Verdict) {
 	if v.Yes() {
 		m.Rations.Owe(c.Door, ration.OfChecks(c.Request))
 	}
+	c = cmp.Or(c.first, c)
 	askers := c.askers
 	if askers == 0 {
 		return

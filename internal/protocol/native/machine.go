@@ -33,7 +33,7 @@ type Ready struct {
 	Packets []Packet
 	// Checks are to be started, and their verdicts given to [Machine.Checked].
 	Checks []*Check
-	// Dropped are checks that no door wants any more.
+	// Dropped are checks that no door wants any more, with or without a verdict.
 	Dropped []*Check
 }
 
@@ -156,6 +156,13 @@ var peerBudget = footprint{limit.NativeChecks.Most, limit.NativeRevocations.Most
 
 // A cost is some of one part of a footprint.
 type cost struct{ part, bytes int }
+
+// priceOf is what a checker charges each door that asks. It leaves out the proof, which differs from door to door.
+func priceOf(r *request.Request) cost {
+	price := costOf(r)
+	price.bytes -= len(r.Proof)
+	return price
+}
 
 func costOf(r *request.Request) cost {
 	const perRequest, perName = 640, 192

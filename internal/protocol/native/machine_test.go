@@ -297,11 +297,19 @@ func TestALiarCannotLeaveANoForARevocation(t *testing.T) {
 
 func TestALiarTakesOnlyItsOwnBudget(t *testing.T) {
 	b := newBench(t)
-	for n := range 4000 {
-		b.Receive(7, ask(n, large))
+	var names []string
+	for n := range request.MaxNames - 1 {
+		names = append(names, fmt.Sprintf("x%02d.%stest", n, strings.Repeat(strings.Repeat("x", 59)+".", 4)))
 	}
-	if checks := len(b.Ready().Checks); checks*len(longProof) > peerBudget[0] {
-		t.Errorf("%d are checked", checks)
+	for n := range 4500 {
+		b.Receive(7, ask(n, large, func(r *request.Request) { r.Names = append(r.Names, names...) }))
+	}
+	kept := 0
+	for _, c := range b.Ready().Checks {
+		kept += c.Request.Size()
+	}
+	if kept > peerBudget[0] {
+		t.Errorf("%d MiB are being checked", kept>>20)
 	}
 	b.Receive(2, ask(-1, large))
 	if b.Receive(7, ask(-2, revoking, large)); len(b.Ready().Checks) != 2 {
@@ -382,5 +390,45 @@ func TestARejectionHasOnlyTheVerdictsOfThoseInForce(t *testing.T) {
 	b.say(finalNo, 1, 2, 3)
 	if s := b.Status(b.a.ID); !s.Rejected || len(s.Verdicts) != 7 {
 		t.Errorf("got %+v", s)
+	}
+}
+
+// A request's ID leaves out its proof, and the first to ask chooses the copy that is kept.
+func TestALiarsProofCostsOnlyTheLiar(t *testing.T) {
+	byACME := func(r *request.Request) { revoking(r); r.Method = request.ACME }
+	for kept, kind := range map[int]func(*request.Request){0: func(*request.Request) {}, len(longProof): byACME} {
+		b, honest := newBench(t), ask(0, kind)
+		b.Receive(7, ask(0, kind, large))
+		b.Receive(2, honest)
+		b.Receive(7, Drop{honest.ID})
+		price, c := costOf(honest.Request), b.Ready().Checks[0]
+		if door, liar := b.account(2).checking[price.part], b.account(7).checking[price.part]; door != price.bytes || liar != kept || len(c.Request.Proof) != kept {
+			t.Errorf("for a proof of %d bytes, the door pays %d and the liar %d", len(c.Request.Proof), door, liar)
+		}
+		if b.Checked(c, yes); b.account(7).checking != (footprint{}) {
+			t.Errorf("the liar still pays %v", b.account(7).checking)
+		}
+	}
+}
+
+// The liar has filled its own turn at the validator.
+func TestADoorDoesNotWaitInAnothersTurn(t *testing.T) {
+	b := newBench(t)
+	b.Receive(7, b.a)
+	b.Receive(2, b.a)
+	first := b.Ready().Checks
+	b.wait(turnPatience)
+	for _, door := range []int{7, 2, 2} {
+		b.Receive(door, b.a)
+	}
+	own := b.Ready().Checks
+	if len(first) != 1 || len(own) != 1 || own[0].Door != 2 {
+		t.Fatalf("the checks are %v, and then %v", first, own)
+	}
+	if b.Checked(own[0], yes); !slices.Contains(b.out.Dropped, first[0]) || !b.Pass(b.a.ID).Holds() {
+		t.Error("the first verdict does not end both")
+	}
+	if _, whom := sent[Answer](b); whom != only(2)|only(7) {
+		t.Errorf("%v are told of the pass", whom)
 	}
 }

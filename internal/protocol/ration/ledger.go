@@ -7,7 +7,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
 
 const (
@@ -46,15 +45,16 @@ type Ledger struct {
 	book   book
 	steady int // in each batch
 	share  line.ByDoor
-	quota  int // of certificates, for each door in a batch
-	// granted has the requests that have lately been paid for: the newest, and then those before.
-	granted [2]map[request.ID]struct{}
+	quota  int // of entries, for each door in a batch
+	// granted has the entries that have lately been paid for: the newest, and then those before.
+	granted [2]map[entry]struct{}
 }
 
 // A book is what a Ledger must remember across a restart.
 type book struct {
 	Open                               uint64
 	Bytes, Keys, Entries, Certificates line.ByDoor            // in the open batch; Keys has what is left of a burst too
+	Mended                             map[int]*line.ByDoor   // in the open batch, by packer and by the request's own door: see [Ledger.mend]
 	Bursts                             map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
 	Slowed                             map[uint64]int         // by batch: how much less that rate was, for want of disk
 }
@@ -147,7 +147,7 @@ func (l *Ledger) Left(door int) int {
 	return l.share[door] - l.book.Bytes[door]
 }
 
-// RequestsLeft returns how many more certificates a door may have in the open batch.
+// RequestsLeft returns how many more entries a door may have in the open batch.
 func (l *Ledger) RequestsLeft(door int) int {
 	if l == nil {
 		return 1 << 40
@@ -169,34 +169,6 @@ func (l *Ledger) Spent(door int) int {
 
 // Take charges a door if it can afford the cost, and reports whether it could.
 func (l *Ledger) Take(door int, c Cost) bool { return l.charge(door, c, false) }
-
-// Grant is Take for a yes to a request. It is charged only at the first, and not for its checks.
-func (l *Ledger) Grant(door int, id request.ID, r *request.Request) bool {
-	if l == nil {
-		return true
-	}
-	c := Of(r)
-	c.Bytes -= OfChecks(r).Bytes
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, granted := range l.granted {
-		if _, ok := granted[id]; ok {
-			// Each yes to an order writes evidence. That may draw on the reserve, so that an entry can still be mended.
-			return !c.Issues || r.Method != request.ACME || l.spend(door, Cost{Bytes: EvidenceSize}, false)
-		}
-	}
-	if c.Issues && l.book.Certificates[door] >= l.quota || !l.spend(door, c, false) {
-		return false
-	}
-	if c.Issues {
-		l.book.Certificates[door]++
-	}
-	if l.granted[0] == nil || len(l.granted[0]) == remembered {
-		l.granted = [2]map[request.ID]struct{}{{}, l.granted[0]}
-	}
-	l.granted[0][id] = struct{}{}
-	return true
-}
 
 // Owe charges a door for what is on the disk already.
 func (l *Ledger) Owe(door int, c Cost) { l.charge(door, c, true) }

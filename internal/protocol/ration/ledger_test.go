@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 const (
@@ -193,9 +195,13 @@ func TestAShortDiskPutsNoHonestDoorInDebt(t *testing.T) {
 	}
 }
 
-func numbered(n int) (id request.ID) {
-	binary.BigEndian.PutUint32(id[4:], uint32(n))
-	return id
+// item returns request n, which has that many entries already.
+func item(n int, r *request.Request, entries uint64) seal.Item {
+	it := seal.Item{Request: r}
+	if binary.BigEndian.PutUint32(it.ID[4:], uint32(n)); entries > 0 {
+		it.Related = revocation.New([]revocation.Range{{End: entries}}, nil)
+	}
+	return it
 }
 
 func TestARequestIsChargedOnlyAtItsFirstYes(t *testing.T) {
@@ -203,11 +209,11 @@ func TestARequestIsChargedOnlyAtItsFirstYes(t *testing.T) {
 	d.next()
 	d.Owe(1, OfChecks(r))
 	for _, door := range []int{1, 1, 2} {
-		if !d.Grant(door, numbered(1), r) || d.Spent(1) != Of(r).Bytes || d.Spent(2) != 0 {
+		if !d.Grant(door, 0, item(1, r, 0)) || d.Spent(1) != Of(r).Bytes || d.Spent(2) != 0 {
 			t.Fatalf("the doors have paid %d and %d", d.Spent(1), d.Spent(2))
 		}
 	}
-	if d.Owe(1, Cost{Bytes: gb}); d.Grant(1, numbered(2), r) || !d.Grant(1, numbered(1), r) {
+	if d.Owe(1, Cost{Bytes: gb}); d.Grant(1, 0, item(2, r, 0)) || !d.Grant(1, 0, item(1, r, 0)) {
 		t.Error("a door that has spent its share gets a new yes, or cannot mend an entry")
 	}
 }
@@ -218,7 +224,7 @@ func TestADoorCannotFillABatch(t *testing.T) {
 	for batch := range 2 {
 		l.Turn(p, uint64(batch), 100*gb)
 		granted := 0
-		for granted < 9000 && l.Grant(7, numbered(batch<<16+granted), r) {
+		for granted < 9000 && l.Grant(7, 0, item(batch<<16+granted, r, 0)) {
 			granted++
 		}
 		if granted != 2250 || l.RequestsLeft(7) != 0 || l.RequestsLeft(1) != 2250 { // Two liars, with three of five honest yeses each, get 7,500.
@@ -230,9 +236,40 @@ func TestADoorCannotFillABatch(t *testing.T) {
 func TestEachYesToAnOrderPaysForItsEvidence(t *testing.T) {
 	d, r := newDisk(0), &request.Request{Method: request.ACME, Names: []string{"a.test"}}
 	d.next()
-	for written := 0; d.Grant(1, numbered(1), r); written += EvidenceSize {
+	for written := 0; d.Grant(1, 0, item(1, r, 0)); written += EvidenceSize {
 		if written > underWay+Reserve {
 			t.Fatal("a door that packs one order again and again can fill the disk")
 		}
+	}
+}
+
+// Operators 6 and 7 leave every entry short. They repeat their own orders and others', and honest doors mend theirs.
+func TestRepeatedEntriesCannotFillABatch(t *testing.T) {
+	const capacity = 40_000
+	l, r := Open(nil), &request.Request{Method: request.ACME}
+	p, _ := policytest.New(policy.Policy{Capacity: capacity}, 7)
+	l.Turn(p, 0, 100*gb)
+	var byLiars, forLiars uint64
+	for door := 1; door <= 7; door++ {
+		for madeAt := 1; madeAt <= 7; madeAt++ {
+			count := map[bool]*uint64{true: &byLiars, false: &forLiars}[door > 5]
+			for max(door, madeAt) > 5 && *count < capacity && l.Grant(door, madeAt, item(1, r, 1+byLiars+forLiars)) {
+				*count++
+			}
+		}
+	}
+	if entries := byLiars*5/3 + forLiars; entries > capacity*9/10 || forLiars == 0 { // A liar needs three of five honest yeses.
+		t.Errorf("the liars get %d entries, %d of them through honest doors", entries, forLiars)
+	}
+	if l.RequestsLeft(1) != capacity/4 || l.Spent(1) != 0 || !l.Grant(1, 2, item(2, r, 1)) {
+		t.Error("an honest door has paid for them, or cannot mend another's order")
+	}
+}
+
+func TestADoorThatHasSpentItsShareCanMendAnEntry(t *testing.T) {
+	d, r := newDisk(0), &request.Request{Method: request.HTTP01}
+	d.next()
+	if d.Owe(1, Cost{Bytes: gb}); d.Grant(1, 0, item(1, r, 0)) || !d.Grant(1, 0, item(2, r, 1)) {
+		t.Error("it gets a first entry, or no second")
 	}
 }

@@ -99,8 +99,8 @@ func (n *notary) noteRival(h *head, s *window.SignedSlice) {
 	}
 }
 
-func (n *notary) accuse(h *head, rival *window.SignedSlice) {
-	n.peers.accuse(h.Signers()&rival.Signers(), message.SliceSigned, h.SignedSlice, rival)
+func (n *notary) accuse(h *head, s *window.SignedSlice) {
+	n.peers.accuse(h.Signers()&s.Signers(), message.SliceSigned, h.SignedSlice, s)
 }
 
 // wants reports whether a past head would be worth keeping, if it is true.
