@@ -37,11 +37,12 @@ promise. With the same build, a seed replays exactly.`,
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
 	outage := cmd.Flags().Bool("outage", false, "lose the quorum for minutes or hours in each run")
-	for _, other := range []string{"amend", "revoke", "outage"} {
+	bare := cmd.Flags().Bool("bare", false, "demand progress from exactly a quorum, after a lost index, a long absence or one-way cuts")
+	for _, other := range []string{"amend", "revoke", "outage", "bare"} {
 		cmd.MarkFlagsMutuallyExclusive("acme", other)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run := seeded.Simulation(slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage}.Run)
+		run := seeded.Simulation(slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage, Bare: *bare}.Run)
 		if *acme {
 			run = orders.Run
 		}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -71,4 +73,20 @@ func (h answeredBy) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
 	h.ServeHTTP(answer, r)
 	return answer.Result(), nil
+}
+
+// Its core never opens, since peers do not tell a leaver where slices begin.
+func TestALeaverSignsWithoutItsCoreOnlyIfItHasNoDecisions(t *testing.T) {
+	o := afterLeaving(t, logtest.New(t), 1)
+	unsigned := func() int {
+		logtest.Must(t, o.signMissedNow(t.Context()))
+		return len(o.store.Unsigned(1, o.store.Latest().Window))
+	}
+	decisions := filepath.Join(o.dir.WAL, "segment")
+	if logtest.Must(t, os.WriteFile(decisions, nil, 0o600)); unsigned() != 3 {
+		t.Error("it signs before it has read its decisions")
+	}
+	if logtest.Must(t, os.Remove(decisions)); unsigned() != 0 {
+		t.Error("it does not sign on an empty disk")
+	}
 }

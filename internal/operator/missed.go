@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -32,8 +33,10 @@ func (o *Operator) signMissed(ctx context.Context) error {
 // last decision is against that.
 func (o *Operator) signMissedNow(ctx context.Context) error {
 	view, latest := o.view(), o.store.Latest()
-	if view.At.IsZero() { // The core is closed.
-		return nil
+	if view.At.IsZero() { // The core is closed. On an empty disk a leaver's never opens, for want of peers.
+		if decisions, err := os.ReadDir(o.dir.WAL); len(decisions) > 0 || err != nil {
+			return nil //nolint:nilerr // The core reports that.
+		}
 	}
 	p, head, left := view.Policy, view.Window, o.hasLeft(latest)
 	if left {

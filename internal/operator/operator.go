@@ -213,6 +213,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
+	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return o.followPolicy(ctx) })
 	g.Go(func() error { return o.followConfig(ctx) })
 	g.Go(func() error { return o.recallAmendments(ctx) })

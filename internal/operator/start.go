@@ -63,7 +63,6 @@ func (o *Operator) issue(ctx context.Context) error {
 	g.Go(func() error { return o.keepRations(ctx) })
 	g.Go(func() error { o.counters.day.Run(ctx, o.Health); return nil })
 	g.Go(func() error { return o.names.Run(ctx) })
-	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return o.collectFromLeavers(ctx) })
 	return g.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -90,7 +91,7 @@ func (e *exam) absent(logDir, runbook string) {
 }
 
 func (e *exam) checkWAL(dir string) error {
-	if err := wal.Check(dir); err != nil {
+	if err := slicedriver.Check(dir, e.Policy); err != nil {
 		return err
 	}
 	return upgrade.Check(e.config.Data, e.Policy, e.Number)

@@ -96,6 +96,7 @@ func (s *Script) exploit(c *seal.Parcel) (honest bool) {
 	if c.Batch == s.tip.Batch && !c.Revokes() {
 		s.forgeCopies(c)
 		s.fillMemory(c.Items[0])
+		s.squander(c.Items[0])
 	}
 	return true
 }
@@ -164,10 +165,14 @@ func (s *Script) ask(requests []*request.Request) {
 		for _, r := range some {
 			asks = append(asks, native.Ask{Request: r})
 		}
-		packet := native.Marshal(asks...)
-		for peer := range (s.liar.Everyone &^ s.liar.Ring).All() {
-			s.operator.Ask(peer, packet)
-		}
+		s.tellCheckers(asks...)
+	}
+}
+
+func (s *Script) tellCheckers(messages ...native.Message) {
+	packet := native.Marshal(messages...)
+	for peer := range (s.liar.Everyone &^ s.liar.Ring).All() {
+		s.operator.Ask(peer, packet)
 	}
 }
 

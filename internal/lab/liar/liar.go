@@ -57,6 +57,8 @@ const (
 	VotesAmiss // for a head that the proposal does not yield
 	Stalls     // sends its proposals, votes and signatures just before the timeout
 	Replays    // the messages of the last batches, and packs their requests anew
+
+	DripsPast // one slice of it for each question
 )
 
 // A World is what a liar knows, and acts on.
@@ -176,6 +178,9 @@ func (l *Liar) rewrite(to int, m *message.Message) []byte {
 	case message.Heads, message.Changes, *message.Opening, *message.Records:
 		if l.plays(ForgesPast) {
 			return l.forgePast(m)
+		}
+		if l.plays(DripsPast) {
+			return drip(m)
 		}
 		keep = !l.plays(Withholds)
 	}

@@ -30,6 +30,7 @@ var tricksOf = map[scenario.Lie]Tricks{
 	scenario.NeverSign:          YesToAll | SignsFalseHeads | NoSignatures,
 	scenario.Replay:             Replays,
 	scenario.Stall:              Stalls,
+	scenario.Squander:           DripsPast,
 }
 
 // An Operator is the real process around a [Script].

@@ -157,6 +157,10 @@ func TestEachLieShowsInWhatPeersGet(t *testing.T) {
 		scenario.Flood: func(b *bench) bool {
 			return len(got[agree.Votes](b, 1)) > floodVotes && got[*seal.Parcel](b, 1)[0].Count == seal.MaxItems
 		},
+		scenario.Squander: func(b *bench) bool {
+			c := got[*seal.Parcel](b, 1)[0]
+			return b.asks == 2*6*paddedItems && c.Items[0].ID == b.parcel.Items[0].ID && c.Size > paddedItems*request.MaxProofSize
+		},
 		scenario.FillMemory: func(b *bench) bool {
 			c := got[*seal.Parcel](b, 1)[0]
 			return b.asks > 0 && c.Items[0].ID == b.parcel.Items[0].ID && c.Size > seal.MaxParcelSize/4

@@ -147,3 +147,14 @@ func (l *Liar) forgePast(m *message.Message) []byte {
 	}
 	return nil
 }
+
+// drip cuts an answer down to the least that is still of use.
+func drip(m *message.Message) []byte {
+	switch b := m.Body.(type) {
+	case message.Heads:
+		return frame(m.Kind, b[:1])
+	case message.Changes:
+		return frame(m.Kind, b[:1])
+	}
+	return m.Raw
+}

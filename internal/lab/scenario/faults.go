@@ -136,13 +136,14 @@ const (
 	CutBatches         Lie = "cut-batches"
 	ClaimRoom          Lie = "claim-room"
 	FillMemory         Lie = "fill-memory"
+	Squander           Lie = "squander"
 )
 
 // Lies returns every lie.
 func Lies() []Lie {
 	return []Lie{
 		AddEntry, SwapKey, SwapName, ClaimChecks, RefuseAll, AcknowledgeAndDrop, Equivocate,
-		SplitVerdicts, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold, ClaimRoom, FillMemory,
+		SplitVerdicts, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold, ClaimRoom, FillMemory, Squander,
 	}
 }
 

@@ -30,7 +30,11 @@ func (r *run) makeRoomForAmendments() {
 }
 
 func (r *run) planAmendments() {
-	r.after(r.UpTo(r.storm/2), r.administer)
+	from := r.UpTo(r.storm / 2)
+	if r.Bare { // Peers have pruned by then.
+		from += r.storm / 2
+	}
+	r.after(from, r.administer)
 	r.after(r.storm+20*time.Second, r.copyChain)
 }
 
@@ -78,6 +82,9 @@ func (r *run) propose() {
 	}
 	if p.Faults() > 1 && rotator != leaver {
 		choices = append(choices, []policytest.Change{policytest.Rotate(rotator), policytest.Evict(leaver), policytest.Admit(newcomer)})
+	}
+	if r.Bare {
+		choices = r.longerOrShorter(p)
 	}
 	count := pick(r, 1, 1, 2)
 	for range count {

@@ -58,6 +58,9 @@ func (r *run) leftovers() string {
 }
 
 func (l *life) prune(below uint64) error {
+	if l.lacking > 0 {
+		return nil
+	}
 	l.pruned = max(l.pruned, below)
 	return l.wal.Prune(below)
 }

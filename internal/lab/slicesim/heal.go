@@ -41,6 +41,9 @@ func (r *run) heal() {
 	r.tracef("the storm is over for %v", r.healed)
 	overdue := max(r.policy.OpenBatch(r.time()), r.open) - r.open
 	r.troubles, r.traps, r.healBy = nil, nil, r.now+healingTime+time.Duration(overdue)*closeBound
+	if r.Bare && r.OneIn(2) {
+		r.cutOneWay()
+	}
 	for _, p := range r.processes {
 		p.ailments = ailments{pausedUntil: p.pausedUntil} // Its timers are set for then.
 		p.disk.Fail(0, 0)

@@ -32,6 +32,9 @@ func drawTraitor(p *process) *traitor {
 	if a.floods {
 		a.Tricks |= liar.Usurps
 	}
+	if r.Bare && r.OneIn(2) {
+		a.Tricks |= liar.DripsPast
+	}
 	if r.steadyDisks { // a [Setting]
 		a.Tricks, a.Greedy = liar.YesToAll|liar.NoSignatures|liar.Usurps, false
 		a.claimsPasses, a.packs, a.floods, a.hijacks = true, false, false, false

@@ -48,8 +48,8 @@ const (
 
 func (r *run) drawPlan(o Options) {
 	r.Options = o
-	r.calm = r.OneIn(8) && !o.Outage
-	r.liarsStay = r.calm || r.OneIn(6)
+	r.calm = r.OneIn(8) && !o.Outage && !o.Bare
+	r.liarsStay = r.calm || r.OneIn(6) && !o.Bare
 	r.trueKeys = r.OneIn(40)
 
 	template := policy.Policy{Instant: !r.OneIn(4), Capacity: ampleCapacity, Lifetime: pick[uint64](r, 3, 3, 4, 6)}
@@ -124,8 +124,8 @@ func (r *run) drawParties() {
 		}
 	}
 	// No one quorum need outlast amendments.
-	if r.healed = r.honest(); !r.liarsStay && !r.Amend {
-		r.healed = r.Some(r.honest(), r.policy.Quorum)
+	if r.healed = r.honest(); !r.liarsStay && (!r.Amend || r.Bare) {
+		r.healed = r.Some(r.honest()&r.policy.Members(), r.policy.Quorum)
 	}
 }
 

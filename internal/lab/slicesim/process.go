@@ -62,6 +62,7 @@ type life struct {
 	summary slicer.Summary // after the last step
 	wal     *wal.Log
 	born    time.Duration
+	lacking uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
 	orderer *order.Machine
 	native  *native.Machine
 	passed  map[request.ID]policy.Set // what that has found fit to issue
@@ -121,16 +122,24 @@ func (p *process) start() {
 		p.fail(err)
 		return
 	}
+	var lacking uint64
+	if needed := core.Summary().Stored; r.Bare && p.indexed < needed {
+		r.count("stand-ins")
+		lacking, c.StandIn = needed, true
+		core, _ = slicer.Restore(c, p.clock(), nil) // It fails only on a write.
+	}
 	if p.doubted == math.MaxUint64 {
 		p.doubted = r.proposed + 1
 	}
 	if p.chain != nil {
 		core.Learn(p.chain)
 	}
-	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, written: map[string]bool{}}
+	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, lacking: lacking, written: map[string]bool{}}
 	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
 	p.life.openOrders()
-	r.auditStart(p.life)
+	if lacking == 0 {
+		r.auditStart(p.life)
+	}
 	p.life.post(func() {})
 }
 
@@ -233,6 +242,10 @@ func (l *life) step() {
 		l.fail(err)
 	}
 	if !l.alive() {
+		return
+	}
+	if l.lacking > 0 && l.summary.Stored >= l.lacking {
+		l.stop(0)
 		return
 	}
 	l.setAlarm(ready.Wait)

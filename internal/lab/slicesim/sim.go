@@ -10,6 +10,7 @@
 //	world.go     what a core acts on; stores.go and desk.go have what its tasks use
 //	network.go   delay, loss, reordering and cuts
 //	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
+//	bare.go      the faults that matter only to the last operator of a quorum
 //	owners.go    requests and their sites; doors.go takes them to a core
 //	native.go    the native door and its checks
 //	acme.go      the ACME door and its challenges
@@ -43,6 +44,7 @@ type Options struct {
 	Amend  bool // up to three amendments
 	Revoke bool // owners, strangers and operators who revoke what is issued
 	Outage bool // a quorum is lost for minutes or hours
+	Bare   bool // exactly a quorum must go on, after a lost index or a new lifetime, beside operators that are cut off one way
 }
 
 // A run is one simulation.
@@ -76,6 +78,9 @@ func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
 		r.addProcesses()
 		r.splitTwins()
 		r.planFaults()
+		if o.Bare {
+			r.planBare()
+		}
 		r.planUpgrade()
 		r.planRequests()
 		if o.Amend {

@@ -22,6 +22,7 @@ func TestSeeds(t *testing.T) {
 		}},
 		{"--amend", Options{Amend: true}, 8, []string{"amendments"}},
 		{"--outage", Options{Outage: true}, 6, []string{"outages"}},
+		{"--bare --amend", Options{Bare: true, Amend: true}, 12, []string{"amendments", "indexes lost"}},
 	} {
 		t.Run(c.flags, func(t *testing.T) {
 			if testing.Short() {

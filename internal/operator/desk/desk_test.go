@@ -327,3 +327,17 @@ func TestAPayerIsHeldBackOnlyBeforeItsOrderIsTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderThatFallsDueWhileItsTurnIsClaimedIsStillOverdue(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.queued, "crowded")
+		set(o, &o.claimTakes, 2*time.Second)
+		turns := make(chan bool, 1)
+		o.Join(line.Owner{}, []string{"crowded"}, true, func(granted bool) { turns <- granted })
+		time.Sleep(line.Patience - time.Second)
+		o.allow(1)
+		if time.Sleep(10 * time.Second); len(turns) == 0 || !<-turns {
+			t.Error("it is not let in")
+		}
+	})
+}

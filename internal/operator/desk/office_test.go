@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -55,6 +56,8 @@ type office struct {
 	log     map[request.ID]*api.Status
 
 	turnedAway atomic.Int64
+
+	claimTakes time.Duration
 
 	fetching bool // its log cannot tell
 	behind   bool // its log gets every request at the barrier
@@ -101,7 +104,8 @@ func (o *office) Sockets() int                        { return o.validator.Socke
 func (o *office) Visits() line.Sockets                { return o.visits }
 func (o *office) RegisteredDomain(name string) string { return name }
 
-func (o *office) Claim(_ context.Context, names []string, _ bool, _ int, within time.Duration) time.Duration {
+func (o *office) Claim(ctx context.Context, names []string, _ bool, _ int, within time.Duration) time.Duration {
+	pace.For(ctx, locked(o, &o.claimTakes))
 	o.lock.Lock()
 	defer o.lock.Unlock()
 	if o.withins = append(o.withins, within); names[0] == o.queued {

@@ -53,7 +53,7 @@ func (d *Desk) rescue(now time.Time) {
 	const part = 8
 	for ; len(d.overdue) > 0; d.overdue[0], d.overdue = nil, d.overdue[1:] {
 		p, operators := d.overdue[0], d.machine.Policy
-		if !p.Waiting() || d.record.Standing(p.Owner) == line.Failed {
+		if p.Value.passedOver = !p.Waiting(); !p.Waiting() || d.record.Standing(p.Owner) == line.Failed {
 			continue
 		}
 		if d.machine.Able.Len() < operators.Quorum || d.rescued.Sum(now) >= line.Crawl(line.Span)/len(operators.Operators)+max(d.turned.Sum(now), 0)/part {

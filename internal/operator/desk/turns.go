@@ -36,8 +36,9 @@ type waiter struct {
 	id      request.ID
 	seats   seats
 
-	turn func(granted bool) // for an order, until it leaves or is called
-	due  *time.Timer        // likewise
+	turn       func(granted bool) // for an order, until it leaves or is called
+	due        *time.Timer        // likewise
+	passedOver bool               // it was overdue while its turn was being claimed
 }
 
 func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
@@ -177,6 +178,9 @@ func (d *Desk) rest(p *place, rest time.Duration) {
 	if d.line.Restore(time.Now(), p); !p.Waiting() {
 		d.drop(p)
 		return
+	}
+	if p.Value.passedOver {
+		p.Value.passedOver, d.overdue = false, append(d.overdue, p)
 	}
 	p.Value.resting = true
 	d.line.Pause(p)

@@ -5,6 +5,7 @@ package slicedriver
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -12,17 +13,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // Open starts a core from its write-ahead log, which the caller must close. Nothing on a
 // disk says that it is not an old copy, so the core then recovers from its peers.
 func Open(c slicer.Config, fs wal.FS, clock time.Time) (*slicer.Core, *wal.Log, error) {
-	var writes []slicer.Write
-	log, err := wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) error {
-		raw, err := load()
-		writes = append(writes, slicer.Write{Until: e.Batch, Name: e.Key, Raw: raw})
-		return err
-	})
+	writes, log, err := read(fs, c.Policy)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -31,6 +28,32 @@ func Open(c slicer.Config, fs wal.FS, clock time.Time) (*slicer.Core, *wal.Log, 
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	return core, log, nil
+}
+
+// Check fails with [wal.ErrDamaged] if no core could start from a write-ahead log. It changes nothing.
+func Check(dir string, p *policy.Policy) error {
+	return wal.Inspect(dir, func(fs wal.FS) error {
+		_, log, err := read(fs, p)
+		if err != nil {
+			return err
+		}
+		return log.Close()
+	})
+}
+
+func read(fs wal.FS, p *policy.Policy) (writes []slicer.Write, _ *wal.Log, _ error) {
+	log, err := wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) error {
+		raw, err := load()
+		writes = append(writes, slicer.Write{Until: e.Batch, Name: e.Key, Raw: raw})
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if slice := slicer.FirstMissing(p, writes); slice > 0 {
+		return nil, nil, errors.Join(fmt.Errorf("%w: the files with slice %d are missing", wal.ErrDamaged, slice), log.Close())
+	}
+	return writes, log, nil
 }
 
 // A World is what a core acts on. Only Commit may block.

@@ -150,7 +150,7 @@ func (w world) Start(task slicer.Task) {
 		tools := w.tools
 		switch task.(type) {
 		case *slicer.Prepare, *slicer.Examine:
-			tools.Desk = w.config.Desk(task, w.cores)
+			tools.Desk = mortalDesk{w.config.Desk(task, w.cores), w.ctx}
 		case *slicer.Recall, *slicer.Backfill, *slicer.Prune:
 			if w.cores.Acquire(w.ctx, 1) != nil {
 				return
@@ -160,4 +160,21 @@ func (w world) Start(task slicer.Task) {
 		err := tools.Perform(task)
 		w.post(w.urgent, func() { w.core.Done(task, err) })
 	})
+}
+
+// A mortalDesk stops waiting for its disks when the core's life ends. The next life can vote and sign without them.
+type mortalDesk struct {
+	slicedriver.Desk
+	life context.Context
+}
+
+func (d mortalDesk) Sync() error {
+	synced := make(chan error, 1)
+	go func() { synced <- d.Desk.Sync() }()
+	select {
+	case err := <-synced:
+		return err
+	case <-d.life.Done():
+		return d.life.Err()
+	}
 }

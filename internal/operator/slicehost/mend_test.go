@@ -7,9 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
 
@@ -108,5 +112,45 @@ func TestAnOldLogTakesTheSlicesThatAStartRepeats(t *testing.T) {
 		o.slowCopy.Store(false)
 		o.awaitClose()
 		logtest.Must(t, o.verifyCompact(7, c))
+	})
+}
+
+// A backup that is slow to copy its files can miss both the old snapshot and the new one.
+func TestAWriteAheadLogWithoutItsSnapshotIsDamaged(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.passSnapshot()
+		o.stop(7)
+		whole, cut := filepath.Join(o.dirs[7], "wal"), t.TempDir()
+		var newest []wal.Entry
+		log, err := wal.Open(wal.Dir(whole), func(e wal.Entry, load func() ([]byte, error)) (err error) {
+			e.Data, err = load()
+			if newest = append(newest, e); message.Kind(e.Tag) == message.SliceSnapshot {
+				newest = nil
+			}
+			return err
+		})
+		logtest.Must(t, errors.Join(err, log.Close(), slicedriver.Check(whole, o.policy)))
+		log, err = wal.Open(wal.Dir(cut), wal.Skip)
+		logtest.Must(t, errors.Join(err, log.Commit(newest), log.Close()))
+
+		_, _, err = slicedriver.Open(slicer.Config{Policy: o.policy, Self: 7}, wal.Dir(cut), time.Now())
+		if checked := slicedriver.Check(cut, o.policy); !errors.Is(err, wal.ErrDamaged) || !errors.Is(checked, wal.ErrDamaged) {
+			t.Errorf("a start says %v, and a check %v", err, checked)
+		}
+	})
+}
+
+func TestAStoppedCoreDoesNotWaitForAnotherStoresDisk(t *testing.T) {
+	inCluster(t, func(_ *testing.T, o *owner) {
+		o.obtain(1, 1)
+		mended := make(chan struct{})
+		defer close(mended)
+		o.failingDesks[1].Store(&mended)
+		o.obtain(2, 1)
+		o.mute.Store(1)
+		o.obtain(2, 1)
+		o.await("its Run has ended", o.node(1).ended.Load)
+		_ = o.halt(1) // It could not sign.
+		o.heal(1)
 	})
 }

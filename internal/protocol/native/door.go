@@ -144,8 +144,12 @@ func (m *Machine) decide(in *inquiry) bool {
 	if in.stage != checking {
 		return true
 	}
-	switch in.count.Outcome(m.now, m.Policy.Quorum, m.members(), m.members()&m.Able&^in.blaming()) {
+	awaited := m.members() & m.Able &^ in.blaming() &^ in.answered()
+	switch in.count.Outcome(m.now, m.Policy.Quorum, m.members(), awaited) {
 	case passes.Lost:
+		if awaited != 0 && !m.isBlamed(in) { // With a seat empty, it is lost before enough have said why.
+			return true
+		}
 		m.giveUp(in)
 		return false
 	case passes.Valid:

@@ -432,3 +432,18 @@ func TestADoorDoesNotWaitInAnothersTurn(t *testing.T) {
 		t.Errorf("%v are told of the pass", whom)
 	}
 }
+
+// Two noes then leave no quorum, but they may both be lies.
+func TestWithASeatEmptyADoorWaitsForTheThirdNo(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{Instant: true})
+	ca.Amend([]policytest.Change{policytest.Evict(7)})
+	for rest, want := range map[request.Verdict]Event{finalNo: Rejected, yes: Abandoned} {
+		b := newBench(t)
+		b.Policy, b.Batch = ca.Policy, ca.Policy.First()
+		b.a = ask(0, func(r *request.Request) { r.Batch = b.Batch })
+		b.Open(b.a.ID, b.a.Request)
+		b.say(finalNo, 1, 2)
+		b.say(rest, 3, 4, 5, 6)
+		b.want("after all six", want)
+	}
+}

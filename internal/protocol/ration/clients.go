@@ -165,8 +165,9 @@ func forgetSmall[K comparable](had map[K]int) {
 	maps.DeleteFunc(had, func(_ K, n int) bool { return n <= 2*sum/mostPayers })
 }
 
+// addTo leaves no credit to a payer that was forgotten before its refund.
 func addTo[K comparable](m map[K]int, key K, n int) {
-	if m[key] += n; m[key] == 0 {
+	if m[key] += n; m[key] <= 0 {
 		delete(m, key)
 	}
 }

@@ -140,3 +140,14 @@ func TestAPayersPartDoesNotGrowWithTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestARefundToAForgottenPayerIsNoCredit(t *testing.T) {
+	a := NewClients(func(name string) string { return name })
+	refund := a.Charge(Claim{Payer: "first", Count: 1, Cost: Cost{Bytes: usual, Issues: true}})
+	for n := range mostPayers {
+		a.Charge(Claim{Payer: fmt.Sprint(n), Count: 1, Cost: Cost{Bytes: usual, Issues: true}})
+	}
+	if refund(); a.requests["first"] != 0 || a.bytes[purse{"first", true}] != 0 {
+		t.Errorf("it has had %d requests", a.requests["first"])
+	}
+}

@@ -1,9 +1,11 @@
 package slicer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
@@ -97,4 +99,28 @@ func TestAStandInEndsNoRecoveryAndPassesNoBarrier(t *testing.T) {
 	if !c.op(2).summary().Recovering {
 		t.Error("operator 2 has recovered without the slice that it signed")
 	}
+}
+
+func TestKnownBugALockedSliceIsIssuedOnOldChecks(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.lose = func(_, _ int, m *message.Message) bool {
+		votes, ok := m.Body.(agree.Votes)
+		return ok && votes[0].Step == agree.Precommit
+	}
+	c.op(2).submit(c.request())
+	c.wait(c.founding.Tick() / 2)
+	for _, a := range c.actors {
+		a.crash()
+	}
+	c.wait(9 * time.Hour)
+	c.lose = nil
+	for _, a := range c.actors {
+		a.boot()
+	}
+	c.wait(10 * time.Second)
+	var failure error
+	if c.op(1).windows[0].Head().Size() > 0 {
+		failure = errors.New("an entry is first signed 9 hours after its CAA checks")
+	}
+	knownbug.Shows(t, failure)
 }

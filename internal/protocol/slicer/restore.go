@@ -76,6 +76,35 @@ func Restore(config Config, clock time.Time, writes []Write) (*Core, error) {
 	return c, nil
 }
 
+// FirstMissing returns a slice that [Restore] needs and the writes lack, or zero. A copy that was
+// made while they were being pruned can have neither the old snapshot nor the new one.
+func FirstMissing(p *policy.Policy, writes []Write) uint64 {
+	var snapshot []byte
+	var decided []uint64
+	for _, w := range writes {
+		if kind, body, _ := message.Split(w.Raw); kind == message.SliceSnapshot {
+			snapshot = body
+		} else if kind == message.SliceDecided {
+			decided = append(decided, w.Until)
+		}
+	}
+	next := uint64(1)
+	if snapshot != nil {
+		state, err := apply.ParseState(p, snapshot)
+		if err != nil {
+			return 0 // It may need an amendment that p lacks.
+		}
+		next = state.Number() + 1
+	}
+	for _, slice := range decided {
+		if slice > next {
+			return next
+		}
+		next = max(next, slice+1)
+	}
+	return 0
+}
+
 func (c *Core) restoreSnapshot(writes []Write) (err error) {
 	state := c.state
 	if len(writes) > 0 {
