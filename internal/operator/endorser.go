@@ -122,7 +122,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	}
 	if revoke.NeedsNoAccount(r) {
 		f.Account = verdict.Of(request.Verdict{})
-	} else if !it.IsOrder() {
+	} else if k == nativeKind || !it.IsOrder() && !f.Account.Holds() { // That of a held request may be settled.
 		f.Account = e.acme.Accounts.Fact(r)
 	}
 	return f
