@@ -10,13 +10,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
@@ -49,29 +47,20 @@ type Options struct {
 // A Judge is safe for concurrent use.
 type Judge struct {
 	Options
-	wake       chan struct{}
+	queues     *queues
 	complaints rate.Sometimes
 	negations  atomic.Pointer[[]negation]
-
-	mu    sync.Mutex
-	queue []task
-}
-
-// A task gives a job's verdict, or returns why it cannot yet.
-type task struct {
-	need func() validate.Need
-	try  func() error
 }
 
 // New returns a judge. Only while Run runs does it decide revocations.
 func New(o Options) *Judge {
-	return &Judge{Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute}}
+	return &Judge{Options: o, queues: newQueues(), complaints: rate.Sometimes{Interval: time.Minute}}
 }
 
 // Submit takes any request whose proof has been verified. It never blocks.
 func (j *Judge) Submit(job validate.Job) {
 	if job.Request.Revocation != nil {
-		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
+		j.queues.add(job.Door, task{job.Need, func() error { return j.decide(job) }})
 		return
 	}
 	if v := j.ScreenSubject(job.Request.Key); !v.Yes() {
@@ -156,39 +145,9 @@ func (j *Judge) decide(job validate.Job) error {
 	return err
 }
 
-func (j *Judge) enqueue(t task) {
-	j.mu.Lock()
-	j.queue = append(j.queue, t)
-	j.mu.Unlock()
-	pace.Wake(j.wake)
-}
-
 // Run works until ctx ends, and then returns nil. It uses one core, whatever comes.
 func (j *Judge) Run(ctx context.Context) error {
-	var waiting []task
-	for ctx.Err() == nil {
-		if len(waiting) > 0 {
-			pace.For(ctx, retryPause)
-		} else {
-			select {
-			case <-j.wake:
-			case <-ctx.Done():
-			}
-		}
-		j.mu.Lock()
-		tasks := append(waiting, j.queue...)
-		j.queue, waiting = nil, nil
-		j.mu.Unlock()
-		for _, t := range tasks {
-			if ctx.Err() != nil || t.need() == validate.Unwanted {
-				continue
-			}
-			if err := t.try(); err != nil {
-				j.note(err)
-				waiting = append(waiting, t)
-			}
-		}
-	}
+	j.queues.run(ctx, j.note)
 	return nil
 }
 
