@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
@@ -116,8 +117,16 @@ func (s *Server) lacksStamp(ctx context.Context, o *order.Order) bool {
 }
 
 // isGone reports whether an order has ended, and has no failure to show. One that was told
-// that it has expired must not turn valid.
+// that it has expired must not turn valid. One that an upgrade holds does not expire, and one whose outcome is no longer kept has ended.
 func (s *Server) isGone(ctx context.Context, o *order.Order) bool {
+	if o.IsFinalized() && o.Batch < s.Orders.HeldBefore() {
+		id := o.RequestID(s.Policy)
+		if _, err := s.Issuer.Logged(ctx, id); errors.Is(err, api.ErrExpired) {
+			return true
+		} else if s.Orders.Held.Owes(id) {
+			return false
+		}
+	}
 	if o.Batch >= s.Orders.OldestLive() {
 		return false
 	}

@@ -44,6 +44,8 @@ import (
 // A world is seven real servers and runners under an hourly policy, on fake time, with
 // stand-ins for the network, the sites and the cores.
 type world struct {
+	held runner.Held // for the operators that start from now on
+
 	t      testing.TB
 	ctx    context.Context
 	policy *policy.Policy
@@ -159,7 +161,7 @@ func (w *world) start(n int) {
 	}
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
-		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
+		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Held: w.held,
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {

@@ -237,7 +237,7 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 		return "", request.Verdict{}, err
 	}
 	if err := owner.Allows(thumbprint); err != nil {
-		return "", request.Refusal(request.Unauthorized, 0, err.Error()), nil
+		return owner.ID, request.Refusal(request.Unauthorized, 0, err.Error()), nil
 	}
 	return owner.ID, request.Verdict{}, nil
 }
@@ -245,34 +245,34 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 // guard has the validator check a native request, and looks at its account both before
 // and, since that may be minutes later, just before a yes.
 func (a *Accounts) guard(job validate.Job) {
-	key, done := job.Request.Account, job.Done
+	asked, done := job, job.Done
 	job.Done = func(verdict request.Verdict) {
 		if verdict.Yes() {
-			a.posted.add(func() { a.ifAllowed(key, done, func(string) { done(verdict) }) })
+			a.posted.add(func() { a.ifAllowed(asked, func(string) { done(verdict) }) })
 		} else {
 			done(verdict)
 		}
 	}
 	a.posted.add(func() {
-		a.ifAllowed(key, done, func(id string) {
+		a.ifAllowed(asked, func(id string) {
 			job.Account = id
 			a.Validator.Submit(job)
 		})
 	})
 }
 
-// ifAllowed calls one of two functions, now or once the account is known.
-func (a *Accounts) ifAllowed(key []byte, refuse func(request.Verdict), proceed func(id string)) {
-	switch id, verdict, err := a.lookUp(key); {
+// ifAllowed refuses a job or calls proceed, now or once the account is known.
+func (a *Accounts) ifAllowed(job validate.Job, proceed func(id string)) {
+	switch id, verdict, err := a.lookUp(job.Request.Account); {
 	case err != nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.later = append(a.later, func() { a.ifAllowed(key, refuse, proceed) })
+		a.later = append(a.later, func() { a.ifAllowed(job, proceed) })
 		a.poke()
-	case verdict.Yes():
+	case verdict.Yes(), job.AccountSettled:
 		proceed(id)
 	default:
-		refuse(verdict)
+		job.Done(verdict)
 	}
 }
 

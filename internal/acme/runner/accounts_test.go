@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -88,11 +89,16 @@ func TestVerdictsWaitForNoCopy(t *testing.T) {
 		k.cutOff(6, 7)
 
 		for _, c := range []struct {
-			key  *ordertest.Key
-			want string
-		}{{second, first.Thumbprint}, {first, account.ErrReplaced.Error()}, {closed, account.ErrDeactivated.Error()}} {
+			key     *ordertest.Key
+			settled bool
+			want    string
+		}{
+			{second, false, first.Thumbprint}, {first, false, account.ErrReplaced.Error()}, {closed, false, account.ErrDeactivated.Error()},
+			{first, true, first.Thumbprint}, {closed, true, closed.Thumbprint},
+		} {
 			answer := make(chan string, 1)
-			k.at[1].ifAllowed(c.key.SPKI, func(v request.Verdict) { answer <- v.Detail }, func(id string) { answer <- id })
+			job := validate.Job{Request: &request.Request{Account: c.key.SPKI}, AccountSettled: c.settled, Done: func(v request.Verdict) { answer <- v.Detail }}
+			k.at[1].ifAllowed(job, func(id string) { answer <- id })
 			select {
 			case got := <-answer:
 				if got != c.want {

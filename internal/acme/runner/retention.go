@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // An order is settled within one lifetime, and its owner has another to fetch the result. The
@@ -89,3 +90,18 @@ func (s *Orders) OldestLive() uint64 {
 // OldestKept returns the batch of the oldest orders that are kept. Those that ended last
 // stay, so that their owners can be told why.
 func (s *Orders) OldestKept() uint64 { return max(s.OldestLive(), 1) - 1 }
+
+// Held are the requests that an earlier release acknowledged. Their orders last as long as they do.
+type Held interface {
+	// HeldBefore returns a batch before which they were all made.
+	HeldBefore() uint64
+	Owes(request.ID) bool
+}
+
+// HeldBefore is that of [Held], or zero.
+func (o *Options) HeldBefore() uint64 {
+	if o.Held == nil {
+		return 0
+	}
+	return o.Held.HeldBefore()
+}

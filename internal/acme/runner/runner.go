@@ -73,6 +73,8 @@ type Options struct {
 	Entered func(order mtc.Hash, from, to uint64) (apply.Record, error)
 	// HasEntry reports whether a recent request is known to have one. It is far cheaper than the two before.
 	HasEntry func(request.ID) bool
+	// Held may be nil.
+	Held Held
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
 	Send   func(to int, packet []byte)
 	Now    func() time.Time
@@ -94,6 +96,7 @@ func Open(o Options) (*Runner, error) {
 	if err != nil {
 		return nil, err
 	}
+	orders.Store.Spared = o.HeldBefore
 	return newRunner(accounts, orders), nil
 }
 

@@ -68,8 +68,7 @@ func (u *Upgrade) mayAdopt(id request.ID) bool {
 	_, passed := u.grace(id.Batch())
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unheard := (a.members &^ a.heard).Len()
-	return unheard > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
+	return (a.members&^a.heard|a.holders[id]).Len() > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
 }
 
 // disowns reports whether a request that this operator does not hold can get its yes no longer.
@@ -156,11 +155,6 @@ func (a *adopter) fetch(ctx context.Context, first int, holds []*hold, said hear
 		}), said)
 	}
 	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
-	for _, h := range whole {
-		if !a.Owes(h.id) && a.disowns(h.id) { // It may have told a peer so.
-			h.state = renounced
-		}
-	}
 	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
 		return err
 	}
@@ -173,7 +167,7 @@ func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold, said h
 		if h.Request == nil && proof.Check(p, []*request.Request{theirs.Request}, []request.ID{h.id})[0] == nil { // No ID covers that.
 			h.Request = theirs.Request
 		}
-		said.add(p, h, theirs.Yes)
+		said.add(p, h, theirs)
 	})
 	if took > retryPause {
 		a.slow[peer].Store(true)

@@ -73,14 +73,19 @@ func TestARequestSentInThePauseDoesNotWaitForItsHolders(t *testing.T) {
 		if other.Holds(h.ID) || !holder.Holds(h.ID) {
 			t.Fatal("the operators do not differ")
 		}
-		// The other stops saying yes when it would call the request expired, and the holder then gives it up.
-		for _, want := range [][2]bool{{true, true}, {true, true}, {true, true}, {false, false}} {
-			for _, door := range []*operator{other, holder} {
+		// The other stops saying yes when the request is too old. Until operator 4 answers, it cannot tell
+		// this from a receipt whose third holder has lost its disk, so the holder must not give it up.
+		for _, inDate := range []bool{true, true, true, false} {
+			for _, door := range []*operator{holder, other} {
+				want := [2]bool{inDate || door == holder, inDate}
 				if got := [2]bool{holder.endorses(door, h), other.endorses(door, h)}; got != want {
 					t.Errorf("in batch %d, the holder and the other answer door %d with %v", w.open(), door.number, got)
 				}
 			}
 			w.closeSlices(0)
+		}
+		if w.start(w.operators[3]); !other.endorses(holder, h) || !holder.endorses(holder, h) {
+			t.Errorf("with all four up it is %s and %s", other.says(h), holder.says(h))
 		}
 	})
 }

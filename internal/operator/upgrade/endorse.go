@@ -36,6 +36,14 @@ func (u *Upgrade) Owes(id request.ID) bool {
 	return h != nil || err != nil
 }
 
+// HeldBefore returns a batch before which all held requests were made. It is zero once their outcomes have had their time.
+func (u *Upgrade) HeldBefore() uint64 {
+	if u.begun.Load() == nil || u.held.Load() == nil {
+		return 0
+	}
+	return u.lastLane() + 1
+}
+
 // isEarlier reports whether a request was made before slices began.
 func (u *Upgrade) isEarlier(id request.ID) bool {
 	b := u.begun.Load()

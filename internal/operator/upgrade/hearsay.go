@@ -4,36 +4,43 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The author of a yes may have lost its disk since, so a yes is also known from f+1 holders.
+// The author of a verdict may have lost its disk since, so a verdict is also known from f+1 holders. So is a rejection.
 
-// Hearsay has, for each hold, the yeses that each of some holders knows. None is heard twice.
-type hearsay map[*hold][]policy.Set
+// Hearsay has, for each hold, the copies of some holders. None is heard twice.
+type hearsay map[*hold][]*hold
 
-// add gives a hold the yeses for which an honest holder has now vouched.
-func (s hearsay) add(p *policy.Policy, h *hold, yeses policy.Set) {
-	s[h] = append(s[h], yeses)
-	for operator := range yeses.All() {
-		vouchers := 0
-		for _, known := range s[h] {
-			if known.Has(operator) {
-				vouchers++
-			}
-		}
-		if vouchers > p.Faults() {
+// add gives a hold that for which an honest holder has now vouched.
+func (s hearsay) add(p *policy.Policy, h, theirs *hold) {
+	s[h] = append(s[h], theirs)
+	vouched := func(says func(*hold) bool) bool {
+		return len(s[h])-len(slices.DeleteFunc(slices.Clone(s[h]), says)) > p.Faults()
+	}
+	for operator := range theirs.Yes.All() {
+		if vouched(func(c *hold) bool { return c.Yes.Has(operator) }) {
 			h.hear(operator, request.Verdict{})
+		}
+	}
+	if !vouched(func(c *hold) bool { return c.state == tally.Rejected }) {
+		return
+	}
+	h.state = tally.Rejected
+	for _, no := range theirs.No {
+		if vouched(func(c *hold) bool { return slices.Contains(c.No, no) }) {
+			h.note(no.Operator, no.Verdict)
 		}
 	}
 }
 
 // doubted returns the requests that a quorum have passed on the word of too few.
 func (s hearsay) doubted(p *policy.Policy) (ids []request.ID) {
-	isQuorum := func(yeses policy.Set) bool { return yeses.Len() >= p.Quorum }
-	for h, said := range s {
-		if !isQuorum(h.Yes) && slices.ContainsFunc(said, isQuorum) {
+	passed := func(h *hold) bool { return h.Yes.Len() >= p.Quorum }
+	for h, copies := range s {
+		if !passed(h) && slices.ContainsFunc(copies, passed) {
 			ids = append(ids, h.id)
 		}
 	}

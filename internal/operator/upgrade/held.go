@@ -107,7 +107,7 @@ func parseHold(id request.ID, data []byte) (*hold, error) {
 	asked, err := request.Parse(r.Bytes())
 	h := &hold{id: id, Request: asked, holders: policy.Set(r.U64())}
 	h.Yes, h.checked, h.state, h.inherited = policy.Set(r.U64()), r.Time(), tally.State(r.U8()), r.Bool()
-	for r.More() {
+	for r.More() && len(h.No) < policy.MaxOperator {
 		h.No = append(h.No, lane.Objection{Operator: r.U8(), Verdict: lane.ReadNo(r)})
 	}
 	if err := errors.Join(err, r.Done()); err != nil {

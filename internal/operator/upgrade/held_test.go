@@ -170,7 +170,7 @@ func TestAnEmptiedOperatorHasItsPeersReasons(t *testing.T) {
 		w.closeSlices(0)
 		w.closeSlices(0)
 		w.start(w.operators[3])
-		if s, err := w.operators[3].Status(bad.ID); err != nil || s.State != api.Rejected || len(s.Verdicts) != 4 || s.Verdicts[1].Detail != "stored" {
+		if s, err := w.operators[3].Status(bad.ID); err != nil || s.State != api.Rejected || len(s.Verdicts) != 3 || s.Verdicts[1].Detail != "stored" || has(&w.operators[3].checked, bad.ID) {
 			t.Errorf("%+v, %v", s, err)
 		}
 	})

@@ -2,6 +2,9 @@ package upgrade_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -111,4 +115,42 @@ func TestARejectionHasTheReasonsOfThoseWhoHadSaidYes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReceiptWaitsForALateHolderBesideAnEmptyDisk(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := w.pass(w.hold("a", 2, 3, 4), 2, 3, 4)
+		w.leave(2, 4)
+		w.start(w.operators[:3]...)
+		for range 6 {
+			w.closeSlices(0)
+		}
+		w.start(w.operators[3])
+		for _, o := range w.operators {
+			if o.says(h) != "pending" || !o.grants(h) {
+				t.Errorf("operator %d says %s", o.number, o.says(h))
+			}
+		}
+	})
+}
+
+func TestARejectionOutlastsEveryDisk(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.decide()
+		w.publish(1, 2, 3)
+		h := w.refuse(w.hold("mended", 1, 2, 3), 1, 2, 3, 4)
+		w.leave(1, 2, 3, 4)
+		w.start(w.operators...)
+		w.closeSlices(0)
+		w.closeSlices(0)
+		want, _ := w.operators[0].Status(h.ID)
+		for _, o := range w.operators {
+			o.stop()
+			w.must(os.RemoveAll(filepath.Join(datadir.Layout(o.data).WAL, "held")))
+			w.start(o)
+			if got, err := o.Status(h.ID); want.State != api.Rejected || !reflect.DeepEqual(got, want) || has(&o.checked, h.ID) {
+				t.Errorf("operator %d: got %+v, %v; want %+v", o.number, got, err, want)
+			}
+		}
+	})
 }

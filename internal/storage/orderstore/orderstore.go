@@ -39,7 +39,9 @@ type Options struct {
 	Entered func(id mtc.Hash, batch uint64) (*order.Order, error)
 	// HasEntry reports whether Entered would find an order with the hash of that key.
 	HasEntry func(batch uint64, id, key mtc.Hash) bool
-	Logger   *slog.Logger
+	// Spared, which may be nil, returns a batch before which no order is pruned for now.
+	Spared func() uint64
+	Logger *slog.Logger
 }
 
 // A Store shows only what is on disk. One goroutine may write to it while any number read.
@@ -218,13 +220,18 @@ func (s *Store) Replacing(owner, certificate string) (*order.Order, error) {
 // found for some time. It counts as a write.
 func (s *Store) Prune(below uint64) error {
 	shelves, first := *s.shelves.Load(), s.shelfOf(below)
+	var from shelf
+	if s.Spared != nil {
+		from = shelf(s.Spared())
+	}
+	spared, _ := slices.BinarySearch(shelves, from)
 	old, _ := slices.BinarySearch(shelves, first)
-	if old == 0 {
+	if old <= spared {
 		return nil
 	}
-	s.shelves.Store(new(shelves[old:]))
+	s.shelves.Store(new(slices.Concat(shelves[:spared], shelves[old:])))
 	var b kv.Batch
-	b.DeleteRange(shelf(0).key(0, nil), first.key(0, nil))
+	b.DeleteRange(from.key(0, nil), first.key(0, nil))
 	return s.db.Load().Commit(&b)
 }
 

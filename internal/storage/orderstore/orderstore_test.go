@@ -287,6 +287,18 @@ func TestPrune(t *testing.T) {
 	}
 }
 
+func TestPruneSparesWhatAnUpgradeMayHold(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	must(t, s.put(placedIn(1)), s.put(placedIn(2)), s.put(placedIn(3)))
+	for _, c := range []struct{ spared, left int }{{2, 2}, {0, 1}} {
+		s.Spared = func() uint64 { return uint64(c.spared) }
+		must(t, s.Prune(3))
+		if ids, _ := s.List("owner", 0, 10); len(ids) != c.left {
+			t.Errorf("%+v: %d are left", c, len(ids))
+		}
+	}
+}
+
 // A client can have its request put on the disk as often as it likes.
 func TestOrderThatKeepsChangingIsReadInOnePiece(t *testing.T) {
 	s, _ := open(t, t.TempDir())

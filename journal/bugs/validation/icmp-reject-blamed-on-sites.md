@@ -9,3 +9,5 @@
 **Tests.** `TestWhatReferencesShow`.
 
 **Cost.** None.
+
+**Reruns.** The script that showed it passed once. In another run `doctor` named the firewall, and the challenge had no result in 190 s. That was not traced. An order waits in line once three operators are failing, which may explain it.
