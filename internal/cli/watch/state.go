@@ -47,6 +47,7 @@ type saved struct {
 type state struct {
 	dir  string
 	live uint64 // the window's length
+	open uint64 // the batch that was open at the start, by the clock
 	lock io.Closer
 
 	mu       sync.Mutex
@@ -54,15 +55,15 @@ type state struct {
 	saved
 	savedAt time.Time
 	onDisk  []byte                          // placeFile
-	seen    map[uint64]map[uint64]bool      // by batch and index: whether it was listed as revoked
+	seen    map[uint64]map[uint64]listing   // by batch and index
 	unsaved map[uint64][]logsearch.Sighting // by batch
 }
 
 func openState(dir string, p *policy.Policy) (_ *state, err error) {
 	log := fmt.Sprintf("%s, founded at %s", p.CAID, p.Start.UTC().Format(time.RFC3339))
 	s := &state{
-		dir: dir, live: uint64(p.WindowLength), enqueued: make(chan struct{}, 1), saved: saved{Log: log},
-		seen: map[uint64]map[uint64]bool{}, unsaved: map[uint64][]logsearch.Sighting{},
+		dir: dir, live: uint64(p.WindowLength), open: p.OpenBatch(time.Now()), enqueued: make(chan struct{}, 1), saved: saved{Log: log},
+		seen: map[uint64]map[uint64]listing{}, unsaved: map[uint64][]logsearch.Sighting{},
 	}
 	if dir == "" {
 		return s, nil
@@ -111,22 +112,34 @@ func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logse
 		if err != nil {
 			return s.Place, nil, s.damage(seenFile(batch), err)
 		}
-		valid = append(valid, slices.DeleteFunc(listed, func(e logsearch.Sighting) bool { return s.seen[batch][e.Index] })...)
+		valid = append(valid, slices.DeleteFunc(listed, func(e logsearch.Sighting) bool {
+			return s.listing(e).revoked || s.listing(e).unknown && e.KnownKey
+		})...)
 	}
 	text, _ := os.ReadFile(s.path(domainsFile)) // Without it, all are new.
 	searched := strings.Fields(string(text))
 	isNew := func(domain string) bool { _, found := slices.BinarySearch(searched, domain); return !found }
 	if i := slices.IndexFunc(domains, isNew); i >= 0 && s.From != nil {
 		_, _ = fmt.Fprintf(notes, "The last search was not for %s, so this one starts again. It lists only what is new.\n", domains[i])
-		s.From = nil
-	}
-	if s.From == nil {
-		s.Place = logsearch.Place{From: from}
+		s.Place = s.rewound(from)
+	} else if s.From == nil {
+		s.Place = logsearch.Place{From: from, Skipped: s.Skipped}
 	}
 	if err := s.save(); err != nil { // first, or a crash would pass the new domains off as searched
 		return s.Place, nil, err
 	}
 	return s.Place, valid, maybe.WriteFile(s.path(domainsFile), []byte(strings.Join(domains, "\n")+"\n"), 0o600)
+}
+
+// rewound returns the place from which to search again. No batch that was still to be searched is left out.
+func (s *state) rewound(from *uint64) logsearch.Place {
+	place := logsearch.Place{From: from, Skipped: s.Skipped}
+	if from != nil {
+		place.From = new(min(*from, *s.From))
+	} else if *s.From+s.live <= s.open {
+		place.From = s.From
+	}
+	return place
 }
 
 func (s *state) readSeen(batch uint64) (listed []logsearch.Sighting, _ error) {
@@ -149,16 +162,19 @@ func (s *state) readSeen(batch uint64) (listed []logsearch.Sighting, _ error) {
 
 func (s *state) mark(e logsearch.Sighting) {
 	if s.seen[e.Batch] == nil {
-		s.seen[e.Batch] = map[uint64]bool{}
+		s.seen[e.Batch] = map[uint64]listing{}
 	}
-	s.seen[e.Batch][e.Index] = e.Revoked != nil
+	s.seen[e.Batch][e.Index] = s.listing(e).with(e)
 }
 
-// hasSeen reports whether an entry has been listed, and whether as revoked.
-func (s *state) hasSeen(e logsearch.Sighting) (seen, revoked bool) {
-	revoked, seen = s.seen[e.Batch][e.Index]
-	return seen, revoked
+// A listing says whether an entry has been listed, and as what.
+type listing struct{ seen, revoked, unknown bool }
+
+func (l listing) with(e logsearch.Sighting) listing {
+	return listing{true, l.revoked || e.Revoked != nil, l.unknown || !e.KnownKey}
 }
+
+func (s *state) listing(e logsearch.Sighting) listing { return s.seen[e.Batch][e.Index] }
 
 func (s *state) see(e logsearch.Sighting) {
 	if s.dir != "" {

@@ -119,7 +119,7 @@ func (m *monitor) measure(to admin.Metrics, domains int) {
 func (m *monitor) note(format string, args ...any) { _, _ = fmt.Fprintf(m.Notes, format+"\n", args...) }
 
 func (m *monitor) warn(err error) {
-	if m.warnings.Add(1); m.Follow {
+	if m.warnings.Add(1); m.Follow || errors.Is(err, logsearch.ErrKeysUnread) {
 		m.note("warning: %v", err)
 	} else {
 		m.doubt = fmt.Errorf("newer entries may have been missed: %w", err)
@@ -148,7 +148,8 @@ func (m *monitor) reportOpen(batch uint64, found []logsearch.Sighting) error {
 
 func (m *monitor) list(found []logsearch.Sighting) error {
 	for _, s := range found {
-		if seen, _ := m.state.hasSeen(s); !seen {
+		// With one more domain, a key that was known may no longer count for every name.
+		if was := m.state.listing(s); !was.seen || !was.unknown && !s.KnownKey {
 			if m.entries.Add(1); !s.KnownKey {
 				m.surprise(s)
 			}
@@ -168,8 +169,8 @@ func (m *monitor) surprise(s logsearch.Sighting) {
 
 // show prints an entry, unless it has been printed as it is now.
 func (m *monitor) show(s logsearch.Sighting) (err error) {
-	switch seen, revoked := m.state.hasSeen(s); {
-	case seen && (revoked || s.Revoked == nil):
+	switch was := m.state.listing(s); {
+	case was == was.with(s):
 		return nil
 	case m.JSON:
 		err = json.NewEncoder(m.Out).Encode(s)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/policy"
@@ -245,5 +246,28 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 		w.want("batch 0")
 		spoil(w)
 		w.wantError(want)
+	}
+}
+
+func TestAKnownKeyIsASurpriseForADomainThatIsAdded(t *testing.T) {
+	w := newWorld(t)
+	r, first := w.receive(), w.log.Append(3, logtest.Everyone).Head().Start
+	ours := fmt.Sprintf("a.test %s %s\n", hashOf(0), hashOf(2))
+	w.Domains, w.KeysFile = nil, w.file(ours)
+	w.want("known key", "known key")
+	w.KeysFile = w.file(ours + "b.test " + hashOf(1))
+	if w.want("www.b.test", "UNKNOWN KEY"); !r.has(first + 2) {
+		t.Error("the hook is not told")
+	}
+	w.want()
+}
+
+func TestAddingADomainDropsNoBatchThatWasStillToBeSearched(t *testing.T) {
+	s, err := openState(t.TempDir(), logtest.New(t, make([]int, 4+logtest.WindowLength)...).Policy())
+	logtest.Must(t, err)
+	s.Place = logsearch.Place{From: new(uint64(2)), Skipped: []uint64{0}}
+	place, _, err := s.resume([]string{"a.test"}, nil, io.Discard)
+	if logtest.Must(t, errors.Join(err, s.close())); place.From == nil || *place.From != 2 || len(place.Skipped) != 1 {
+		t.Errorf("it goes on from %+v", place)
 	}
 }

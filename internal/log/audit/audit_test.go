@@ -68,7 +68,7 @@ func flip(b []byte) []byte { b[len(b)-1] ^= 1; return b }
 func TestAnHonestSourcePasses(t *testing.T) {
 	l := logtest.New(t, 3, 0, 700, 256, 0, 1, 0)
 	r := run(t, l, audit.Options{}, l.URL)
-	if expect(t, l, r, audit.OK, ""); r.Windows != 7 || r.Entries != 960 || r.Tiles != 2*10+1 {
+	if expect(t, l, r, audit.OK, ""); r.Windows != 7 || r.Entries != 960 || r.Tiles != 2*10+1+10 { // The last ten are of earlier windows.
 		t.Errorf("checked %+v", r)
 	}
 	expect(t, l, run(t, l, audit.Options{Sample: 3}, l.URL), audit.OK, "")

@@ -47,7 +47,7 @@ func (k *knowledge) lacksCosigners(p *policy.Policy, source string, view window.
 	return nil
 }
 
-// checkUpdateCosigners holds an update to the source's own view.
+// checkUpdateCosigners holds the view that a reader has after an update to the source's own.
 func (e *exam) checkUpdateCosigners(update window.View) error {
 	for index := range lastCosigned(e.view) {
 		if missing := e.view.SignersOf(e.Policy, index) &^ update.SignersOf(e.Policy, index); missing != 0 && update[0].Number == e.top.Number {

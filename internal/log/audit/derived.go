@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -60,7 +61,7 @@ func (e *exam) checkUpdate(ctx context.Context, held window.View) error {
 			return err
 		}
 	}
-	return e.checkUpdateCosigners(update)
+	return e.checkUpdateCosigners(window.NewView(slices.Concat(update, held)...))
 }
 
 // checkLandmarks holds the list of landmarks to the windows that it claims to be of,

@@ -166,6 +166,8 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 		err = e.checkPolicy(ctx)
 	case path == api.PathTip:
 		_, _, err = e.client.Tip(ctx, "", 0)
+	case path == api.SlicePath(0):
+		err = e.checkSlice(ctx, windows...)
 	case path == api.PathCheckpoint, noCheckpoint == nil:
 		err = e.replayCheckpoint(ctx, windows)
 	case path == api.PathLandmarks:

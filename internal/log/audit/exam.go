@@ -234,7 +234,10 @@ func (e *exam) checkCheckpoint(ctx context.Context) error {
 	if err != nil || c.log.End == c.newest.Size {
 		return err
 	}
-	return e.checkOpen(ctx, c.note, c.log, c.newest)
+	if err := e.checkOpen(ctx, c.note, c.log, c.newest); err != nil {
+		return err
+	}
+	return e.checkSlice(ctx, c.newest)
 }
 
 // A checkpoint is one that a quorum has signed, and its source's newest window.

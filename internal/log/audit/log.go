@@ -141,7 +141,13 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	if err := e.note(e.checkEdge(ctx, w, b)); err != nil {
 		return err
 	}
-	return e.checkEntries(ctx, tree, w, b, count, wanted)
+	if err := e.checkEntries(ctx, tree, w, b, count, wanted); err != nil || count != everyBundle || e.SkipTiles || b.Head.Size() == 0 {
+		return err
+	}
+	if err := e.checkOtherTiles(ctx, tree, w, b); !errors.Is(err, logclient.ErrPruned) || !e.expired(ctx, w.Number) {
+		return err
+	}
+	return nil
 }
 
 // checkEntries checks so many bundles of a batch, or the subject's, in bulk and as tiles.
@@ -190,7 +196,7 @@ func (e *exam) checkRemains(ctx context.Context, tree *tree, w *window.Signed, b
 			if e.serves(ctx, b, i) {
 				err = e.checkBundles(ctx, w, b, i, i+1)
 			}
-			if (err == nil || isGone(err)) && !e.SkipTiles && e.servesTile(ctx, tree, b.Head.Start/bundle.Width+uint64(i)) {
+			if (err == nil || isGone(err)) && !e.SkipTiles && e.servesTile(ctx, tree.tile(api.EntryLevel, b.Head.Start/bundle.Width+uint64(i))) {
 				err = tree.checkBundle(ctx, w, b, i)
 			}
 			if isGone(err) {
@@ -210,11 +216,11 @@ func (e *exam) serves(ctx context.Context, b *logclient.Batch, i int) bool {
 	return !isGone(err)
 }
 
-// servesTile is serves for a tile of entries.
-func (e *exam) servesTile(ctx context.Context, tree *tree, index uint64) bool {
+// servesTile is serves for a tile.
+func (e *exam) servesTile(ctx context.Context, tile api.Tile) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	_, err := e.client.Raw(ctx, tree.tile(api.EntryLevel, index).Path(), bundle.MaxSize, func([]byte) error { return nil })
+	_, err := e.client.Raw(ctx, tile.Path(), bundle.MaxSize, func([]byte) error { return nil })
 	return !isGone(err)
 }
 
@@ -271,7 +277,7 @@ func (e *exam) checkPadding(ctx context.Context, tree *tree, w *window.Signed, p
 		return nil
 	}
 	for index := (before.End + bundle.Width - 1) / bundle.Width; index*bundle.Width < head.Start; index++ {
-		if pruned && !e.servesTile(ctx, tree, index) {
+		if pruned && !e.servesTile(ctx, tree.tile(api.EntryLevel, index)) {
 			continue
 		}
 		if _, err := tree.checkEntries(ctx, index); err != nil {

@@ -42,7 +42,24 @@ func (e *exam) checkFirstBatch(ctx context.Context) error {
 	if err != nil || log.End == 0 {
 		return err
 	}
-	return e.checkOpen(ctx, note, log)
+	if err := e.checkOpen(ctx, note, log); err != nil {
+		return err
+	}
+	return e.checkSlice(ctx)
+}
+
+// checkSlice verifies the slice that follows the source's newest window, if it has one. By now the batch may have closed.
+func (e *exam) checkSlice(ctx context.Context, newest ...*window.Signed) error {
+	batch, p := uint64(0), window.View(newest).Newest(e.Policy)
+	if len(newest) > 0 {
+		batch = newest[0].Number + 1
+	}
+	return e.accuse(e.ask(ctx, func(ctx context.Context) error {
+		if _, err := e.client.Slice(ctx, p, batch, 0); !logclient.IsAbsent(err) {
+			return err
+		}
+		return nil
+	}), nil, newest...)
 }
 
 // nodes reads the tree's hashes from its tiles, which it adds to c.

@@ -17,7 +17,7 @@ func TestACheckpointMayBeOfTheOpenBatch(t *testing.T) {
 			s := l.Grow(300, logtest.Everyone)
 			expect(t, l, run(t, l, audit.Options{}, l.URL), audit.OK, "")
 			last := api.Tile{Level: api.EntryLevel, Index: s.Size / bundle.Width, Width: int(s.Size % bundle.Width)}.Path()
-			for _, path := range []string{api.PathCheckpoint, last} {
+			for _, path := range []string{api.PathCheckpoint, api.PathSlice, last} {
 				expect(t, l, run(t, l, audit.Options{}, altering(t, l.Handler, path, flip)), audit.Wrong, path)
 			}
 			hiding := http.NewServeMux()

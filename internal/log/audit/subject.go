@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -42,10 +43,16 @@ func locate(p *policy.Policy, c *mtc.Certificate) (*subject, error) {
 
 // checkClosed refuses a certificate that no source can be held to yet.
 func (s *subject) checkClosed(p *policy.Policy, k *knowledge) error {
-	if s == nil || !s.ofSlice || !k.at.Before(p.Close(s.batch)) || len(k.view) > 0 && k.view[0].Number >= s.batch {
+	if s == nil || !s.ofSlice || len(k.view) > 0 && k.view[0].Number >= s.batch {
 		return nil
 	}
-	return fmt.Errorf("the certificate's batch, %d, is still open: audit it after %s", s.batch, p.Close(s.batch).UTC().Format(time.RFC3339))
+	switch late := k.at.Sub(p.Close(s.batch)); {
+	case late < 0:
+		return fmt.Errorf("the certificate's batch, %d, is still open: audit it after %s", s.batch, p.Close(s.batch).UTC().Format(time.RFC3339))
+	case late <= api.Deadline || k.hasReference():
+		return fmt.Errorf("the certificate's batch, %d, is not published yet, %v after its time: audit it later", s.batch, late.Round(time.Second))
+	}
+	return nil
 }
 
 // checkPlace holds the subject to its own batch's window.

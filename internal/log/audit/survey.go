@@ -114,6 +114,16 @@ func (k *knowledge) uncompared(source string) (err error) {
 	return err
 }
 
+// hasReference reports whether any has given its view, or said that it has none.
+func (k *knowledge) hasReference() bool {
+	for reference, answered := range k.answered {
+		if answered || isGone(k.missed[reference]) {
+			return true
+		}
+	}
+	return false
+}
+
 func includes(clients []*logclient.Client, c *logclient.Client) bool {
 	return slices.ContainsFunc(clients, func(other *logclient.Client) bool { return other.URL() == c.URL() })
 }

@@ -39,6 +39,9 @@ func (t *tree) tile(level int, index uint64) api.Tile {
 	return api.Tile{Level: level, Index: index, Width: int(min(hashes-min(hashes, index*bundle.Width), bundle.Width))}
 }
 
+// partial returns the last tile of a level. Its width may be zero.
+func (t *tree) partial(level int) api.Tile { return t.tile(level, t.log.End>>(8*level)/bundle.Width) }
+
 func hashesOf(tile []byte) []mtc.Hash {
 	var hashes []mtc.Hash
 	for h := range slices.Chunk(tile, mtc.HashSize) {
@@ -77,7 +80,7 @@ func (t *tree) rightEdge(ctx context.Context, c chain) (err error) {
 	edge, tiles := mtc.Edge{Size: t.log.End}, make(map[api.Tile][]byte)
 	var last string
 	for level := (bits.Len64(t.log.End) - 1) / 8; level >= 0; level-- {
-		tile := t.tile(level, t.log.End>>(8*level)/bundle.Width)
+		tile := t.partial(level)
 		if tile.Width == 0 {
 			continue
 		}

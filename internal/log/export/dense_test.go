@@ -42,3 +42,19 @@ func TestDamageToADenseBatchStopsAnExportOnlyIfItLacksThatToo(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHashTilesOfAnEarlierCheckpointAreMended(t *testing.T) {
+	logtest.EachDense(t, []int{3}, func(t *testing.T, l *logtest.Log) {
+		o := export.Options{Dir: t.TempDir()}
+		path := filepath.Join(o.Dir, api.Tile{Index: l.Latest().Size / 256, Width: 3}.Path())
+		logtest.Must(t, exportSnapshot(t, l, o))
+		want, err := os.ReadFile(path)
+		logtest.Must(t, err)
+		l.Append(3, logtest.Everyone)
+		logtest.FlipBit(t, path, 1)
+		logtest.Must(t, exportSnapshot(t, l, o))
+		if got, _ := os.ReadFile(path); string(got) != string(want) {
+			t.Error("it is not")
+		}
+	})
+}

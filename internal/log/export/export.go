@@ -183,7 +183,7 @@ func (x *exporter) edge(w *window.Signed) ([]byte, error) {
 	return data, nil
 }
 
-// batch writes window n, its outline, edge and revocations, and the entry tile that was partial then.
+// batch writes window n, its outline, edge and revocations, and the tiles that were partial then.
 func (x *exporter) batch(n uint64) error {
 	w, err := x.window(n)
 	if err != nil {
@@ -203,8 +203,10 @@ func (x *exporter) batch(n uint64) error {
 			return list.Marshal(), err
 		})
 	}
-	if width := w.Size % bundle.Width; width > 0 {
-		x.tile(api.Tile{Level: api.EntryLevel, Index: w.Size / bundle.Width, Width: int(width)})
+	for level := api.EntryLevel; w.Head().Size() > 0 && w.Size>>(8*max(level, 0)) > 0; level++ {
+		if hashes := w.Size >> (8 * max(level, 0)); hashes%bundle.Width > 0 {
+			x.tile(api.Tile{Level: level, Index: hashes / bundle.Width, Width: int(hashes % bundle.Width)})
+		}
 	}
 	return nil
 }

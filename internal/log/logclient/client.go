@@ -32,6 +32,8 @@ var (
 	ErrNotYet = fmt.Errorf("%w yet", ErrMissing)
 
 	errNotFound = fmt.Errorf("%w: not found", ErrMissing)
+	// errNotNow is the errNotFound of an operator or a mirror, which let no cache keep that answer.
+	errNotNow = fmt.Errorf("%w", errNotFound)
 	// ErrForbidden is also what an object store says of a file that it lacks.
 	ErrForbidden = errors.New("HTTP status 403")
 )
@@ -124,6 +126,9 @@ func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, e
 func statusError(resp *http.Response) error {
 	switch resp.StatusCode {
 	case http.StatusNotFound:
+		if strings.Contains(resp.Header.Get("Cache-Control"), "no-store") {
+			return errNotNow
+		}
 		return errNotFound
 	case http.StatusForbidden:
 		return ErrForbidden

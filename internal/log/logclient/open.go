@@ -6,21 +6,14 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
-
-// One source has sliceTimeout to show its newest slice. After sliceHeadStart the next is asked too.
-const sliceHeadStart, sliceTimeout = time.Second, 5 * time.Second
 
 // parallelTiles are read at once. The outline of five million entries takes 77.
 const parallelTiles = 8
@@ -32,61 +25,13 @@ type Open struct {
 	Before mtc.Edge
 }
 
-// NewestSlice returns a verified slice of a batch with which the log has more than size entries, and the source
-// that has it, or nil. It asks in order, takes the newest that more sources show than may lie or lag,
-// and fails only if none answers. p must have the amendments of the window before the batch.
-func NewestSlice(ctx context.Context, sources []*Client, p *policy.Policy, batch, size uint64, lagging int) (newest *window.SignedSlice, at *Client, _ error) {
-	type answer struct {
-		*window.SignedSlice
-		err error
-	}
-	var known atomic.Uint64
-	known.Store(size)
-	ask := func(ctx context.Context, c *Client) (a answer) {
-		a.SignedSlice, a.err = c.slice(ctx, p, known.Load())
-		return a
-	}
-	var failures []error
-	heard := 0
-	for source, a := range pace.Hedge(ctx, sources, sliceHeadStart, ask) {
-		switch {
-		case errors.Is(a.err, errNotFound), errors.Is(a.err, ErrForbidden):
-		case a.err != nil:
-			failures = append(failures, fmt.Errorf("%s: %w", source.url, a.err))
-			continue
-		case a.Batch == batch && a.Size > known.Load() && !a.Closes():
-			newest, at = a.SignedSlice, source
-			known.Store(a.Size)
-		}
-		if heard++; heard > p.Faults()+lagging {
-			break
-		}
-	}
-	if heard == 0 {
-		return nil, nil, errors.Join(failures...)
-	}
-	return newest, at, nil
-}
-
-func (c *Client) slice(ctx context.Context, p *policy.Policy, size uint64) (*window.SignedSlice, error) {
-	ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
-	defer cancel()
-	return fetch(ctx, c, api.SlicePath(size), window.MaxSignedSliceSize(p), func(data []byte) (*window.SignedSlice, error) {
-		s, err := window.ParseSignedSlice(p, data)
-		if err != nil {
-			return nil, err
-		}
-		return s, s.Verify(p)
-	})
-}
-
 // Open makes the outline of the open batch from tiles, and checks it against a verified slice that
 // has entries. The log was last at before. known is nil, or an earlier result for the batch.
 func (c *Client) Open(ctx context.Context, s *window.SignedSlice, before mtc.Subtree, known *Open) (_ *Open, err error) {
 	o, start := &Open{Batch: &Batch{Number: s.Batch, open: true}, Slice: s}, mtc.DenseStart(before.End)
 	if known != nil {
 		o.Before, o.Outline.Full = known.Before, known.Outline.Full
-	} else if o.Before, err = c.edgeAt(ctx, before); err != nil {
+	} else if o.Before, err = c.edgeBefore(ctx, s.Batch, before); err != nil {
 		return nil, err
 	}
 	roots, err := c.hashes(ctx, 1, start/bundle.Width+uint64(len(o.Outline.Full)), s.Size/bundle.Width)
@@ -103,6 +48,21 @@ func (c *Client) Open(ctx context.Context, s *window.SignedSlice, before mtc.Sub
 	}
 	o.Head = after.Batch()
 	return o, nil
+}
+
+// edgeBefore returns the right edge of the log before an open batch. The upper tiles are made from
+// every batch there has been, so a source that is still copying those is asked for the edge itself.
+func (c *Client) edgeBefore(ctx context.Context, batch uint64, log mtc.Subtree) (mtc.Edge, error) {
+	if edge, err := c.edgeAt(ctx, log); !errors.Is(err, ErrNotYet) {
+		return edge, err
+	}
+	return fetch(ctx, c, api.EdgePath(batch), mtc.MaxEdgeSize, func(data []byte) (mtc.Edge, error) {
+		edge, err := mtc.ParseEdge(data)
+		if err == nil && (edge.Size != log.End || edge.Root() != log.Hash) {
+			err = errors.New("it does not give the signed root")
+		}
+		return edge, err
+	})
 }
 
 // edgeAt reads the right edge of a log from its partial tiles.

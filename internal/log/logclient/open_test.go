@@ -18,7 +18,7 @@ func TestTheNewestSliceHasAQuorumAndTwoSourcesCannotHideIt(t *testing.T) {
 	sources, err := logclient.NewAll([]string{hiding.URL, late.URL, forging.URL, l.URL}, l.Policy(), nil)
 	logtest.Must(t, err)
 	for range 50 { // It asks in a random order.
-		got, _, err := logclient.NewestSlice(t.Context(), choose.Order(sources, nil), l.Policy(), 1, 0, 0)
+		got, _, err := logclient.SliceQuery{Policy: l.Policy(), Batch: 1}.Newest(t.Context(), choose.Order(sources, nil))
 		if err != nil || got == nil || got.Hash() != want.Hash() {
 			t.Fatalf("it has another slice, or none: %v", err)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
@@ -45,7 +46,8 @@ func (c *Client) News(ctx context.Context, held window.View) (window.View, error
 	return view, err
 }
 
-// ErrNoUpdates means that a source serves no updates: it is an export, or has no window.
+// ErrNoUpdates means that a source serves no updates: it is an export, or has no window, or a cache
+// in front of it ignores the query.
 var ErrNoUpdates = errors.New("the source serves no updates")
 
 // Changes returns the source's own update for held, and falls back on nothing.
@@ -54,14 +56,16 @@ func (c *Client) Changes(ctx context.Context, held window.View) (window.View, er
 	if len(held) > 0 {
 		path, etag = fmt.Sprintf("%s?have=%v", path, held.Summary()), api.ETag(held.Tag())
 	}
-	data, _, err := c.conditional(ctx, path, etag)
-	switch {
+	data, header, err := c.conditional(ctx, path, etag)
+	switch at := header.Get("Content-Location"); {
 	case errors.Is(err, errNotFound), errors.Is(err, ErrForbidden):
 		return nil, ErrNoUpdates
 	case err != nil:
 		return nil, err
 	case data == nil:
 		return held, nil
+	case at != "" && !strings.HasSuffix(at, "?have="+held.Summary().String()):
+		return nil, ErrNoUpdates
 	}
 	c.known.set(held.Chain(c.policy))
 	return following(ctx, c, path, data, func(p *policy.Policy, chain *window.Chain, data []byte) (window.View, error) {
@@ -84,7 +88,7 @@ func (c *Client) viewIfChanged(ctx context.Context) (window.View, error) {
 	if last == nil {
 		last = new(taggedView)
 	}
-	data, etag, err := c.conditional(ctx, api.PathView, last.etag)
+	data, header, err := c.conditional(ctx, api.PathView, last.etag)
 	switch {
 	case err != nil:
 		return nil, err
@@ -95,21 +99,21 @@ func (c *Client) viewIfChanged(ctx context.Context) (window.View, error) {
 	if err != nil {
 		return nil, &WrongError{Path: api.PathView, Served: data, Err: err}
 	}
-	c.last.Store(&taggedView{view, etag})
+	c.last.Store(&taggedView{view, header.Get("ETag")})
 	return view, nil
 }
 
-// conditional fetches a view or an update, and its tag. It returns nil if that is
+// conditional fetches a view or an update, and its header. It returns nil if that is
 // still what etag stands for.
-func (c *Client) conditional(ctx context.Context, path, etag string) (data []byte, tag string, err error) {
+func (c *Client) conditional(ctx context.Context, path, etag string) (data []byte, _ http.Header, err error) {
 	resp, err := c.open(ctx, path, etag)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusNotModified {
-		return nil, etag, nil
+		return nil, resp.Header, nil
 	}
 	data, err = read(resp.Body, path, window.MaxViewSize(c.policy), unchecked)
-	return data, resp.Header.Get("ETag"), err
+	return data, resp.Header, err
 }

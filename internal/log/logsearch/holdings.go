@@ -2,6 +2,7 @@ package logsearch
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
+
+// ErrKeysUnread is in a watch's warning that the owner's keys could not be read again.
+var ErrKeysUnread = errors.New("keys of yours may be called unknown")
 
 // A Key is one that the owner expects to see. It counts in every entry, unless one of the last fields is set.
 type Key struct {
@@ -77,7 +81,7 @@ func (w *Watch) readKeys() error {
 
 // followKeys comes after a window has been fetched, and so after every request in it was recorded.
 func (w *Watch) followKeys(latest *window.Signed) {
-	if !w.Follow || latest.Number < w.keysFor {
+	if latest.Number < w.keysFor {
 		return
 	}
 	w.keysFor = latest.Number + 1
@@ -86,6 +90,6 @@ func (w *Watch) followKeys(latest *window.Signed) {
 
 func (w *Watch) rereadKeys() {
 	if err := w.readKeys(); err != nil {
-		w.Warn(fmt.Errorf("keys of yours may be called unknown: %w", err))
+		w.Warn(fmt.Errorf("%w: %w", ErrKeysUnread, err))
 	}
 }

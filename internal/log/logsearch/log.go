@@ -43,6 +43,7 @@ type Log struct {
 	policy  *policy.Policy
 	heads   *mtctls.Updater
 	sources *logclient.Sources
+	named   bool                             // the sources are the caller's choice, and not the operators
 	ahead   atomic.Pointer[logclient.Client] // while the open batch is read, the source that showed its slice
 	// patience is how often a watch tries a pruned batch while some source gives no answer
 	// about it: for an hour, with hourly batches. The live batches wait meanwhile.
@@ -63,7 +64,7 @@ func OpenWith(p *policy.Policy, urls []string, hc *http.Client) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{policy: p, sources: sources, patience: 60}
+	l := &Log{policy: p, sources: sources, named: len(urls) > 0, patience: 60}
 	l.heads, err = mtctls.NewUpdater(p, mtctls.Options{Sources: urls, HTTP: hc})
 	return l, err
 }
@@ -86,14 +87,21 @@ func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error 
 				s.Shun(0)
 				return ctx.Err()
 			}
-			s.Shun(shunTime)
+			if !isPruned(err) { // That source is well, and must stay ahead of one that hangs.
+				s.Shun(shunTime)
+			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
 		}
-		if round == rounds-1 || !slices.ContainsFunc(failures, again) || !pace.For(ctx, min(time.Second, l.policy.Period/50)<<round) {
+		if round == rounds-1 || !slices.ContainsFunc(failures, again) || !l.rest(ctx, round) {
 			return errors.Join(failures...)
 		}
 		limit = logclient.WhileAnswering // No source is quick, so the slow link may be our own.
 	}
+}
+
+// rest waits between two rounds of the sources, and reports whether ctx goes on.
+func (l *Log) rest(ctx context.Context, round int) bool {
+	return pace.For(ctx, min(time.Second, l.policy.Period/50)<<round)
 }
 
 func isBusy(err error) bool { return errors.Is(err, logclient.ErrBusy) }

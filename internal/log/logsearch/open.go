@@ -44,18 +44,18 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) e
 	if open == nil {
 		return err
 	}
-	if w.Follow && len(found) > 0 {
+	if len(found) > 0 {
 		w.rereadKeys()
 	}
 	if err := w.ReportOpen(open.Number, w.sift(latest, open.Number, found)); err != nil {
 		return reportError{err}
 	}
 	w.open, w.OpenBatch, w.OpenEnd = open, open.Number, open.Head.End
-	return nil
+	return err
 }
 
 // scanOpen searches the bundles of the batch after latest that have entries from an index on. It
-// returns nil if readers see none. known is nil, or an earlier result.
+// returns nil if readers see none. known is nil, or an earlier result. With a result, an error says why there may be more.
 func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, known *logclient.Open, from uint64, find finder[T]) (open *logclient.Open, found []T, _ error) {
 	if !l.hasOpen(latest) {
 		return nil, nil, nil
@@ -65,8 +65,8 @@ func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, known *
 		known = nil
 	}
 	from = max(from, mtc.DenseStart(before.End))
-	// A certificate is given out once a quorum has its slice, so the others may lag.
-	slice, source, err := logclient.NewestSlice(ctx, l.ordered(), latest.Newest(l.policy), batch, from, l.policy.Faults())
+	slice, source, doubt := l.newestSlice(ctx, latest, from)
+	var err error
 	if slice != nil {
 		l.ahead.Store(source)
 		defer l.ahead.Store(nil)
@@ -79,9 +79,25 @@ func scanOpen[T any](ctx context.Context, l *Log, latest *window.Signed, known *
 		found, err = searchInParts(ctx, l, open.Batch, int((from-open.Head.Start)/bundle.Width), mayPass, find)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("reading the open batch, %d: %w", batch, err)
+		open, found, doubt = nil, nil, err
 	}
-	return open, found, nil
+	if doubt != nil {
+		doubt = fmt.Errorf("reading the open batch, %d: %w", batch, doubt)
+	}
+	return open, found, doubt
+}
+
+// newestSlice asks up to three times, while it needs a source that says to come back.
+func (l *Log) newestSlice(ctx context.Context, latest *window.Signed, size uint64) (*window.SignedSlice, *logclient.Client, error) {
+	batch, _ := logclient.Before(latest)
+	// A certificate is given out once a quorum has its slice, so the others may lag.
+	query := logclient.SliceQuery{Policy: latest.Newest(l.policy), Batch: batch, Size: size, Lagging: l.policy.Faults(), Operators: !l.named}
+	for round := 0; ; round++ {
+		slice, source, err := query.Newest(ctx, l.ordered())
+		if !isBusy(err) && !errors.Is(err, logclient.ErrNotYet) || round == 2 || !l.rest(ctx, round) {
+			return slice, source, err
+		}
+	}
 }
 
 // searchInParts searches a batch from one bundle on.
@@ -101,15 +117,25 @@ func searchInParts[T any](ctx context.Context, l *Log, b *logclient.Batch, first
 
 // openThenLatest calls search for the open batch, and then returns what [Log.Latest] does, so a
 // close in between hides nothing. It returns neither a window nor an error until the first is due.
-func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Signed)) (*window.Signed, error) {
-	latest, err := l.Latest(ctx)
-	if !l.hasOpen(latest) {
-		return latest, err
+// unread is the error of search, unless that batch has closed since.
+func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Signed) error) (_ *window.Signed, unread, stale error) {
+	before, stale := l.Latest(ctx)
+	if !l.hasOpen(before) {
+		return before, nil, stale
 	}
-	if search(latest); latest == nil && l.hasOpen(nil) {
-		return nil, nil
+	return l.since(ctx, before, search(before))
+}
+
+// since is the part of openThenLatest that follows the search of the batch after a window.
+func (l *Log) since(ctx context.Context, before *window.Signed, failure error) (_ *window.Signed, unread, stale error) {
+	if before == nil && l.hasOpen(nil) && !errors.Is(failure, logclient.ErrClosed) {
+		return nil, failure, nil
 	}
-	return l.Latest(ctx)
+	latest, stale := l.Latest(ctx)
+	if searched, _ := logclient.Before(before); latest != nil && latest.Number >= searched {
+		failure = nil
+	}
+	return latest, failure, stale
 }
 
 // standalone returns the certificate of an entry of the open batch. It has no signatures if too few of

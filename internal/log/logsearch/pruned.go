@@ -51,29 +51,64 @@ func (w *Watch) skip(to uint64) {
 	w.From, w.Skipped = &to, append(skipped, w.Skipped...)
 }
 
-// retrySkipped asks for some of the skipped batches, once a period: no answer proves that one is gone
-// for good. A batch that has just closed comes first. A late one waits for a quarter of a period at most, and for the call under way.
+// A retry is the outcome of one more try at a skipped batch.
+type retry struct {
+	batch uint64
+	found []Sighting
+	err   error
+}
+
+// retrySkipped has some of the skipped batches asked for, once a period: no answer proves that one is gone
+// for good. That goes on beside a watch that follows, and each call reports what has come.
 func (l *Log) retrySkipped(ctx context.Context, w *Watch, latest *window.Signed) error {
-	const mostMisses = 256
-	if len(w.Skipped) == 0 || time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
-		return nil
+	due := time.Since(w.triedAt) >= l.policy.Period*3/4 // The watch wakes at each close, give or take.
+	late := time.Since(l.policy.Close(*w.From))         // A batch that has just closed comes first.
+	if w.retried == nil && len(w.Skipped) > 0 && due && (late < 0 || late >= l.policy.Period/4) {
+		w.triedAt, w.retried = time.Now(), make(chan retry, len(w.Skipped))
+		go l.retry(ctx, latest, slices.Clone(w.Skipped), w.matcher, w.retried)
 	}
-	if late := time.Since(l.policy.Close(*w.From)); late >= 0 && late < l.policy.Period/4 {
-		return nil
-	}
-	w.triedAt = time.Now()
-	for misses := min(len(w.Skipped), mostMisses); misses > 0 && len(w.Skipped) > 0 && ctx.Err() == nil; {
-		n := w.Skipped[0]
-		w.Skipped = w.Skipped[1:]
-		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, isBusy, w.matcher.find); err != nil {
-			w.Skipped, misses = append(w.Skipped, n), misses-1
-		} else if err := w.report(latest, n, found); err != nil {
+	for w.retried != nil {
+		var r retry
+		var more bool
+		select {
+		case r, more = <-w.retried:
+		default:
+			if w.Follow {
+				return nil
+			}
+			r, more = <-w.retried
+		}
+		if !more {
+			w.retried = nil
+		} else if err := w.takeRetry(latest, r); err != nil {
 			return err
 		}
-		if time.Since(w.triedAt) > l.policy.Period/4 {
-			break
+	}
+	return nil
+}
+
+// retry begins no batch after a quarter of a period.
+func (l *Log) retry(ctx context.Context, latest *window.Signed, batches []uint64, m *matcher, outcomes chan<- retry) {
+	const mostMisses = 256
+	defer close(outcomes)
+	began, misses := time.Now(), 0
+	for _, n := range batches {
+		found, err := search(ctx, l, latest, api.Stretch{Batch: n}, isBusy, m.find)
+		if outcomes <- (retry{n, found, err}); err != nil {
+			misses++
+		}
+		if misses == mostMisses || time.Since(began) > l.policy.Period/4 || ctx.Err() != nil {
+			return
 		}
 	}
+}
+
+func (w *Watch) takeRetry(latest *window.Signed, r retry) error {
+	w.Skipped = slices.DeleteFunc(slices.Clone(w.Skipped), func(n uint64) bool { return n == r.batch })
+	if r.err == nil {
+		return w.report(latest, r.batch, r.found)
+	}
+	w.Skipped = append(w.Skipped, r.batch)
 	return nil
 }
 

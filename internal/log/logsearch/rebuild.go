@@ -40,25 +40,30 @@ var errFound = errors.New("found")
 // Rebuild returns the newest certificate for a key that verifies now. One of the open batch is standalone.
 func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, _ error) {
 	var refusal error // of the newest certificate that was found
-	latest, err := l.openThenLatest(ctx, func(latest *window.Signed) { der, refusal = l.rebuildOpen(ctx, latest, q) })
+	latest, unread, err := l.openThenLatest(ctx, func(latest *window.Signed) (unread error) {
+		der, refusal, unread = l.rebuildOpen(ctx, latest, q)
+		return unread
+	})
 	open, _ := logclient.Before(latest)
 	switch _, fork := errors.AsType[*verify.ConflictError](err); {
 	case der != nil && !fork:
 		return der, nil
 	case fork || latest == nil && err != nil:
 		return nil, err
+	case unread != nil && !errors.Is(unread, logclient.ErrTooFew): // In an outage, an owner needs what there is.
+		return nil, unread
 	case latest == nil || q.Batch != nil && *q.Batch == open && l.hasOpen(latest):
-		return nil, cmp.Or(refusal, fmt.Errorf("no entry in batch %d, which is still open, has this key", open))
+		return nil, cmp.Or(refusal, unread, fmt.Errorf("no entry in batch %d, which is still open, has this key", open))
 	}
-	return l.rebuildClosed(ctx, latest, q, refusal)
+	return l.rebuildClosed(ctx, latest, q, cmp.Or(refusal, unread))
 }
 
 // rebuildOpen returns neither a certificate nor an error if the open batch has no entry for the query.
-func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (_ []byte, refusal error) {
+func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (_ []byte, refusal, unread error) {
 	if batch, _ := logclient.Before(latest); q.Batch != nil && *q.Batch != batch {
-		return nil, nil
+		return nil, nil, nil
 	}
-	open, found, refusal := scanOpen(ctx, l, latest, nil, 0, q.find)
+	open, found, unread := scanOpen(ctx, l, latest, nil, 0, q.find)
 	for _, m := range slices.Backward(found) {
 		der, err := l.standalone(latest, open, m)
 		if (policy.Set(m.Validators) & open.Slice.Signers()).Len() < l.policy.Quorum {
@@ -67,11 +72,11 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 			err = l.heads.Verifier().Verify(der, q.Name, time.Now())
 		}
 		if err == nil {
-			return der, nil
+			return der, nil, unread
 		}
 		refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", open.Number, err))
 	}
-	return nil, refusal
+	return nil, refusal, unread
 }
 
 func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query, refusal error) (der []byte, err error) {
@@ -150,10 +155,9 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 		}
 		return err
 	}
-	var unread error
-	latest, stale := l.openThenLatest(ctx, func(latest *window.Signed) {
+	latest, unread, stale := l.openThenLatest(ctx, func(latest *window.Signed) error {
 		open, matches, err := scanOpen(ctx, l, latest, nil, 0, find)
-		unread = cmp.Or(err, keep(matches, func(m match) ([]byte, error) { return l.standalone(latest, open, m) }))
+		return cmp.Or(err, keep(matches, func(m match) ([]byte, error) { return l.standalone(latest, open, m) }))
 	})
 	if latest == nil {
 		return newest, cmp.Or(unread, stale)
@@ -165,7 +169,7 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 }
 
 // hint returns where one source says that a name's entries are, among some batches.
-// It returns nothing if there is no name, or if no source says.
+// It returns nothing if there is no name, or if no source that has those batches says.
 func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []api.Stretch {
 	if name == "" {
 		return nil
@@ -173,6 +177,11 @@ func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []ap
 	for _, s := range l.ordered() {
 		var hint api.Hint
 		call, cancel := context.WithTimeout(ctx, hintTimeout)
+		// The tip comes first, so that the hint is at least as new.
+		if tip, _, err := s.Tip(call, "", 0); err != nil || len(tip.Windows) == 0 || tip.Windows[0].Number < newest {
+			cancel()
+			continue
+		}
 		_, err := s.Raw(call, api.PathNames+"/"+url.PathEscape(name), api.MaxHintSize, func(data []byte) error { return json.Unmarshal(data, &hint) })
 		cancel()
 		if err == nil {

@@ -69,8 +69,9 @@ type Watch struct {
 	matcher *matcher
 	open    *logclient.Open // as it was last searched, or nil
 	uses    map[use]bool
-	keysFor uint64    // how many windows there were when Keys last answered
-	triedAt time.Time // when skipped batches were last tried
+	keysFor uint64     // how many windows there were when Keys last answered
+	triedAt time.Time  // when skipped batches were last tried
+	retried chan retry // while they are being tried
 }
 
 // A Place says how far a watch has come.
@@ -90,6 +91,8 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 	if err := w.readKeys(); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	waited := wait{}
 	for pause := time.Duration(0); ; {
 		latest, err := l.Latest(ctx)
@@ -101,6 +104,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			w.Warn(err)
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
+		expired := false
 		if latest != nil || founded {
 			fresh := err == nil || founded
 			err := l.round(ctx, &w, latest, waited)
@@ -110,7 +114,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
-			expired := latest != nil && *w.From < latest.First()
+			expired = latest != nil && *w.From < latest.First()
 			if expired {
 				waited.note(err)
 			}
@@ -118,7 +122,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				next := l.firstKept(ctx, latest, *w.From, waited)
 				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched until a source has them: %w", *w.From, next-1, err))
 				w.skip(next)
-			} else if err != nil && ctx.Err() == nil {
+			} else if err != nil && ctx.Err() == nil && (!errors.Is(err, logclient.ErrClosed) || !fresh) {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
 				if pause = 0; l.readsOpen(&w, latest) {
@@ -126,6 +130,9 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				}
 				pace.For(ctx, min(due, l.policy.Period/4)) // our clock may be slow
 			}
+		}
+		if !expired && l.readsOpen(&w, latest) {
+			pause = min(pause, openPause)
 		}
 		if !pace.For(ctx, pause) {
 			return nil
@@ -137,16 +144,26 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait) error {
 	if latest == nil {
 		w.From = new(uint64)
-		return l.searchOpen(ctx, w, nil)
-	}
-	w.followKeys(latest)
-	if err := l.catchUp(ctx, w, latest, waited); err != nil {
+	} else if err := l.catchUp(ctx, w, latest, waited); err != nil {
+		return err
+	} else if err := l.retrySkipped(ctx, w, latest); err != nil {
 		return err
 	}
-	if err := l.retrySkipped(ctx, w, latest); err != nil {
+	err := l.searchOpen(ctx, w, latest)
+	if _, output := errors.AsType[reportError](err); output || w.Follow {
 		return err
 	}
-	return l.searchOpen(ctx, w, latest)
+	// There is no next round, and sources say nothing of an open batch that has closed meanwhile.
+	newer, err, stale := l.since(ctx, latest, err)
+	if _, fork := errors.AsType[*verify.ConflictError](stale); fork {
+		return stale
+	} else if stale != nil {
+		w.Warn(stale)
+	}
+	if err != nil || newer == nil {
+		return err
+	}
+	return l.catchUp(ctx, w, newer, waited)
 }
 
 // A reportError is the caller's own failure, which ends even a watch that follows.
@@ -155,7 +172,7 @@ type reportError struct{ error }
 // catchUp searches from w.From to latest, and moves w.From on as it goes. Each batch ends the
 // wait, except an expired one that is empty: that is no sign that the pruned ones are over.
 func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, waited wait) error {
-	if w.From == nil {
+	if w.followKeys(latest); w.From == nil {
 		w.From = new(latest.First())
 	}
 	first := *w.From

@@ -23,6 +23,9 @@ func (s *Server) serveOutline(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) serveEdge(w http.ResponseWriter, r *http.Request) error {
+	if open := s.openBatchOf(r); open != nil {
+		return serve(w, r, s.fresh, requestCost, func() (*document, error) { return immutable(open.Before.Marshal()), nil })
+	}
 	n, from, err := s.number(r)
 	if err != nil {
 		return err
@@ -33,9 +36,17 @@ func (s *Server) serveEdge(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
+// openBatchOf returns the open batch, if that is the one which r names.
+func (s *Server) openBatchOf(r *http.Request) *logstore.Shown {
+	if open := s.store.Shown(); open != nil && r.PathValue("n") == strconv.FormatUint(open.Batch, 10) {
+		return open
+	}
+	return nil
+}
+
 // serveBundles is the bulk read. It sends bundles as they are stored.
 func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
-	if open := s.store.Shown(); open != nil && r.PathValue("n") == strconv.FormatUint(open.Batch, 10) {
+	if open := s.openBatchOf(r); open != nil {
 		return s.serveOpenBundles(w, r, open)
 	}
 	n, from, err := s.number(r)
@@ -80,6 +91,11 @@ func (s *Server) serveOpenBundles(w http.ResponseWriter, r *http.Request, open *
 	} else if full := (open.Size - open.Start) / bundle.Width; uint64(end) > full || first == end {
 		return fmt.Errorf("%w: batch %d is open, and has %d full bundles here", errNotFound, open.Batch, full)
 	}
+	// A proxy that speaks HTTP/1.0 can tell only by the length that an answer was cut.
+	size, err := s.store.OpenRunSize(open.Batch, first, end)
+	if err != nil {
+		return err
+	}
 	rd, err := s.fresh.admit(w, r, requestCost)
 	if err != nil {
 		return err
@@ -93,7 +109,7 @@ func (s *Server) serveOpenBundles(w http.ResponseWriter, r *http.Request, open *
 		if i == first && err != nil {
 			return err
 		} else if i == first {
-			if w.Header().Set("Content-Location", "bundles"+api.RunQuery(first, end)); !immutable(nil).writeHeader(w, r, -1) {
+			if w.Header().Set("Content-Location", "bundles"+api.RunQuery(first, end)); !immutable(nil).writeHeader(w, r, size+(end-first)*bundle.FrameHeaderSize) {
 				return nil
 			}
 		}

@@ -131,6 +131,9 @@ func (s *Server) serveSlice(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("%w: after must be a whole number below 2^63", errBadRequest)
 	}
 	return serve(w, r, s.fresh, requestCost, func() (*document, error) {
+		if err := s.store.Unshown(); err != nil {
+			return nil, err
+		}
 		shown := s.store.Shown()
 		if shown == nil || shown.Size <= after {
 			return nil, fmt.Errorf("%w: no slice of an open batch is published here with a larger log", errNotFound)
@@ -170,7 +173,10 @@ func (s *Server) serveUpdate(w http.ResponseWriter, r *http.Request) error {
 		if len(now.windows) == 0 {
 			return nil, errNoWindow
 		}
-		return &document{body: now.windows.MarshalUpdate(reader), contentType: typeBinary, cacheControl: revalidate, etag: now.updateTag}, nil
+		return &document{
+			body: now.windows.MarshalUpdate(reader), contentType: typeBinary, cacheControl: revalidate,
+			etag: now.updateTag, location: "update?have=" + reader.String(),
+		}, nil
 	})
 }
 

@@ -3,6 +3,7 @@ package logserver_test
 import (
 	"bytes"
 	"net/http"
+	"strconv"
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
@@ -95,6 +96,15 @@ func TestABulkReadOfTheOpenBatchNeverChanges(t *testing.T) {
 		l.Append(700, logtest.Everyone)
 		if was.status != http.StatusOK || !bytes.Equal(was.body, get(t, bundles+api.RunQuery(0, 2)).body) {
 			t.Errorf("it had status %d, or changed at the close", was.status)
+		}
+	})
+}
+
+func TestABulkReadOfTheOpenBatchHasItsLength(t *testing.T) {
+	logtest.EachDense(t, []int{3}, func(t *testing.T, l *logtest.Log) {
+		l.Grow(600, logtest.Everyone)
+		if got := get(t, l.URL+api.BundlesPath(l.Count())+api.RunQuery(0, 2)); got.header.Get("Content-Length") != strconv.Itoa(len(got.body)) {
+			t.Errorf("%d bytes have the header %v", len(got.body), got.header)
 		}
 	})
 }

@@ -147,6 +147,7 @@ type document struct {
 	contentType, cacheControl string
 	encoding                  string // "gzip", or empty
 	etag                      string // only for what may change
+	location                  string // with the query that it answers, which a cache may ignore
 	shared                    bool   // the body is in memory whether or not anyone reads it
 }
 
@@ -180,7 +181,7 @@ func serve(w http.ResponseWriter, r *http.Request, from *share, cost int, build 
 	return nil
 }
 
-// writeHeader sends the header, and reports whether a body must follow. size is -1 if that is not known.
+// writeHeader sends the header, and reports whether a body must follow.
 func (d *document) writeHeader(w http.ResponseWriter, r *http.Request, size int) bool {
 	h := w.Header()
 	h.Set("Cache-Control", d.cacheControl)
@@ -191,13 +192,14 @@ func (d *document) writeHeader(w http.ResponseWriter, r *http.Request, size int)
 		w.WriteHeader(http.StatusNotModified)
 		return false
 	}
+	if d.location != "" {
+		h.Set("Content-Location", d.location)
+	}
 	if d.encoding != "" {
 		h.Set("Content-Encoding", d.encoding)
 	}
 	h.Set("Content-Type", d.contentType)
-	if size >= 0 {
-		h.Set("Content-Length", strconv.Itoa(size))
-	}
+	h.Set("Content-Length", strconv.Itoa(size))
 	w.WriteHeader(http.StatusOK)
 	return r.Method != http.MethodHead
 }

@@ -73,12 +73,23 @@ func (s *Store) openBundleOf(b *openBatch, tile uint64) (*openedBundle, error) {
 			return nil, notYet("batch", b.number)
 		}
 		if isDamage(err) {
-			// Its window will make a gap of it, like any damaged batch.
-			s.log.Error("the open batch is damaged, and will be fetched again after its close", "batch", b.number, "error", err)
+			s.noteDamagedTile(b, tile, err)
 			return nil, notYet("batch", b.number)
 		}
 		return c, err
 	})
+}
+
+// OpenRunSize returns how many bytes a run of the open batch's full bundles has.
+func (s *Store) OpenRunSize(batch uint64, first, end int) (size int, _ error) {
+	b := s.growing.Load()
+	if b == nil || b.number != batch || end > len(b.pages.slots) {
+		return 0, notYet("batch", batch)
+	}
+	for _, sl := range b.pages.slots[first:end] {
+		size += int(sl.size)
+	}
+	return size, nil
 }
 
 // readPage returns a full bundle of the open batch as it is stored, and its root.

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -9,7 +10,8 @@ import (
 // Size of a slice that a quorum has signed for relying parties.
 type Shown struct {
 	*window.SignedSlice
-	Start uint64
+	Start  uint64
+	Before mtc.Edge // of the log before the batch
 }
 
 // Has reports whether an entry is among them. Nil has none.
@@ -35,7 +37,7 @@ func (s *Store) PublishSlice(slice *window.SignedSlice) error {
 	case s.shown != nil && s.shown.Number == slice.Number:
 		slice = s.shown.Merge(slice.Signatures...)
 	}
-	s.show(&Shown{slice, open.start()})
+	s.show(&Shown{slice, open.start(), open.before})
 	return nil
 }
 
@@ -51,8 +53,24 @@ func (s *Store) showOnly(open *openBatch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shown != nil && (open == nil || open.size() < s.shown.Size) {
+		s.unshown = new(s.shown.Batch)
 		s.show(nil)
 	}
+	if open != nil {
+		s.unshown = new(open.number)
+	}
+}
+
+// Unshown gives [ErrNotYet] from a restart until the open batch's slice is published again. Meanwhile
+// the store cannot say that it has no entries.
+func (s *Store) Unshown() error {
+	p := s.Policy()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if n := s.unshown; n != nil && s.shown == nil && p.At(*n).Instant && (len(s.view) == 0 || s.view[0].Number < *n) {
+		return notYet("the newest slice of batch", *n)
+	}
+	return nil
 }
 
 // Shown returns what readers see beyond the newest window, or nil.

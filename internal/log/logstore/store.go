@@ -93,18 +93,20 @@ type Store struct {
 	// never held across a sync. Take it before mu.
 	writers [64]sync.Mutex
 
-	mu          sync.RWMutex
-	records     []record              // by number, up to the newest window heard of
-	complete    uint64                // no record below this is a gap
-	staged      map[uint64][]mtc.Hash // batch files whose window has not come
-	stagedEdges map[uint64]bool       // likewise
-	forks       map[string]bool       // the names of the files in forks/
-	lists       revocations
-	view        window.View
-	changed     chan struct{}
-	shown       *Shown
-	grown       chan struct{}
-	nodes       map[nodeID]mtc.Hash // tree hashes above tile level 1
+	mu           sync.RWMutex
+	records      []record              // by number, up to the newest window heard of
+	complete     uint64                // no record below this is a gap
+	staged       map[uint64][]mtc.Hash // batch files whose window has not come
+	stagedEdges  map[uint64]bool       // likewise
+	forks        map[string]bool       // the names of the files in forks/
+	lists        revocations
+	view         window.View
+	changed      chan struct{}
+	shown        *Shown
+	unshown      *uint64         // a batch of which readers may have seen more before its Log was opened
+	damagedTiles map[uint64]bool // of the open batch
+	grown        chan struct{}
+	nodes        map[nodeID]mtc.Hash // tree hashes above tile level 1
 }
 
 // A record is what the store knows of one batch and its window.

@@ -104,6 +104,7 @@ func (f *Follower) Run(ctx context.Context) {
 	tasks.Go(func() { f.watchAll(ctx) })
 	tasks.Go(func() { f.fillGaps(ctx) })
 	tasks.Go(func() { f.fillLists(ctx) })
+	tasks.Go(func() { f.mendOpen(ctx) })
 	tasks.Go(func() { f.scrub(ctx) })
 	tasks.Go(func() { f.scrubHeld(ctx) })
 	tasks.Go(func() { f.prune(ctx) })

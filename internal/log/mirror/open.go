@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
-	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -71,7 +70,8 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 	} else {
 		c.known = nil
 	}
-	slice, _, err := logclient.NewestSlice(ctx, choose.Order(c.clients(), nil), c.store.Policy(), batch, size, 0) // The next round makes up for one that lags.
+	query := logclient.SliceQuery{Policy: c.store.Policy(), Batch: batch, Size: size, Failed: c.sources.blame} // The next round makes up for one that lags.
+	slice, _, err := query.Newest(ctx, c.sources.awake())
 	if slice == nil {
 		return err
 	}

@@ -167,3 +167,36 @@ func TestASourceThatChangesAnOpenBundleIsDropped(t *testing.T) {
 	follow(t, c, withOpen, onlyTiles)
 	grow(t, l, 600, c)
 }
+
+func TestASourceThatForgesASliceIsDropped(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	l.Grow(3, 0b11110)
+	f, _ := follow(t, emptyCopy(t, l), withOpen, l.URL)
+	logtest.Eventually(t, "the liar is dropped", func() bool { return f.Sources()[0].State == "dropped" })
+}
+
+func TestASourceThatHangsHoldsUpNoEntry(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	hung := logtest.Serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	c := emptyCopy(t, l)
+	l.Append(300, logtest.Everyone)
+	follow(t, c, mirror.Options{Open: true, Timeout: time.Hour}, hung, l.URL)
+	awaitWhole(t, c, l)
+	grow(t, l, 3, c)
+}
+
+func TestADamagedBundleOfTheOpenBatchIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	l := instantLog(t)
+	s, c := l.Grow(300, logtest.Everyone), emptyCopy(t, l)
+	follow(t, c, withOpen, l.URL)
+	logtest.Eventually(t, "the copy has the slice", func() bool { return c.Shown().Has(s.Size - 1) })
+	growing, _ := filepath.Glob(filepath.Join(c.Dir, "open", "batch-*"))
+	logtest.FlipBit(t, growing[0], 100)
+	if _, err := c.Entry(c.Shown().Start); err == nil {
+		t.Fatal("the damage is not met")
+	}
+	logtest.Eventually(t, "the entry is back", func() bool { _, err := c.Entry(c.Shown().Start); return err == nil })
+}

@@ -61,8 +61,12 @@ func (s *source) claims(n need) bool {
 }
 
 // cost estimates how long one more call would take. A source of unknown speed
-// gets one call to measure it, ahead of all others.
+// gets one call to measure it, ahead of all others. One that is failing or has never answered may hang for
+// a timeout that has grown long, so it comes last until the poll of its tip finds it well.
 func (s *source) cost() time.Duration {
+	if s.failures > 0 || s.tip == nil {
+		return time.Hour + time.Duration(s.failures)
+	}
 	if time.Since(s.measured) > paceMemory {
 		return time.Duration(s.busy) * time.Second
 	}
@@ -145,6 +149,27 @@ func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, c
 		set.update(func() { set.judge(s, err) })
 	}
 	return err
+}
+
+// awake returns the clients of the sources that do not rest, in a random order, but the failing ones last.
+func (set *sourceSet) awake() (clients []*logclient.Client) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	for _, s := range choose.Order(set.all, choose.Prefer(func(s *source) bool { return s.failures == 0 })) {
+		if s.Shunned() == 0 {
+			clients = append(clients, s.client)
+		}
+	}
+	return clients
+}
+
+// blame holds against a source the failure of a call that did not go through ask.
+func (set *sourceSet) blame(c *logclient.Client, err error) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if i := slices.IndexFunc(set.all, func(s *source) bool { return s.client == c }); i >= 0 && !errors.Is(err, context.Canceled) {
+		set.judge(set.all[i], err)
+	}
 }
 
 // judge needs mu.
