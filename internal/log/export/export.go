@@ -203,7 +203,7 @@ func (x *exporter) batch(n uint64) error {
 			return list.Marshal(), err
 		})
 	}
-	for level := api.EntryLevel; w.Head().Size() > 0 && w.Size>>(8*max(level, 0)) > 0; level++ {
+	for level := api.EntryLevel; w.Size>>(8*max(level, 0)) > 0; level++ {
 		if hashes := w.Size >> (8 * max(level, 0)); hashes%bundle.Width > 0 {
 			x.tile(api.Tile{Level: level, Index: hashes / bundle.Width, Width: int(hashes % bundle.Width)})
 		}

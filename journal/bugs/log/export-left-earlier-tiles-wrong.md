@@ -4,7 +4,7 @@
 
 **Cause.** It visited each window's partial entry tile, and only the newest one's partial hash tiles.
 
-**Fix.** It writes all the partial tiles of each window with entries. So every checkpoint can be read, even if no export ran for it.
+**Fix.** It writes all the partial tiles of each window. So every checkpoint can be read, even if no export ran for it.
 
 **Tests.** `TestTheHashTilesOfAnEarlierCheckpointAreMended`.
 
