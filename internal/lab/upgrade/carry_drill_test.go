@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,10 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
@@ -161,6 +164,13 @@ func (b builds) outlastAPause(t *testing.T) {
 	c.start(c.Operators...)
 	o.verify(o.wantOutcomes(c.Operators, receipts))
 	o.verify(o.collect(orders...))
+	t.Run("KnownBugOverdueBatchesCloseEmpty", func(t *testing.T) {
+		s, err := client.NewOperator(c.Operator(1).URL, http.DefaultClient).Status(t.Context(), receipts[0].ID, 0)
+		if check(t, err); *s.Batch > receipts[0].Batch()+2 { // Its receipt may be of the batch after its own.
+			err = fmt.Errorf("a request of batch %d is entered in batch %d", receipts[0].Batch(), *s.Batch)
+		}
+		knownbug.Shows(t, err)
+	})
 }
 
 // mendAShortEntry upgrades while some entries wait for the signature of a validator that is gone.

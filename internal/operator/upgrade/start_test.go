@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -144,4 +146,17 @@ func TestThoseThatHaveNotUpgradedShowThatALogIsCurrent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugADecidedBatchWaitsForAllItsDeciders(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leave(1)
+		w.decide()
+		w.leave(2, 3, 4)
+		var failure error
+		if w.start(w.operators[:3]...); w.operators[1].first.Load() == nil {
+			failure = errors.New("a quorum has upgraded, and is " + w.operators[1].Waiting())
+		}
+		knownbug.Shows(w, failure)
+	})
 }
