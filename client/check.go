@@ -24,6 +24,9 @@ type viewSource struct {
 	door  *door
 	asked bool
 
+	refreshed bool  // the client has looked for newer revocations since the answer
+	stale     error // why that failed
+
 	verified map[*window.SignedSlice]error // the slices of its answer
 
 	list    *revocation.List // the last that it was asked for
@@ -49,6 +52,25 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 	}
 	// If our clock is behind, a signed window or slice proves that its validity has begun.
 	now := slices.MaxFunc([]time.Time{c.Now(), cert.NotBefore}, time.Time.Compare)
+	if err := c.verify(ctx, source, der, now); err != nil {
+		return err
+	}
+	if batch, _ := c.policy.BatchOfValidity(cert.NotBefore, cert.NotAfter); batch >= c.closedBatches() {
+		return nil
+	}
+	if !source.refreshed {
+		source.refreshed, source.stale = true, c.refresh(ctx)
+	}
+	if view := c.verifier.View(); len(view) > 0 {
+		if how, revoked := view[0].RevocationOfEither(cert.Index, cert.KeyHash, func() []byte { return cert.PublicKey }); revoked {
+			return &verify.RevokedError{Revocation: how}
+		}
+	}
+	return source.stale
+}
+
+// verify is the verifier's Verify, with any window that it lacks fetched from source.
+func (c *Client) verify(ctx context.Context, source *viewSource, der []byte, now time.Time) (err error) {
 	if err = c.verifier.Verify(der, "", now); !verify.NeedsView(err) || source.asked {
 		return err
 	}

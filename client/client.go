@@ -73,6 +73,10 @@ type Client struct {
 	byNumber map[int]*door
 	proved   time.Time // the close of the last window that was ahead of the clock
 	provedAt time.Time // when that came
+	listed   uint64    // one more than the last batch whose list it has read
+
+	refreshing chan struct{} // holds a token during refresh
+	refreshed  time.Time     // when the last that succeeded began
 
 	clockMu      sync.Mutex // held while the operators are asked for the time
 	clockChecked time.Time
@@ -105,6 +109,8 @@ func New(p *policy.Policy, options Options) *Client {
 		amended:  p,
 		byNumber: make(map[int]*door),
 		verifier: verify.New(p),
+
+		refreshing: make(chan struct{}, 1),
 	}
 	if c.options.Now == nil {
 		c.options.Now = time.Now

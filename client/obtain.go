@@ -76,6 +76,7 @@ func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index 
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {
+		o.Solver = byValue(o.Solver)
 		attempts[i] = &attempt{Order: o, index: i, resumed: o.Receipt != nil, inLane: seen.laneOf(o.Solver)}
 	}
 	lanes := split(attempts, (*attempt).lane)

@@ -256,3 +256,24 @@ func TestRequestThatExpiresWhileItIsChecked(t *testing.T) {
 		}
 	})
 }
+
+func TestOrdersShareAWaitForDNS(t *testing.T) {
+	instantly(t, "with a pointer to their hook", func(t *testing.T, w *world) {
+		var orders []client.Order
+		for _, r := range w.Requests(names(5)...) {
+			r.Method = request.DNS01
+			key := issuertest.NewKey()
+			r.Account = issuertest.SPKI(key)
+			if err := request.Sign(w.Policy, key, r); err != nil {
+				t.Fatal(err)
+			}
+			orders = append(orders, client.Order{Request: r, Solver: &client.DNSHook{Program: "true", Propagation: time.Minute}})
+		}
+		began := time.Now()
+		w.client.ObtainAll(t.Context(), orders, func(_ int, _ []byte, err error) {
+			if took := time.Since(began); err != nil || took < time.Minute || took >= 2*time.Minute {
+				t.Errorf("after %v: %v", took, err)
+			}
+		})
+	})
+}

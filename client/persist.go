@@ -24,13 +24,18 @@ func (DNSPersist) Present(context.Context, []Challenge) error { return nil }
 func (DNSPersist) Remove(context.Context, []Challenge) error { return nil }
 
 // PersistValue returns the record that lets the account with a key, in DER, have certificates for a name.
-// With "; policy=wildcard" after it, it also covers all the names under that one. It is
-// wrong for an ACME account that has changed its key, whose URL ends as it always did.
+// With "; policy=wildcard" after it, it also covers all the names under that one.
+// For an ACME account that may have changed its key, use [PersistValueOf].
 func PersistValue(p *policy.Policy, account []byte) (string, error) {
+	return PersistValueOf(p, account, "")
+}
+
+// PersistValueOf is [PersistValue] for the account with an ID, as [Client.AccountID] gives it.
+func PersistValueOf(p *policy.Policy, account []byte, id string) (string, error) {
 	if len(p.CAAIdentities) == 0 {
 		return "", errors.New("the policy has no CAA identity for a record to name")
 	}
 	thumbprint, err := request.Thumbprint(account)
-	url := strings.TrimRight(cmp.Or(p.Operators[0].ACMEURL, p.Operators[0].URL), "/") + "/acme/account/" + thumbprint
+	url := strings.TrimRight(cmp.Or(p.Operators[0].ACMEURL, p.Operators[0].URL), "/") + "/acme/account/" + cmp.Or(id, thumbprint)
 	return p.CAAIdentities[0] + "; accountdigest=" + request.AccountDigest("*", thumbprint, url), err
 }

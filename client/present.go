@@ -54,14 +54,23 @@ func (seen programs) first(program string) string {
 	return program
 }
 
-func (seen programs) laneOf(solver Solver) lane {
+// byValue returns one of this package's solvers as the rest of it expects them.
+func byValue(solver Solver) Solver {
 	switch solver := solver.(type) {
+	case *DNSHook:
+		return *solver
+	case *WebRoot:
+		return *solver
+	}
+	return solver
+}
+
+func (seen programs) laneOf(solver Solver) lane {
+	switch solver := byValue(solver).(type) {
 	case WebRoot, *Standalone:
 		return lane{}
 	case DNSHook:
 		return lane{hook: seen.first(solver.Program), beside: max(solver.Parallel-1, 0)}
-	case *DNSHook:
-		return seen.laneOf(*solver)
 	}
 	return lane{custom: true}
 }

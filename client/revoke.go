@@ -286,5 +286,8 @@ func (c *Client) fetchList(ctx context.Context, d *door, batch uint64) (*revocat
 	if err != nil {
 		return nil, err
 	}
+	c.mu.Lock()
+	c.listed = max(c.listed, batch+1)
+	c.mu.Unlock()
 	return log.Revocations(ctx, batch, w.RevocationsOf(batch))
 }

@@ -77,6 +77,8 @@ type TrustAnchors struct {
 	// Last is its newest landmark, and stands for all active ones up to that.
 	// It is zero if the client has none.
 	Last uint64
+	// Unsigned has bit n set if the client lacks operator n's signature on Last.
+	Unsigned uint64
 
 	singles []uint64
 }
@@ -87,8 +89,9 @@ func (a TrustAnchors) Has(batch uint64) bool {
 }
 
 // MarshalTrustAnchors returns the body of the extension for a client that takes
-// the standalone form, and has the active landmarks up to last, if that is not zero.
-func MarshalTrustAnchors(caID string, last uint64) []byte {
+// the standalone form, and has the active landmarks up to last, if that is not zero. It lacks
+// the signatures of the unsigned operators on that one.
+func MarshalTrustAnchors(caID string, last uint64, unsigned ...int) []byte {
 	id := caID
 	if last > 0 {
 		id += landmarkGroupArc + strconv.Itoa(LogNumber) + "." + strconv.FormatUint(last, 10)
@@ -97,6 +100,11 @@ func MarshalTrustAnchors(caID string, last uint64) []byte {
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
 		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(appendBinaryID(nil, id)) })
 		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(standaloneID(caID)) })
+		for _, operator := range unsigned {
+			b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) {
+				b.AddBytes(appendBinaryID(standaloneID(caID), "0."+strconv.Itoa(operator)))
+			})
+		}
 	})
 	return b.BytesOrPanic()
 }
@@ -116,7 +124,7 @@ func ParseTrustAnchors(caID string, body []byte) (a TrustAnchors, ok bool) {
 	}
 	log := strconv.Itoa(LogNumber)
 	ca, single, group := KeyID(caID), appendBinaryID(nil, caID+landmarkArc+log), appendBinaryID(nil, caID+landmarkGroupArc+log)
-	standalone := standaloneID(caID)
+	standalone, unsigned := standaloneID(caID), append(standaloneID(caID), 0)
 	for !ids.Empty() {
 		var id cryptobyte.String
 		if !ids.ReadUint8LengthPrefixed(&id) {
@@ -126,6 +134,9 @@ func ParseTrustAnchors(caID string, body []byte) (a TrustAnchors, ok bool) {
 		a.CA = a.CA || a.Standalone || bytes.Equal(id, ca)
 		if n, ok := lastComponent(id, group); ok {
 			a.CA, a.Last = true, max(a.Last, n)
+		}
+		if n, ok := lastComponent(id, unsigned); ok {
+			a.Unsigned |= 1 << n
 		}
 		if n, ok := lastComponent(id, single); ok {
 			a.singles = append(a.singles, n)

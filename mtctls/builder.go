@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type Builder struct {
 	mu      sync.Mutex // held across calls to sources
 	batches map[uint64]*gathered
 	leaves  map[uint64][]mtc.Hash // by the bundle's number in the log
+	view    window.View           // as last fetched
+	viewed  time.Time
 }
 
 // gathered is what the sources have given of one batch.
@@ -55,7 +58,7 @@ func NewBuilder(p *policy.Policy, options Options) (*Builder, error) {
 
 // Standalone returns the standalone form of a DER certificate whose batch has closed. The
 // error is [window.ErrNoQuorum] if too few of its validators have signed that batch's window
-// so far, and [window.ErrNoStandalone] if it is of format 1.
+// or, in format 3, one of a view's, and [window.ErrNoStandalone] if it is of format 1.
 func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
 	c, batch, err := b.parse(der)
 	if err != nil {
@@ -63,9 +66,10 @@ func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	g, err := b.window(ctx, batch, func(w *window.Signed) bool {
+	vouches := func(w *window.Signed) bool {
 		return w.Format == window.Format1 || (w.Signers()&policy.Set(c.Validators)).Len() >= b.policy.Quorum
-	})
+	}
+	g, err := b.window(ctx, batch, vouches)
 	if err != nil {
 		return nil, err
 	}
@@ -75,10 +79,45 @@ func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
 	if _, err := g.subtreeOf(c); err != nil {
 		return nil, err
 	}
+	if !vouches(g.signed) {
+		view := b.newest(ctx)
+		if i := slices.IndexFunc(view, vouches); i >= 0 && view[i].Number > batch {
+			return b.onLaterWindow(ctx, c, view[i].Number, vouches)
+		}
+	}
 	closing := g.signed.SignedSlice()
 	path, err := b.path(ctx, g, c.Index, closing.Log())
 	if err != nil {
 		return nil, err
+	}
+	return closing.Standalone(g.signed.Under(b.policy), c, path)
+}
+
+// newest returns a source's windows, or none. It needs mu.
+func (b *Builder) newest(ctx context.Context) window.View {
+	if time.Since(b.viewed) >= askAgainAfter {
+		b.view, _ = fromAny(ctx, b.sources, func(ctx context.Context, source *logclient.Client) (window.View, error) { return source.Windows(ctx) })
+		b.viewed = time.Now()
+	}
+	return b.view
+}
+
+// onLaterWindow returns the standalone form with the signatures on window n. It needs mu.
+func (b *Builder) onLaterWindow(ctx context.Context, c *mtc.Certificate, n uint64, vouches func(*window.Signed) bool) ([]byte, error) {
+	g, err := b.window(ctx, n, vouches)
+	if err != nil {
+		return nil, err
+	}
+	closing := g.signed.SignedSlice()
+	path, err := fromAny(ctx, b.sources, func(ctx context.Context, source *logclient.Client) ([]mtc.Hash, error) {
+		path, err := source.Nodes(ctx).Path(c.Index, 0, closing.Size)
+		if err == nil {
+			_, err = c.WithPath(closing.Log(), path)
+		}
+		return path, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w a path to window %d:\n%w", ErrNoSource, n, err)
 	}
 	return closing.Standalone(g.signed.Under(b.policy), c, path)
 }

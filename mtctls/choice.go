@@ -11,18 +11,21 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // A choice is one certificate, with its Leaf.
 type choice struct {
 	tls.Certificate
-	ordinary   bool   // it is another CA's
-	caID       string // of one that is not
-	standalone bool
-	lastResort bool      // it is revoked, or its file has gone
-	leaving    bool      // it is about to be revoked, and has a successor
-	file       string    // its path, if any
-	arrived    time.Time // when its batch was published, if its file says
+	ordinary    bool   // it is another CA's
+	caID        string // of one that is not
+	validators  policy.Set
+	standalone  bool
+	placeholder bool      // it is ordinary, but self-signed or for tests
+	lastResort  bool      // it is revoked, or its file has gone
+	leaving     bool      // it is about to be revoked, and has a successor
+	file        string    // its path, if any
+	arrived     time.Time // when its batch was published, if its file says
 }
 
 func newChoice(certificate tls.Certificate) (*choice, error) {
@@ -35,7 +38,7 @@ func newChoice(certificate tls.Certificate) (*choice, error) {
 	c.Leaf, err = x509.ParseCertificate(der)
 	ours, foreign := mtc.ParseCertificate(der)
 	if c.ordinary = foreign != nil; !c.ordinary {
-		if c.caID, c.standalone = ours.CAID, len(ours.Signatures) > 0; err != nil {
+		if c.caID, c.validators, c.standalone = ours.CAID, policy.Set(ours.Validators), len(ours.Signatures) > 0; err != nil {
 			c.Leaf, err = leafOf(ours, der)
 		}
 	} else if err == nil && c.Leaf.SignatureAlgorithm == x509.UnknownSignatureAlgorithm {
@@ -44,6 +47,7 @@ func newChoice(certificate tls.Certificate) (*choice, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.placeholder = c.ordinary && isPlaceholder(c.Leaf)
 	return c, nil
 }
 
@@ -79,20 +83,26 @@ func newestFirst(a, b *choice) int {
 // A claim is a name that some certificates have.
 type claim struct {
 	name     string
-	ordinary bool // none of them is Lantern's
+	ordinary bool  // none of them is Lantern's
+	until    int64 // when the last expires, in Unix seconds
 }
 
 // claimsOf returns each name once, in memory that no certificate shares.
 func claimsOf(choices []*choice) (claims []claim) {
-	ours := make(map[string]bool)
+	byName := make(map[string]claim)
 	for _, c := range choices {
 		for _, name := range c.Leaf.DNSNames {
 			name = strings.ToLower(name)
-			ours[name] = ours[name] || !c.ordinary
+			held, known := byName[name]
+			if held.ordinary = c.ordinary && (held.ordinary || !known); !c.placeholder {
+				held.until = max(held.until, c.Leaf.NotAfter.Unix())
+			}
+			byName[name] = held
 		}
 	}
-	for name, own := range ours {
-		claims = append(claims, claim{strings.Clone(name), !own})
+	for name, c := range byName {
+		c.name = strings.Clone(name)
+		claims = append(claims, c)
 	}
 	return claims
 }

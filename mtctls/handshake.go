@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -61,7 +62,7 @@ func (u *Updater) TLSConfig(base *tls.Config) *tls.Config {
 
 // TrustAnchors returns the body of the trust_anchors extension for the next
 // ClientHello, whose number is [mtc.ExtensionTrustAnchors]. It tells a server
-// which batches the verifier has.
+// which batches the verifier has, and whose signatures it lacks.
 func (u *Updater) TrustAnchors() []byte {
 	view := u.verifier.View()
 	if len(view) == 0 {
@@ -72,5 +73,6 @@ func (u *Updater) TrustAnchors() []byte {
 	if awaitsSigner(view) {
 		newest--
 	}
-	return mtc.MarshalTrustAnchors(u.policy.CAID, mtc.Landmark(newest))
+	unsigned := view.Newest(u.policy).At(newest).Members() &^ view.Signers(newest)
+	return mtc.MarshalTrustAnchors(u.policy.CAID, mtc.Landmark(newest), slices.Collect(unsigned.All())...)
 }

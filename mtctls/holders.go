@@ -1,6 +1,9 @@
 package mtctls
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // maxSpares is how many a handshake reads. Thousands of sites may each have a copy of one ordinary wildcard.
 const maxSpares = 4
@@ -9,26 +12,52 @@ const maxSpares = 4
 type holders struct {
 	added   []*choice
 	folders []*folder
-	spares  []*folder // have only an ordinary certificate for the name
+	spares  []spare // those that last longest first
+}
+
+// A spare is a folder that has only ordinary certificates for a name.
+type spare struct {
+	*folder
+	until int64
 }
 
 func (h *holders) empty() bool { return len(h.added)+len(h.folders)+len(h.spares) == 0 }
 
-func (h *holders) of(c claim) *[]*folder {
-	if c.ordinary {
-		return &h.spares
+func (h *holders) add(f *folder, c claim) {
+	switch i := sort.Search(len(h.spares), func(i int) bool { return h.spares[i].until < c.until }); {
+	case !c.ordinary:
+		h.folders = append(h.folders, f)
+	case i == len(h.spares):
+		h.spares = append(h.spares, spare{f, c.until})
+	default:
+		h.spares = slices.Concat(h.spares[:i], []spare{{f, c.until}}, h.spares[i:])
 	}
-	return &h.folders
 }
 
-// choices returns the certificates, newest first.
-func (h *holders) choices(name string) []*choice {
-	choices := slices.Clone(h.added)
-	for _, f := range slices.Concat(h.folders, h.spares[:min(len(h.spares), maxSpares)]) {
-		for _, c := range f.choices() {
+func (h *holders) remove(f *folder, c claim) {
+	if c.ordinary {
+		h.spares = without(h.spares, func(held spare) bool { return held.folder == f })
+	} else {
+		h.folders = without(h.folders, func(held *folder) bool { return held == f })
+	}
+}
+
+// choicesOf returns the certificates for a name that some holders have, newest first.
+func choicesOf(name string, all ...holders) (choices []*choice) {
+	take := func(from []*choice) {
+		for _, c := range from {
 			if c.has(name) {
 				choices = append(choices, c)
 			}
+		}
+	}
+	for _, h := range all {
+		take(h.added)
+		for _, f := range h.folders {
+			take(f.choices())
+		}
+		for _, f := range h.spares[:min(len(h.spares), maxSpares)] {
+			take(f.choices())
 		}
 	}
 	slices.SortStableFunc(choices, newestFirst)

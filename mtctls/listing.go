@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,10 +40,11 @@ var stampSeed = maphash.MakeSeed()
 type listing struct {
 	dir                 string
 	files, marks, below []string
-	stamp               uint64 // changes when a file or a mark does
-	err                 error  // it may lack some
-	settings            error  // of settingsFile
-	unlisted            string // a certificate's file that is read only if settingsFile lists it
+	named               []string // those of files that settingsFile lists
+	stamp               uint64   // changes when a file or a mark does
+	err                 error    // it may lack some
+	settings            error    // of settingsFile
+	unlisted            string   // a certificate's file that is read only if settingsFile lists it
 }
 
 func listSite(dir string) *listing {
@@ -56,7 +58,7 @@ func listSite(dir string) *listing {
 		return l
 	}
 	l.list(dir, copies)
-	l.below = nil
+	l.below = without(l.below, func(path string) bool { return filepath.Base(path) == "certs" || filepath.Base(path) == "keys" })
 	return l
 }
 
@@ -109,11 +111,11 @@ func (l *listing) stat(path string) fs.FileMode {
 
 // listOrdinary adds the files that a site's settings name.
 func (l *listing) listOrdinary(text []byte) (settings map[string]any, _ error) {
-	if err := tomlfile.Decode(text, &settings); err != nil || settings["ordinary"] == nil {
+	if err := tomlfile.Decode(text, &settings); err != nil {
 		return nil, err
 	}
 	paths, ok := settings["ordinary"].([]any)
-	if !ok {
+	if !ok && settings["ordinary"] != nil {
 		return nil, errors.New(`ordinary must be a list of files, such as ["fullchain.pem", "privkey.pem"]`)
 	}
 	for _, named := range paths {
@@ -124,7 +126,12 @@ func (l *listing) listOrdinary(text []byte) (settings map[string]any, _ error) {
 		if !l.stat(path).IsRegular() {
 			return nil, fmt.Errorf("ordinary: there is no file %q", path)
 		}
-		l.files = append(l.files, path)
+		l.files, l.named = append(l.files, path), append(l.named, path)
+	}
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		if _, isList := settings[key].([]any); isList && key != "ordinary" && key != "names" {
+			return nil, fmt.Errorf("unknown key %q: files are listed under ordinary", key)
+		}
 	}
 	return settings, nil
 }
@@ -160,7 +167,7 @@ func (l *listing) claims() []claim {
 func (l *listing) read() (choices []*choice, _ error) {
 	faults := []error{l.err, l.settings}
 	keys := make(map[string]crypto.Signer)
-	var issuers [][][]byte // chains that are no site's
+	var issuers [][]byte // certificates that are no site's
 	for _, path := range l.files {
 		_, err := userfile.Load(path, func(data []byte) (*choice, error) {
 			chain, secret, err := splitPEM(data)
@@ -177,17 +184,19 @@ func (l *listing) read() (choices []*choice, _ error) {
 			c, err := siteChoice(chain)
 			if c != nil {
 				c.file, c.arrived, c.lastResort = path, userfile.Arrival(data), strings.HasSuffix(path, asideSuffix)
+				c.placeholder = c.placeholder && !slices.Contains(l.named, path)
 				c.leaving = slices.Contains(l.marks, strings.TrimSuffix(strings.TrimSuffix(path, standaloneSuffix), ".pem")+leavingSuffix)
 				choices = append(choices, c)
 			} else if len(chain) > 0 && err == nil {
-				issuers = append(issuers, chain)
+				issuers = append(issuers, chain...)
 			}
 			return c, err
 		})
 		faults = append(faults, err)
 	}
+	pool := poolOf(issuers)
 	for _, c := range choices {
-		c.complete(issuers)
+		c.complete(pool)
 	}
 	choices = slices.DeleteFunc(choices, func(c *choice) bool {
 		for _, key := range keys {
@@ -252,16 +261,4 @@ func siteChoice(chain [][]byte) (*choice, error) {
 		}
 	}
 	return nil, nil
-}
-
-// complete gives an ordinary certificate that is alone in its file the first chain that vouches for it.
-func (c *choice) complete(issuers [][][]byte) {
-	for _, chain := range issuers {
-		if !c.ordinary || len(c.Certificate.Certificate) > 1 {
-			return
-		}
-		if issuer, err := x509.ParseCertificate(chain[0]); err == nil && c.Leaf.CheckSignatureFrom(issuer) == nil {
-			c.Certificate.Certificate = append(c.Certificate.Certificate, chain...)
-		}
-	}
 }

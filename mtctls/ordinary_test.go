@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -218,4 +219,23 @@ func TestOrdinaryFilesAsOwnersSaveThem(t *testing.T) {
 		check(t, os.WriteFile(dir+"/site.pem", make([]byte, 1500), 0o600))
 		expect("found neither")
 	})
+}
+
+func TestAClientThatLacksAValidatorsSignatureGetsTheStandaloneForm(t *testing.T) {
+	for missing, standalone := range map[int]bool{5: true, 7: false} {
+		ca := policytest.NewCA(policy.Policy{})
+		u, err := mtctls.NewUpdater(ca.Policy, mtctls.Options{})
+		check(t, err)
+		signers := slices.Collect((ca.Policy.Members() &^ policy.Set(0).With(missing)).All())
+		c, now := issue(t, ca, site), ca.Policy.Close(1) // operators 1 to 5 validated it
+		s := &mtctls.Selector{Now: func() time.Time { return now }}
+		check(t, s.Add(c))
+		check(t, s.Add(tls.Certificate{Certificate: [][]byte{ca.Standalone(c.Certificate[0])}, PrivateKey: c.PrivateKey}))
+		ca.Issue()
+		check(t, u.Verifier().Update(window.View{ca.Sign(signers...)}))
+		der := offered(t, ca.Policy, s, u.TrustAnchors())
+		if err := u.Verifier().Verify(der, site, now); err != nil || bytes.Equal(der, c.Certificate[0]) == standalone {
+			t.Errorf("without operator %d, it gets %d bytes: %v", missing, len(der), err)
+		}
+	}
 }

@@ -13,6 +13,9 @@ import (
 const (
 	// callsPerPeriod is what Run allows itself once it has the period's window.
 	callsPerPeriod = 3
+	// While a window is late, so many rounds ask every source for it, and then one in lateStride.
+	// The rest ask one, which spares the sources in an outage.
+	eagerRounds, lateStride = 8, 4
 	// patientHeadStart is long enough that a far source is not asked in vain.
 	patientHeadStart = roundTimeout / 3
 	// clockLook is how long a resumed machine may take to notice that a round is due.
@@ -25,11 +28,17 @@ const (
 // passes each failed refresh to report, and returns when ctx ends.
 func (u *Updater) Run(ctx context.Context, report func(error)) {
 	// calls counts from the round that brought the newest window.
-	for calls, first := 0, true; ; first = false {
-		r := round{most: maxAsked, headStart: patientHeadStart, wantsDue: first}
-		if u.overdue(u.verifier.View()) {
-			calls = 0
-		} else {
+	for calls, late, hinted := 0, 0, false; ; {
+		r := round{most: maxAsked, headStart: patientHeadStart}
+		switch view := u.verifier.View(); {
+		case u.overdue(view):
+			if late < eagerRounds || late%lateStride == 0 {
+				r.wants = u.policy.OpenBatch(u.now())
+			}
+			calls, late = 0, late+1
+		case hinted:
+			calls, r.wants = 0, published(view)+1
+		default:
 			r.most = max(callsPerPeriod-calls, 1)
 		}
 		asked, err := u.ask(ctx, r)
@@ -41,7 +50,11 @@ func (u *Updater) Run(ctx context.Context, report func(error)) {
 		if err != nil {
 			report(err)
 		}
-		if !u.sleep(ctx, u.pause(calls < callsPerPeriod)) {
+		view, wait := u.verifier.View(), u.pause(calls < callsPerPeriod)
+		if !u.overdue(view) {
+			late = 0
+		}
+		if wait, hinted = u.hints.hasten(wait, u.policy.Close(published(view)), u.step()); !u.sleep(ctx, wait+rand.N(u.step())) {
 			return
 		}
 	}
@@ -58,11 +71,21 @@ func (u *Updater) sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// pause returns the time until Run's next round. Jitter keeps relying parties
-// from arriving together.
+// step is how long a window has after its close. As much jitter keeps relying parties from arriving together.
+func (u *Updater) step() time.Duration { return max(u.policy.Period/240, 100*time.Millisecond) }
+
+// published returns how many batches a view shows to be published.
+func published(view window.View) uint64 {
+	if len(view) == 0 {
+		return 0
+	}
+	return view[0].Number + 1
+}
+
+// pause returns the time until Run's next round, by the local clock.
 func (u *Updater) pause(callsLeft bool) time.Duration {
 	now, period := u.now(), u.policy.Period
-	step := max(period/240, 100*time.Millisecond)
+	step := u.step()
 	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
 	wait := untilClose + step
 	switch view := u.verifier.View(); {
@@ -71,7 +94,7 @@ func (u *Updater) pause(callsLeft bool) time.Duration {
 	case awaitsSigner(view) && callsLeft:
 		wait = min(wait, period/12)
 	}
-	return wait + rand.N(step)
+	return wait
 }
 
 // now is the clock, which is never earlier than a close that a quorum has signed.
@@ -85,8 +108,7 @@ func (u *Updater) now() time.Time {
 
 // overdue reports whether a view lacks the batch that closed last.
 func (u *Updater) overdue(view window.View) bool {
-	open := u.policy.OpenBatch(u.now())
-	return open > 0 && (len(view) == 0 || view[0].Number < open-1)
+	return published(view) < u.policy.OpenBatch(u.now())
 }
 
 // awaitsSigner reports whether an operator has signed the last window but one,

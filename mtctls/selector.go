@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // DefaultLag is the Lag of a Selector that sets none: a day, and the hour
@@ -23,7 +24,7 @@ const DefaultLag = 25 * time.Hour
 //
 //  1. the newest compact certificate whose batch the client announces;
 //  2. the newest standalone one, if it announces that it checks those;
-//  3. the site's ordinary certificate, from another CA, unless that has expired.
+//  3. the site's ordinary certificate, from another CA, unless that has expired, or is self-signed or a staging CA's.
 //
 // A client announces in the trust_anchors extension: see [Listener].
 // With no ordinary certificate, the rest is a guess:
@@ -81,10 +82,10 @@ func (s *Selector) index(f *folder, from, to []claim) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range from {
-		s.change(c.name, func(h *holders) { *h.of(c) = without(*h.of(c), func(held *folder) bool { return held == f }) })
+		s.change(c.name, func(h *holders) { h.remove(f, c) })
 	}
 	for _, c := range to {
-		s.change(c.name, func(h *holders) { *h.of(c) = append(*h.of(c), f) })
+		s.change(c.name, func(h *holders) { h.add(f, c) })
 	}
 }
 
@@ -154,7 +155,7 @@ func (s *Selector) choose(hello *tls.ClientHelloInfo, choices []*choice) (best *
 // named returns the certificates for a name, and then those for its wildcard, each newest first.
 func (s *Selector) named(name string) []*choice {
 	names, both := s.holdersOf(name)
-	return append(both[0].choices(names[0]), both[1].choices(names[1])...)
+	return append(choicesOf(names[0], both[0]), choicesOf(names[1], both[0], both[1])...)
 }
 
 // holdersOf returns a name and its wildcard, and the holders of each.
@@ -175,6 +176,7 @@ type sign int
 const (
 	noSign sign = iota
 	guessed
+	unsigned // it announces the batch, but may lack a signature that the certificate needs
 	announced
 )
 
@@ -187,6 +189,9 @@ func (s *Selector) sign(hello *tls.ClientHelloInfo, c *choice, now time.Time) si
 	switch {
 	case c.ordinary:
 	case anchors != nil && conn.announces(c):
+		if !c.standalone && (c.validators&^policy.Set(anchors.Unsigned)).Len() < conn.policy.Quorum {
+			return unsigned
+		}
 		return announced
 	case c.standalone, anchors == nil && now.Sub(c.since()) >= s.lag():
 		return guessed
@@ -203,6 +208,7 @@ const (
 	ruleStandalone
 	ruleFarthest
 	ruleLeaving
+	rulePlaceholder
 	ruleExpired
 	ruleLastResort
 )
@@ -228,6 +234,8 @@ func (s *Selector) rank(c *choice, known sign, now time.Time) rank {
 		return rank{rule: ruleExpired, margin: until.Sub(now)}
 	case c.leaving:
 		return rank{rule: ruleLeaving}
+	case c.placeholder:
+		return rank{rule: rulePlaceholder}
 	case c.ordinary:
 		return rank{rule: ruleOrdinary, margin: min(now.Sub(from), 0)}
 	case !lasts || known == noSign:
@@ -236,6 +244,8 @@ func (s *Selector) rank(c *choice, known sign, now time.Time) rank {
 		return rank{rule: ruleAnnouncedCompact}
 	case known == announced:
 		return rank{rule: ruleAnnouncedStandalone}
+	case known == unsigned:
+		return rank{rule: ruleAnnouncedStandalone, margin: -1}
 	case !c.standalone:
 		return rank{rule: ruleOldCompact}
 	}

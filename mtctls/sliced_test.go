@@ -45,6 +45,33 @@ func TestBuilderMakesEitherFormInAnUpgradedLog(t *testing.T) {
 	}
 }
 
+func TestBuilderFallsBackOnALaterWindow(t *testing.T) {
+	l := logtest.NewUpgraded(t, mtc.Draft5)
+	l.AppendStranded(600)
+	l.Append(700, logtest.Everyone)
+	b, err := mtctls.NewBuilder(l.Policy().Founding(), mtctls.Options{})
+	check(t, err)
+	v := verify.New(l.Policy())
+	check(t, v.Update(l.View()))
+	for _, i := range []int{0, 300} {
+		der, err := b.Standalone(t.Context(), l.Certificate(5, i))
+		check(t, err)
+		check(t, errors.Join(verify.New(l.Policy()).Verify(der, "", time.Now()), v.Verify(der, "", time.Now())))
+	}
+}
+
+// The fifth validator has signed only a slice, and the log does not keep the others' signatures on that.
+func TestKnownBugNoStandaloneFormWhileAValidatorIsGone(t *testing.T) {
+	l := logtest.NewUpgraded(t, mtc.Draft5)
+	l.AppendStranded(600)
+	b, err := mtctls.NewBuilder(l.Policy().Founding(), mtctls.Options{})
+	check(t, err)
+	if _, err = b.Standalone(t.Context(), l.Certificate(5, 0)); !errors.Is(err, window.ErrNoQuorum) {
+		check(t, err)
+	}
+	knownbug.Shows(t, err)
+}
+
 func TestAnUpdaterKeepsASignatureOnASlice(t *testing.T) {
 	for _, draft := range drafts {
 		l := logtest.NewUpgraded(t, draft)

@@ -54,9 +54,9 @@ type round struct {
 	most      int           // sources
 	headStart time.Duration // that each has before the next is asked as well
 	// enough ends the round after an answer. If it is nil, the first answer that
-	// is as new as the view held does. With wantsDue, it must also have the last batch that has closed.
-	enough   func() bool
-	wantsDue bool
+	// is as new as the view held does. The view must then have so many batches as the round wants.
+	enough func() bool
+	wants  uint64
 	// A brisk round does not wait out a silent source. That is usually the operator whose signature is missing.
 	brisk bool
 }
@@ -110,7 +110,7 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 					tooLate = time.After(lastCall)
 				}
 			}
-			if r.endsWith(err, u.overdue(u.verifier.View())) {
+			if r.endsWith(err, u.verifier.View()) {
 				return asked, firstConflict(failures)
 			}
 		}
@@ -157,9 +157,9 @@ func (u *Updater) take(a answer) error {
 }
 
 // endsWith reports whether the round is over after an answer with this error.
-func (r round) endsWith(err error, overdue bool) bool {
+func (r round) endsWith(err error, held window.View) bool {
 	if r.enough == nil {
-		return err == nil && (!r.wantsDue || !overdue)
+		return err == nil && published(held) >= r.wants
 	}
 	// An older view may bring the signature that was missing.
 	return (err == nil || errors.Is(err, verify.ErrRollback)) && r.enough()

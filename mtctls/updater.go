@@ -7,6 +7,7 @@ package mtctls
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
@@ -50,6 +52,7 @@ type Updater struct {
 	verifier *verify.Verifier
 	options  Options
 	sources  *sourceList
+	hints    *clockHints
 
 	demand  chan struct{} // holds a token while a certificate has sources asked
 	demands *rate.Limiter // of such rounds
@@ -64,12 +67,18 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	client := *cmp.Or(options.HTTP, logclient.NewHTTPClient())
+	hints := &clockHints{next: client.Transport, now: options.Now, ahead: make(map[string]time.Duration)}
+	if hints.next == nil {
+		hints.next = http.DefaultTransport
+	}
+	client.Transport, options.HTTP = hints, &client
 	sources, err := newSourceList(p, options)
 	if err != nil {
 		return nil, err
 	}
 	u := &Updater{
-		policy: p, verifier: verify.New(p), options: options, sources: sources,
+		policy: p, verifier: verify.New(p), options: options, sources: sources, hints: hints,
 		demand:  make(chan struct{}, 1),
 		demands: rate.NewLimiter(rate.Every(p.Period/demandsPerPeriod), demandBurst),
 	}

@@ -39,7 +39,8 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // certificate's life, which for an hourly CA is from day 6 to day 8. Clients pick
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal. The window of a revoked certificate
-// is in the past, and that of one in the operators' notice is short. The client
+// is in the past, and that of one in the operators' notice is short. It comes
+// sooner once a key that may have signed its slice is retired. The client
 // is asked back soon by an operator that may have missed a notice.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	index, err := s.indexIn(r.PathValue("certificate"))
@@ -65,6 +66,9 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second
 	start := from.Add(life / 7 * 3).Round(time.Second)
 	length := max(life/7, time.Second)
+	if from, by := s.newest().Replacement(batch); !by.IsZero() && by.Before(start.Add(length)) {
+		start, length = from, max(by.Sub(from), time.Second)
+	}
 	if !at.IsZero() && at.Before(start.Add(length)) {
 		start, length = at, min(s.Policy.Period, 30*time.Minute)
 	}

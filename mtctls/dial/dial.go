@@ -29,6 +29,9 @@ const connectTimeout = 30 * time.Second
 //
 //	client := &http.Client{Transport: dial.Transport(updater.TLSConfig(nil), updater.TrustAnchors)}
 func Transport(config *tls.Config, anchors func() []byte) *http.Transport {
+	if config = config.Clone(); config != nil && len(config.NextProtos) > 0 {
+		config.NextProtos = []string{"http/1.1"}
+	}
 	return &http.Transport{DialTLSContext: Func(new(net.Dialer).DialContext, config, anchors), IdleConnTimeout: 90 * time.Second}
 }
 

@@ -74,3 +74,16 @@ func TestConfigThatCannotBeHonouredIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTransportOffersOnlyWhatItSpeaks(t *testing.T) {
+	site := httptest.NewUnstartedServer(http.NotFoundHandler())
+	site.EnableHTTP2, site.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	site.StartTLS()
+	defer site.Close()
+	config := verify.TLSConfig(&tls.Config{ServerName: "a.test", NextProtos: site.TLS.NextProtos}, func([]byte, string, time.Time) error { return nil })
+	resp, err := (&http.Client{Transport: dial.Transport(config, nil)}).Get(site.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	resp.Body.Close()
+}

@@ -94,11 +94,11 @@ func (s *session) solver(c Challenge) (client.Solver, error) {
 }
 
 // persistRecord leaves the owner to fill in the CA's identity, if the policy has none.
-func persistRecord(p *policy.Policy, account []byte, names []string) string {
+func persistRecord(p *policy.Policy, account []byte, id string, names []string) string {
 	if len(p.CAAIdentities) == 0 {
 		p = &policy.Policy{CAAIdentities: []string{"CAA-IDENTITY"}, Operators: p.Operators}
 	}
-	value, _ := client.PersistValue(p, account) // The account has signed the request, so it has a thumbprint.
+	value, _ := client.PersistValueOf(p, account, id) // The account has signed the request, so it has a thumbprint.
 	record := fmt.Sprintf("Each name needs the record: _validation-persist.NAME TXT %q", value)
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "*.") }) {
 		record += fmt.Sprintf("\nFor *.NAME, the value at _validation-persist.NAME must be %q", value+"; policy=wildcard")

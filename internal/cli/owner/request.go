@@ -121,7 +121,11 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 		return err
 	}
 	if s.settings.DNSPersist {
-		s.printf("%s", persistRecord(s.client.Policy(), order.Request.Account, s.settings.Names))
+		id, err := s.client.AccountID(ctx, order.Account)
+		if err != nil {
+			s.printf("Warning: the record below is wrong if the account is an ACME one that has changed its key: %v", err)
+		}
+		s.printf("%s", persistRecord(s.client.Policy(), order.Request.Account, id, s.settings.Names))
 	}
 	if order.Receipt != nil {
 		progress.waitFor(order.Receipt)

@@ -2,12 +2,14 @@ package proxy
 
 import (
 	"crypto/tls"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/mtc"
@@ -35,12 +37,18 @@ func (m metrics) countCalls(h http.Handler) http.Handler {
 	return promhttp.InstrumentHandlerCounter(m.calls, h)
 }
 
-type chooser = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
-
-func (m metrics) countHandshakes(choose chooser) chooser {
+func (m metrics) countHandshakes(sites *mtctls.Selector, log *slog.Logger) func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	complaints := &rate.Sometimes{Interval: time.Minute}
 	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		c, err := choose(hello)
-		m.handshakes.WithLabelValues(kindOf(c)).Inc()
+		c, err := sites.GetCertificate(hello)
+		kind := kindOf(c)
+		if kind != "ordinary" && sites.Lapsed(hello) {
+			kind = "expired"
+			complaints.Do(func() {
+				log.Warn("a site's ordinary certificate has expired, so stock visitors cannot load it", "name", hello.ServerName)
+			})
+		}
+		m.handshakes.WithLabelValues(kind).Inc()
 		return c, err
 	}
 }

@@ -79,7 +79,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		config := &tls.Config{GetCertificate: m.countHandshakes(sites.GetCertificate), NextProtos: []string{"h2", "http/1.1"}}
+		config := sites.TLSConfig()
+		config.GetCertificate, config.NextProtos = m.countHandshakes(sites, log), []string{"h2", "http/1.1"}
 		return run(ctx, tls.NewListener(mtctls.Listener(c.Policy, secure), config), m.countCalls(challenges(c.Sites, onlyFor(sites, web))), log)
 	})
 	if plain != nil {

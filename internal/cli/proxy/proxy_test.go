@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/websocket"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/sitetest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -227,4 +230,37 @@ func TestBadSettings(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+}
+
+func TestNoSessionOutlivesItsCertificate(t *testing.T) {
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		w := newWorld(t)
+		w.transport.TLSClientConfig.ClientSessionCache, w.transport.TLSClientConfig.MaxVersion = tls.NewLRUClientSessionCache(1), version
+		visit := func() *tls.ConnectionState {
+			resp, err := (&http.Client{Transport: w.transport}).Get("https://a.test/")
+			logtest.Must(t, err)
+			defer resp.Body.Close()
+			return resp.TLS
+		}
+		if visit(); !visit().DidResume {
+			t.Error("no session is resumed")
+		}
+		next := w.ca.Issue(t, "a.test")
+		sitetest.Write(t, filepath.Join(w.Sites[0], "a/ordinary.pem"), next)
+		logtest.Eventually(t, "the client has the new certificate", func() bool { return visit().PeerCertificates[0].Equal(next.Leaf) })
+	}
+}
+
+func TestAnExpiredOrdinaryCertificateIsCounted(t *testing.T) {
+	w := newWorld(t)
+	synctest.Test(t, func(t *testing.T) { // whose clock is long past
+		sitetest.Write(t, filepath.Join(w.Sites[0], ".b/ordinary.pem"), w.ca.Issue(t, "b.test"))
+	})
+	ca, key := policytest.NewCA(policy.Policy{Start: time.Now().Truncate(time.Second)}), issuertest.NewKey()
+	ours := ca.Issue(policytest.Subject{Key: issuertest.SPKI(key), Names: []string{"b.test"}, Validators: ca.Policy.Members()})
+	sitetest.Write(t, filepath.Join(w.Sites[0], ".b/certs/1.pem"), tls.Certificate{Certificate: ours, PrivateKey: key})
+	logtest.Must(t, os.Rename(filepath.Join(w.Sites[0], ".b"), filepath.Join(w.Sites[0], "b")))
+	logtest.Eventually(t, "the site is read", func() bool { return strings.Contains(w.get("http://a.test:7005/metrics", ""), "proxy_names 2") })
+	w.expect("https://b.test/", "tls: ")
+	w.expect("http://a.test:7005/metrics", `handshakes_total{certificate="expired"} 1`)
 }

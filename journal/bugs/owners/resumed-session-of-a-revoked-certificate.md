@@ -1,0 +1,11 @@
+# The proxy resumed a revoked certificate's session
+
+**Found by** a model-run test of the proxy. After `lantern stolen`, each returning Go client failed once.
+
+**Cause.** A ticket was taken without asking the selector.
+
+**Fix.** `Selector.TLSConfig` puts a digest of the site's certificates into each ticket, and declines it once they differ.
+
+**Tests.** `TestNoSessionOutlivesItsCertificate`.
+
+**Cost.** Each change to a site's certificates costs its visitors one full handshake.
