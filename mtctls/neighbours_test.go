@@ -51,7 +51,7 @@ func TestStaleCopiesOfAWildcardHideNoOther(t *testing.T) {
 	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
 		dir, root := t.TempDir(), certify(t, nil, "Root", 80)
 		copies := func(c *tls.Certificate) {
-			for i := range 5 {
+			for i := range 30 {
 				sitetest.Write(t, fmt.Sprintf("%s/%d/ordinary.pem", dir, i), *c)
 			}
 		}

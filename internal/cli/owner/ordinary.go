@@ -30,6 +30,12 @@ func foreignChain(data []byte) (leaf *x509.Certificate, chain []byte) {
 	return leaf, chain
 }
 
+// isOrdinary reports whether a file has a certificate of another CA's that can be served.
+func isOrdinary(data []byte) bool {
+	leaf, _ := foreignChain(data)
+	return leaf != nil && len(leaf.DNSNames) > 0 && time.Now().Before(leaf.NotAfter)
+}
+
 // spareOrdinary saves such a certificate, given the contents of a file, and puts it where servers still find it.
 // It does that once, so an owner can take it out of service.
 func (f *folder) spareOrdinary(file string, data []byte) error {
@@ -41,9 +47,9 @@ func (f *folder) spareOrdinary(file string, data []byte) error {
 	if leaf == nil || f.has(saved) {
 		return nil
 	}
-	wasServed := file != previousFile || !f.has(keptDir) // and is not lantern's own copy
-	if wasServed && len(leaf.DNSNames) > 0 && time.Now().Before(leaf.NotAfter) {
-		key := f.findKey(leaf.RawSubjectPublicKeyInfo, file, keyFile, serverFile, savedKeyFile(leaf.RawSubjectPublicKeyInfo))
+	wasServed := file != previousFile || !f.has(keptDir) // and is no copy that an earlier release made
+	if wasServed && isOrdinary(data) {
+		key := f.findKey(leaf.RawSubjectPublicKeyInfo, append([]string{keyFile, savedKeyFile(leaf.RawSubjectPublicKeyInfo)}, derivedFiles...)...)
 		if err := f.serveOrdinary(file, slices.Concat(chain, key)); err != nil {
 			return err
 		}

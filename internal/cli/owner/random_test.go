@@ -23,7 +23,7 @@ import (
 	"github.com/lantern-trust/lantern/verify"
 )
 
-var seedCount = flag.Uint64("seeds", 4, "the number of seeds in TestRandomLife")
+var seedCount = flag.Uint64("seeds", 4, "the number of seeds in TestRandomLife and TestRandomTenancy")
 
 // A life drives one site through what may befall it, and keeps its own account of the truth.
 type life struct {

@@ -103,7 +103,7 @@ func (s *site) takeOver(ctx context.Context) error {
 	if err != nil && len(all) == 0 { // With some, it comes up again after the new certificate, which it must not hold up.
 		return err
 	}
-	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !s.isTheirs(certificateFile) {
+	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !isOrdinary(other) && !s.isTheirs(certificateFile) {
 		if err := s.write(previousFile, certificatesOf(other)); err != nil {
 			return err
 		}
