@@ -59,15 +59,20 @@ func (s *sealer) suspects() (set policy.Set) {
 	return set
 }
 
-// score counts the peers' verdicts on the requests that a seal grants. "Not yet" is no verdict.
+// score counts the peers' verdicts on the requests that a seal grants. "Not yet" counts only from one that is up,
+// and is still checking a native request: a site that drops its packets looks just so.
 func (s *sealer) score(k *pack) {
+	reachable := s.peers.reachable()
 	for item, t := range k.tickets {
 		yeses := seal.Yeses(k.endorsements, item)
 		if yeses.Len() < s.newest.Quorum {
 			continue
 		}
 		for _, p := range s.peers.all {
-			if slices.ContainsFunc(t.reasons, func(r Reason) bool { return r.Operator == p.number && r.Problem != request.ServerInternal }) {
+			checking := t.Request.Method.IsChallenge() && !t.Held && (reachable &^ t.passers).Has(p.number)
+			if slices.ContainsFunc(t.reasons, func(r Reason) bool {
+				return r.Operator == p.number && (checking || r.Problem != request.ServerInternal)
+			}) {
 				p.score.Verdicts++
 				p.score.Disagreements++
 			} else if yeses.Has(p.number) {

@@ -104,3 +104,15 @@ func TestASummaryWithNoPeersHasNoRoom(t *testing.T) {
 		t.Errorf("the credit is %d, and the disk %d", names, s.DiskLeft(1))
 	}
 }
+
+// A site that drops its packets leaves it no verdict by the seal. One that was down may just have missed an order's challenge.
+func TestAnOperatorThatCannotReachASiteDisagrees(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.op(4).refuses = notYet("this operator has not checked the request")
+	c.expect(c.op(1).submit(c.request(), 1, 2, 3), 3*time.Second, Complete)
+	c.expect(c.op(1).submit(c.order(), 1, 2, 3), 3*time.Second, Complete)
+	c.expect(c.op(1).submit(c.request()), 3*time.Second, Complete) // It has restarted since its pass.
+	if got := c.op(1).summary().Peers[2].Score; got != (Score{Verdicts: 1, Disagreements: 1}) {
+		t.Errorf("its score is %+v", got)
+	}
+}
