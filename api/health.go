@@ -25,6 +25,10 @@ type Health struct {
 	SliceTime time.Time `json:"slice_time,omitzero"`
 	// OldestSeal is for how long endorsed requests have waited for a signed slice.
 	OldestSeal time.Duration `json:"oldest_seal_ns"`
+	// NoQuorum is for how long the operator has been in touch with less than a quorum.
+	NoQuorum time.Duration `json:"no_quorum_ns,omitempty"`
+	// BatchFull says that the open batch has reached its capacity, so that new certificates wait for its close.
+	BatchFull bool `json:"batch_full,omitempty"`
 	// Forgetful says that the operator counts among the faulty, if its disk was lost or restored before this start.
 	Forgetful bool `json:"forgetful"`
 	// Failing names what of the operator's own keeps it from issuing, such as "disk".
@@ -48,9 +52,10 @@ type Submitted struct {
 // A Peer is another operator, as this one sees it.
 type Peer struct {
 	Operator    int           `json:"operator"`
-	Up          bool          `json:"up"`
+	Up          bool          `json:"up"` // each hears the other
 	Recovering  bool          `json:"recovering"`
-	ClockOffset time.Duration `json:"clock_offset_ns"` // its clock less ours
+	Unable      bool          `json:"unable,omitempty"` // by its own word, to endorse a certificate from this front door
+	ClockOffset time.Duration `json:"clock_offset_ns"`  // its clock less ours
 	Published   uint64        `json:"published"`
 	Slice       uint64        `json:"slice"`
 	// Verdicts counts its verdicts on the requests that this front door has sealed, and
@@ -59,6 +64,9 @@ type Peer struct {
 	Disagreements uint64 `json:"disagreements"`
 }
 
+// TakesPart reports whether the peer counts towards a quorum.
+func (p Peer) TakesPart() bool { return p.Up && !p.Recovering && !p.Unable }
+
 // Active returns the operators that are taking part, as this one sees it.
 func (h *Health) Active() policy.Set {
 	var active policy.Set
@@ -66,7 +74,7 @@ func (h *Health) Active() policy.Set {
 		active = active.With(h.Operator)
 	}
 	for _, peer := range h.Peers {
-		if peer.Up && !peer.Recovering {
+		if peer.TakesPart() {
 			active = active.With(peer.Operator)
 		}
 	}

@@ -22,3 +22,8 @@ func Stall(p *policy.Policy, reports []*Health) time.Duration {
 	slices.Sort(waits)
 	return waits[len(waits)-1-p.Faults()]
 }
+
+// BatchIsFull takes one report from each of some operators, and believes more of them than may be lying.
+func BatchIsFull(p *policy.Policy, reports []*Health) bool {
+	return len(slices.DeleteFunc(slices.Clone(reports), func(h *Health) bool { return !h.BatchFull })) > p.Faults()
+}

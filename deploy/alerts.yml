@@ -48,6 +48,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of requests are turned away here."
           runbook: Validation is behind
 
+      - alert: LanternBatchFull
+        expr: lantern_batch_full > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The open batch is full, and new certificates wait for its close."
+          runbook: Validation is behind
+
       - alert: LanternNoSpareOperator
         expr: lantern_spare_operators <= 0
         for: 2m

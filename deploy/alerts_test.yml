@@ -24,6 +24,16 @@ tests:
             exp_annotations: {summary: "A batch closed 6m 0s ago and is not published here.", runbook: Lost quorum}
   - interval: 1m
     input_series:
+      - {series: 'lantern_batch_full', values: '0x9 1x9'}
+    alert_rule_test:
+      - {alertname: LanternBatchFull, eval_time: 10m}
+      - alertname: LanternBatchFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The open batch is full, and new certificates wait for its close.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
       - {series: 'lantern_spare_operators', values: '1x9 0x9'}
     alert_rule_test:
       - {alertname: LanternNoSpareOperator, eval_time: 9m}

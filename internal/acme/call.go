@@ -55,7 +55,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", limit)
 	}
 	m, err := jws.ParseUpTo(body, limit)
-	fresh := m != nil && s.redeem(r, m.Nonce) // a nonce is spent once it has appeared
+	fresh := m != nil && s.redeem(r, m) // a nonce is spent once it has appeared
 	if err != nil {
 		return nil, badSignature(err)
 	}
@@ -97,10 +97,11 @@ func readBody(body io.Reader, limit int) ([]byte, error) {
 }
 
 // pause waits a moment for the operator to recover, and reports whether it is
-// worth trying again. Many clients give up at the first 503.
+// worth trying again. Many clients give up at the first 503. One that has an order to lose
+// waits even if room is short, which leaves the rest of a crowd in the kernel's queue.
 func (c *call) pause() bool {
 	const moment = 200 * time.Millisecond
-	return time.Until(c.deadline) > moment && serve.MayHold(c.Context()) && pace.For(c.Context(), moment)
+	return time.Until(c.deadline) > moment && (c.PathValue("order") != "" || serve.MayHold(c.Context())) && pace.For(c.Context(), moment)
 }
 
 // decode reads the payload, which must be a JSON object. Unknown fields are

@@ -2,16 +2,29 @@ package acme
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"net/http"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func (w *world) Current(context.Context) error { return w.Closed() }
+
+func (c *core) Healthy() policy.Set {
+	if c.Closed() != nil {
+		return c.desk.Up() &^ operators(c.door)
+	}
+	return c.desk.Up()
+}
 
 // fallBehind has every core catch up, until the result is called.
 func (w *world) fallBehind() (catchUp func()) {
@@ -73,5 +86,73 @@ func TestRenewalIsPutOffOnlyByADoorThatHasEveryRevocation(t *testing.T) {
 		w.refused(errorOf(ask()), 503, typeServerInternal, "behind")
 		w.revoker.renewAt = time.Now().Add(-time.Hour)
 		w.ok(errorOf(ask()))
+	})
+}
+
+func TestAPollWaitsForARestartedDoorWhateverTheRoom(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.stop(1)
+		w.lost.Store(new(""))
+		w.start(1)
+		w.room.Store(new(serve.Tight - 1))
+		time.AfterFunc(3*time.Second+time.Millisecond, func() { w.lost.Store(nil) })
+		w.ok(a.Poll(w.ctx, o))
+	})
+}
+
+// A new route fails this test until it is listed: with a call that a stale door must refuse, or with why it need not.
+func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		issued := w.finalized(a, "a.test")
+		w.nextBatch()
+		issued.RetryAfter = 0
+		der := must(a.Collect(w.ctx, issued))[0]
+		ready, fresh := w.ready(a, "b.test"), must(a.NewOrder(w.ctx, "c.test"))
+		challenge := must(a.Challenge(w.ctx, fresh.Authorizations[0], request.DNS01))
+		post := func(url string, payload any) func() error {
+			return func() error { return errorOf(a.Post(w.ctx, url, payload, nil)) }
+		}
+		gated := map[string]func() error{
+			`pathRenewalInfo+"/{certificate}"`: func() error {
+				return errorOf(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+certificateID(der), nil))
+			},
+			`pathNewAccount`:                        func() error { return errorOf(a.Register(w.ctx, newKey())) },
+			`pathAccount+"{account}"`:               post(a.URL, nil),
+			`pathAccount+"{account}/orders/{page}"`: post(a.URL+"/orders/0", nil),
+			`pathKeyChange`:                         func() error { return w.changeKey(a, newKey()) },
+			`pathRevoke`:                            post(a.Directory.RevokeCert, map[string]string{"certificate": base64.RawURLEncoding.EncodeToString(der)}),
+			`pathOrder+"{order}"`:                   post(ready.URL, nil),
+			`pathAuthz+"{order}/{name}"`:            post(ready.Authorizations[0], nil),
+			`pathChallenge+"{order}/{name}/{type}"`: post(challenge.URL, struct{}{}),
+			`pathFinalize+"{order}"`:                func() error { return a.Finalize(w.ctx, ready, newKey()) },
+		}
+		open := map[string]string{
+			`PathDirectory`: "it reads no state", `PathConsortium`: "it names another door", `pathNewNonce`: "it reads no state", `Prefix`: "it reads no state",
+			`pathNewOrder`:                             "it only queues, and each later step is gated",
+			`pathCertificate+"{order}"`:                "it is signed",
+			`pathCertificate+"{order}"+pathStandalone`: "it is signed",
+			`pathCertificate+"{order}"+pathCompact`:    "it has its proof",
+		}
+		w.lost.Store(new(""))
+		w.fallBehind()
+		time.Sleep(10 * time.Second)
+		routes := regexp.MustCompile(`\broute\(([^,]+),`).FindAllSubmatch(must(os.ReadFile("http.go")), -1)
+		if len(routes) != len(gated)+len(open) {
+			t.Errorf("there are %d routes, and %d are listed", len(routes), len(gated)+len(open))
+		}
+		for _, route := range routes {
+			if call := gated[string(route[1])]; call != nil {
+				if p, _ := errors.AsType[*acmeclient.Problem](call()); p == nil || p.Status != http.StatusServiceUnavailable {
+					t.Errorf("%s answers from stale state: %v", route[1], p)
+				}
+			} else if open[string(route[1])] == "" {
+				t.Errorf("%s is not listed", route[1])
+			}
+		}
+		w.ok(a.Poll(w.ctx, issued))
+		w.ok(post(issued.Certificate, nil)())
 	})
 }

@@ -45,22 +45,37 @@ func (s *Server) base() string {
 	return cmp.Or(s.baseUnder(newest.At(s.published())), s.baseUnder(newest))
 }
 
-// baseUnder returns "" for a policy from before this operator joined.
+// baseUnder returns "" for a policy from before this operator joined. The setting holds until an amendment replaces it.
 func (s *Server) baseUnder(p *policy.Policy) string {
-	url := s.Config.URL
-	if self := p.Latest(s.Self); self != nil {
-		url = cmp.Or(url, self.ACMEURL, self.URL)
+	setting, listed := strings.TrimRight(s.Config.URL, "/"), basesOf(p.Latest(s.Self))
+	if setting == "" || slices.Contains(listed[:], setting) {
+		return cmp.Or(setting, listed[0])
 	}
-	return strings.TrimRight(url, "/")
+	for earlier := range p.History() {
+		if was := basesOf(earlier.Latest(s.Self)); slices.Contains(was[:], setting) {
+			return listed[0]
+		}
+	}
+	return setting
 }
 
-// anotherBase returns the URL of any other front door, and of one that is up if this one knows any.
-func (s *Server) anotherBase() string {
-	p := s.newest()
+// basesOf returns the URL of an operator's ACME server, and its own. They are empty for nil.
+func basesOf(o *policy.Operator) (bases [2]string) {
+	if o == nil {
+		return bases
+	}
+	return [2]string{strings.TrimRight(cmp.Or(o.ACMEURL, o.URL), "/"), strings.TrimRight(o.URL, "/")}
+}
+
+// healthyBase returns the URL of this front door if it can take orders. Otherwise it is another's, and one that can if any is known.
+func (s *Server) healthyBase() string {
+	p, healthy := s.newest(), s.Issuer.Healthy()
+	if healthy.Has(s.Self) {
+		return s.base()
+	}
 	others := p.Members() &^ policy.Set(0).With(s.Self)
-	numbers := slices.Collect(cmp.Or(others&s.Orders.Line.Up(), others, p.Members()).All())
-	other := p.Operator(numbers[rand.N(len(numbers))])
-	return strings.TrimRight(cmp.Or(other.ACMEURL, other.URL), "/")
+	numbers := slices.Collect(cmp.Or(others&healthy, others, p.Members()).All())
+	return basesOf(p.Operator(numbers[rand.N(len(numbers))]))[0]
 }
 
 // isOwnURL reports whether a URL is that of a path at this front door. When the door
@@ -70,15 +85,16 @@ func (s *Server) isOwnURL(url, path string) bool {
 	if !ok || base == "" {
 		return false
 	}
+	isBase := func(url string) bool { return strings.TrimRight(url, "/") == base }
 	for p := range s.newest().History() {
-		if base == s.baseUnder(p) {
+		if listed := basesOf(p.Latest(s.Self)); slices.Contains(listed[:], base) {
 			return true
 		}
 		if p.First() <= s.Orders.OldestKept() {
 			break
 		}
 	}
-	return false
+	return isBase(s.Config.URL) || slices.ContainsFunc(s.URLs, isBase)
 }
 
 func (s *Server) identities() []string {
@@ -96,8 +112,8 @@ func (s *Server) persistIssuers() []string {
 
 func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
-	if r.Pattern == PathConsortium && s.Issuer.Closed() != nil {
-		base = s.anotherBase()
+	if r.Pattern == PathConsortium {
+		base = s.healthyBase()
 	}
 	return response{body: directory{
 		NewNonce:    base + pathNewNonce,

@@ -1,10 +1,14 @@
 package acme
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -57,6 +61,62 @@ func TestOrderIsCollectedWhereItWasMadeAfterAMove(t *testing.T) {
 		w.publish()
 		if must(a.Collect(w.ctx, o)); !strings.HasPrefix(o.Certificate, doorURL(1)) {
 			t.Errorf("its certificate is at %s", o.Certificate)
+		}
+	})
+}
+
+func TestDoorThatMovesByItsSettingKeepsItsOtherURLs(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const second, third = "https://01.ca.test", "https://001.ca.test"
+		owners := []*acmeclient.Account{w.owner()}
+		for _, w.config.URL = range []string{second, third} {
+			w.stop(1)
+			w.start(1)
+			w.operator(1).server.URLs = []string{second, third}
+			owners = append(owners, w.owner())
+		}
+		for i, base := range []string{doorURL(1), second, third} {
+			if o := w.finalized(owners[i], "a.test"); !strings.HasPrefix(o.URL, base) {
+				t.Errorf("an order that was made at %s is at %s", base, o.URL)
+			}
+		}
+	})
+}
+
+func TestAnAmendmentReplacesTheSettingThatItOutdates(t *testing.T) {
+	inWorld(t, Config{URL: doorURL(1)}, func(w *world) {
+		const moved = "https://01.ca.test"
+		w.amend(func(next *policy.Policy) { next.Operators[0].URL = moved })
+		if w.publish(); !strings.HasPrefix(w.owner().URL, moved) {
+			t.Error("the directory has the old URL")
+		}
+	})
+}
+
+func TestAnAccountsURLTakesAnotherDoorsNonceOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		time.Sleep(5 * time.Second)
+		foreign := func() string {
+			return must(a.Send(w.ctx, http.MethodHead, doorURL(2)+pathNewNonce, nil)).Header.Get("Replay-Nonce")
+		}
+		redeem := func(url, nonce string) bool {
+			return w.operator(1).server.redeem(new(http.Request), &jws.Message{URL: url, Nonce: nonce})
+		}
+		used, kept := foreign(), foreign()
+		if redeem(a.Directory.NewOrder, used) || redeem(urlAt(2, a.URL), used) || !redeem(a.URL, used) || redeem(a.URL, used) {
+			t.Error("it is not good exactly once, at the account's URL")
+		}
+		w.stop(1)
+		w.start(1)
+		if redeem(a.URL, used) {
+			t.Error("it is good again after a restart")
+		}
+		time.Sleep(5 * time.Second)
+		used = foreign()
+		redeem(a.URL, used)
+		if time.Sleep(5 * time.Minute); redeem(a.URL, kept) || redeem(a.URL, used) {
+			t.Error("an old one is good")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -121,7 +122,7 @@ func (s *Server) answer(w http.ResponseWriter, pattern string, withNonce bool, o
 	resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
 	s.metrics.responses.WithLabelValues(resource, result).Inc()
 	if withNonce {
-		w.Header().Set("Replay-Nonce", s.nonces.Issue())
+		w.Header().Set("Replay-Nonce", nonce.Label(s.nonces.Issue(), s.Self, s.Now()))
 	}
 	out.write(w)
 }

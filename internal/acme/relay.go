@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
@@ -37,8 +38,15 @@ func RelayOf(ctx context.Context) Relay {
 }
 
 // redeem reports whether a call's nonce lets it be served.
-func (s *Server) redeem(r *http.Request, nonce string) bool {
-	relay, fresh := RelayOf(r.Context()), s.nonces.Redeem(nonce)
+func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
+	own, door, _ := nonce.Split(m.Nonce)
+	relay, fresh := RelayOf(r.Context()), false
+	if door == 0 || door == s.Self {
+		fresh = s.nonces.Redeem(own)
+	} else if strings.HasPrefix(m.URL, s.base()+pathAccount) {
+		// A client keeps its account's URL, and takes its nonces from whichever door the consortium's name leads to.
+		fresh = s.guests.Redeem(m.Nonce, s.Now())
+	}
 	if fresh && relay != nil {
 		relay.Spent()
 	}

@@ -45,6 +45,8 @@ type Issuer interface {
 	Closed() error
 	// CatchingUp reports whether it is closed only until it has fetched what it missed, from a quorum that it can reach.
 	CatchingUp() bool
+	// Healthy returns the front doors at which an order could get its certificate, as far as this one knows.
+	Healthy() policy.Set
 	// Current returns nil once the log here has all that any operator had acknowledged before the call.
 	// It waits a few seconds at most, and its error is an *api.RetryError.
 	Current(context.Context) error
@@ -82,6 +84,8 @@ type Options struct {
 	Rate int
 	// CAAIdentities are shown in the directory, unless the policy in force has some.
 	CAAIdentities []string
+	// URLs are those that the operators have agreed on outside the policy. This door may have moved from any.
+	URLs []string
 	// Dir is an existing folder, where nonces are kept across a restart.
 	Dir  string
 	Disk disk.Disk // may be nil
@@ -107,6 +111,7 @@ type Server struct {
 	issuers map[mtc.Draft][]byte // in PEM
 
 	nonces *nonce.Source
+	guests *nonce.Guests
 	limits *limits
 	// Polls wait in the room for a close, and in the lobby for any slice or signature.
 	room, lobby waitingRoom
@@ -131,7 +136,7 @@ func NewServer(o Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		Options: o, nonces: nonces, limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
+		Options: o, nonces: nonces, guests: nonce.NewGuests(o.Now()), limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
 		issuers: issuerCertificates(o.Policy), backlog: newBacklog(),
 		held: semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}

@@ -3,10 +3,12 @@ package operator
 import (
 	"cmp"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -39,7 +41,7 @@ func (o *Operator) openACME() (err error) {
 	}
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk,
-		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
+		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
 		Checked: checked, Proven: o.noteProven, Now: o.parts.Now, Logger: o.log,
 	})
@@ -51,6 +53,16 @@ func (o *Operator) openACME() (err error) {
 
 // Closed is as at the native door, so that no order is begun which could not be sealed.
 func (c clerk) Closed() error { return nativeDoor(c).Closed() }
+
+// Healthy goes by the operator's health, and by its share of the disks.
+func (c clerk) Healthy() policy.Set {
+	h := c.Health()
+	stopped := slices.ContainsFunc(h.Faults, func(f api.Fault) bool { return f.Kind != api.Impaired })
+	if stopped || c.Closed() != nil || c.view().DiskLeft(c.rations.Left(c.number)) <= 0 {
+		return h.Active() &^ policy.Set(0).With(c.number)
+	}
+	return h.Active()
+}
 
 // screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -188,6 +189,9 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 		}
 	}
 	if refusal != nil {
+		if err := o.Current(ctx); err != nil || h.View().Policy.Revision() != p.Revision() { // It may follow one that was missed here.
+			return cmp.Or(err, slicehost.ErrCatchingUp())
+		}
 		return &api.Problem{Type: request.Unauthorized.String(), Detail: refusal.Error()}
 	}
 	o.log.Info("took an amendment", "amendment", a.Hash(), "approvers", a.Approvers())

@@ -27,6 +27,7 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 		m.Gauge("slice", "The number of the newest slice that a quorum has signed.", float64(h.Slice))
 		m.Gauge("oldest_seal_seconds", "For how long endorsed requests have waited for a signed slice.", h.OldestSeal.Seconds())
 		m.Flag("forgetful", "1 while the operator would count among the faulty if its disk was lost or restored.", h.Forgetful)
+		m.Flag("batch_full", "1 while the open batch is at its capacity.", h.BatchFull)
 		m.Gauge("backlog", "Requests that await this operator's verdict.", float64(h.Backlog))
 		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))
 		m.Gauge("lab_allowances", "Settings in force that are meant only for tests.", float64(len(h.Allowances)))
@@ -42,7 +43,7 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 		}
 		for _, peer := range h.Peers {
 			m := m.With("peer", strconv.Itoa(peer.Operator))
-			m.Flag("peer_up", "1 if the peer has been heard from lately.", peer.Up)
+			m.Flag("peer_up", "1 if the peer and this operator have lately heard each other.", peer.Up)
 			m.Flag("peer_recovering", "1 if the peer says that it is recovering.", peer.Recovering)
 			m.Gauge("peer_clock_offset_seconds", "The peer's clock less ours, when it was last heard.", peer.ClockOffset.Seconds())
 			m.Gauge("peer_windows", "How many windows the peer says that it has.", float64(peer.Published))

@@ -1,15 +1,19 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/version"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
@@ -29,6 +33,8 @@ type healthCache struct {
 	taken  time.Time
 	health api.Health
 	asking context.Context // nil, or ends with the answer or with the patience
+
+	accountsFail spell
 }
 
 // Health implements frontdoor.Issuer. Callers share the result's slices. An operator
@@ -98,6 +104,7 @@ func (o *Operator) describeCore(health *api.Health) {
 		health.Slice, health.SliceTime = last.Number, time.UnixMilli(last.Time).UTC()
 	}
 	health.OldestSeal, health.Forgetful = own.Waited(), h.Forgetful() || o.isCopying()
+	health.NoQuorum, health.BatchFull = own.Apart(), own.Entries >= own.Policy.At(own.Batch).Capacity
 	if time.Since(own.At) > healthPatience {
 		health.Failing = stuck
 	}
@@ -106,7 +113,7 @@ func (o *Operator) describeCore(health *api.Health) {
 	}
 	for _, p := range own.Peers {
 		health.Peers = append(health.Peers, api.Peer{
-			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Published: p.Windows, Slice: p.Published,
+			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: cannotEndorse(p, own.Self), Published: p.Windows, Slice: p.Published,
 			ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
 		})
 	}
@@ -123,6 +130,8 @@ func (o *Operator) describeFailing(health *api.Health) {
 		health.Problems = append(health.Problems, err.Error())
 	}
 	unchecked, last, accounts := o.describeWorkers(health), o.lastFailure.Load(), o.acme.Accounts.Problem()
+	// Otherwise the accounts only share the fault that the operator has anyway.
+	lasting := o.health.accountsFail.lasts(accounts != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering)
 	switch {
 	case health.Failing != "":
 	case last != nil && time.Since(last.at) < 10*reopenPause:
@@ -138,10 +147,35 @@ func (o *Operator) describeFailing(health *api.Health) {
 	case o.lacksLists():
 		health.Failing = "copy of the log"
 		health.Problems = append(health.Problems, "it says yes to no key until it has every old revocation list, which it fetches from its peers' public URLs")
-	case accounts != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering:
-		// Otherwise the accounts only share the fault that the operator has anyway.
+	case lasting && (o.acme.Accounts.Unreadable() || errors.Is(accounts, runner.ErrFailing)):
 		health.Failing, health.Problems = "account service", append(health.Problems, accounts.Error())
+	case lasting: // Others do not answer, and existing accounts still get certificates.
+		health.Problems = append(health.Problems, accounts.Error())
 	}
+}
+
+// settling is how long the accounts may take to hear from peers that the core hears again.
+const settling = 5 * time.Second
+
+// A spell is a run of looks that have all found something so. It is safe for concurrent use.
+type spell struct{ since atomic.Pointer[time.Time] }
+
+// lasts takes a look, and reports whether the spell has outlasted settling.
+func (s *spell) lasts(so bool) bool {
+	if !so {
+		s.since.Store(nil)
+		return false
+	}
+	since := cmp.Or(s.since.Load(), new(time.Now()))
+	s.since.Store(since)
+	return time.Since(*since) >= settling
+}
+
+// cannotEndorse reports whether a peer says that it can endorse none of this door's certificates.
+// That it has no disk for them is the door's own doing, if that has spent its share here too.
+func cannotEndorse(peer, self slicer.Peer) bool {
+	told := peer.Up && peer.Load != (message.Load{})
+	return told && (peer.Load.Unable || peer.Load.Disk <= 0 && self.Load.Disk > 0)
 }
 
 // describeWorkers adds the workers to a health, and reports whether nobody is left to check sites.

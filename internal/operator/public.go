@@ -38,7 +38,7 @@ func (o *Operator) publicHandler() http.Handler {
 	}
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	o.page = statuspage.New(statuspage.Options{
-		Store: o.store, Names: o.names, Operator: o, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
+		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
 		Revoking: func(index uint64) bool { return o.hasStarted() && o.judge.Revoking(index) },
 	})
 	mux.Handle(statuspage.Pattern, o.page)

@@ -7,7 +7,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -36,10 +35,9 @@ func (r acmeRules) Screen(req *request.Request) request.Verdict {
 }
 
 // Origin implements frontdoor.Issuer.
-func (o *Operator) Origin(ctx context.Context, index uint64) (origin *api.Origin, _ error) {
-	_, err := o.ready()
-	if err != nil || !o.servesLog() {
-		return nil, slicehost.ErrCatchingUp()
+func (o *Operator) Origin(ctx context.Context, index uint64) (origin *api.Origin, err error) {
+	if err := o.Current(ctx); err != nil {
+		return nil, err
 	}
 	if err := o.inPublicTurn(ctx, func() { origin, err = o.judge.Origin(index) }); err != nil {
 		return nil, err

@@ -43,21 +43,25 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*ap
 	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.Current}.all(ctx, ids)
 }
 
-// status is what the log says of a request, or else this operator's doors. A door's rejection comes
-// with api.ErrUnknown, since it too holds only if no other door has had the request included.
+// status is what the log says of a request, or else this operator's doors. A status that a slice
+// from another door would overturn comes with api.ErrUnknown, and so holds only after the gate.
 func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, error) {
 	status, err := o.Logged(ctx, id)
-	if !errors.Is(err, api.ErrUnknown) {
-		return status, err
+	if errors.Is(err, api.ErrUnknown) {
+		status = cmp.Or(o.desk.Status(id), o.acmeServer.Status(id))
 	}
-	status = cmp.Or(o.desk.Status(id), o.acmeServer.Status(id))
+	return provisional(id, status, err)
+}
+
+// provisional takes the log's status and error, or a door's status if the log has none.
+func provisional(id request.ID, status *api.Status, err error) (*api.Status, error) {
 	switch {
-	case errors.Is(err, slicehost.ErrUnsigned) && (status == nil || status.State != api.Pending):
-		return &api.Status{ID: id, State: api.Pending}, nil
-	case status == nil, status.State == api.Rejected:
+	case status != nil && status.State == api.Pending:
 		return status, api.ErrUnknown
+	case errors.Is(err, slicehost.ErrUnsigned):
+		return &api.Status{ID: id, State: api.Pending}, api.ErrUnknown
 	}
-	return status, nil
+	return status, err
 }
 
 // A lookup answers a call for many statuses, a few at a time.
@@ -80,7 +84,7 @@ func (a described) afterBarrier() described {
 	return described{err: a.err}
 }
 
-// all calls a request unknown or rejected only after the barrier, for which it waits once.
+// all calls a request unknown, pending or rejected only after the barrier, for which it waits once.
 func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
 		var unknown error // the answer for such a request, once the barrier has ended

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -70,6 +71,26 @@ func TestARequestIsRejectedOnlyAfterTheBarrier(t *testing.T) {
 		}
 		if fmt.Sprint(got) != want {
 			t.Errorf("got %v, want %s", got, want)
+		}
+	}
+}
+
+func TestARequestIsPendingOnlyAfterTheBarrier(t *testing.T) {
+	pending, cutOff := &api.Status{State: api.Pending}, errors.New("cut off")
+	for name, known := range map[string]described{"at its door": {pending, api.ErrUnknown}, "unsigned": {nil, slicehost.ErrUnsigned}, "held": {pending, nil}} {
+		for _, refusal := range []error{nil, cutOff} {
+			l := lookup{
+				queue:   func(_ context.Context, f func()) error { f(); return nil },
+				barrier: func(context.Context) error { return refusal },
+				status: func(_ context.Context, id request.ID) (*api.Status, error) {
+					return provisional(id, known.status, known.err)
+				},
+			}
+			for status, err := range l.all(t.Context(), []request.ID{{1}}) {
+				if !errors.Is(err, refusal) || err == nil && status.State != api.Pending {
+					t.Errorf("%s, when the barrier gives %v: %+v, %v", name, refusal, status, err)
+				}
+			}
 		}
 	}
 }

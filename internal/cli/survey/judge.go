@@ -78,6 +78,9 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	case ready == p.Quorum:
 		r.warn("no spare operator: one more failure stops issuance")
 	}
+	if api.BatchIsFull(p, reports) {
+		r.problem("the open batch has reached its capacity: new certificates wait for its close")
+	}
 	r.noteProvenFork(p)
 	for _, m := range r.Mirrors {
 		r.warnOfState("mirror "+m.URL, m)

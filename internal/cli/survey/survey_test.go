@@ -121,6 +121,7 @@ func TestReports(t *testing.T) {
 		}, false, 3, "operator 4 signed conflicting windows for batch 3"},
 		"stalled":         {0, func(s *stage) { s.stall(1, 2, 3) }, false, 3, "Problem: issuance has stalled: requests have waited 11s"},
 		"two say stalled": {0, func(s *stage) { s.stall(1, 2) }, true, 2, "operator 2 is stalled"},
+		"full":            {0, func(s *stage) { s.health[1].BatchFull, s.health[2].BatchFull, s.health[3].BatchFull = true, true, true }, false, 0, "reached its capacity"},
 		"slander":         {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
 		"accused":         {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
 		"evidence":        {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},

@@ -159,6 +159,8 @@ func (l *lookUp) unseen() []string {
 	return []string{"A certificate of the last minute may not show at a mirror yet. An operator's page has it at once."}
 }
 
+const revokedSince = "A mirror learns of a revocation when its batch is published. An operator's page has it at once."
+
 // good gives a certificate the answer that only the newest window of a sound log can bear out.
 func (l *lookUp) good(r *result, text string) {
 	switch {
@@ -166,6 +168,9 @@ func (l *lookUp) good(r *result, text string) {
 		r.State, r.Next = state{"bad", "Cannot be relied on"}, []string{"It verifies on this side of the fork."}
 	case l.now.behind():
 		l.cannotTell(r, l.now.lag()+" The certificate verifies by those that are here, but a later one may have revoked it.")
+	case l.Operator == nil:
+		r.State = state{"good", text + ", unless revoked since " + utc(l.now.policy.Opening(l.now.held))}
+		r.Next, r.Elsewhere = []string{revokedSince}, l.elsewhere()
 	default:
 		r.State = state{"good", text}
 	}
@@ -176,8 +181,11 @@ func (l *lookUp) revoked(r *result, how window.Revocation) {
 	when := fmt.Sprintf("batch %d, which closed at %s", how.Batch, utc(l.now.policy.Close(how.Batch)))
 	r.State, r.Next = state{"bad", "Revoked"}, []string{"It was revoked in " + when + ". That is final: request a new certificate."}
 	if how.Batch >= l.now.held {
-		r.Next = []string{fmt.Sprintf("The operators have revoked it, and relying parties refuse it once batch %d closes at %s. That is final: request a new certificate.",
-			how.Batch, utc(l.now.policy.Close(how.Batch)))}
+		when = "closes at " + utc(l.now.policy.Close(how.Batch))
+		if how.Batch < l.now.policy.OpenBatch(l.now.time) {
+			when = "is published, which is overdue"
+		}
+		r.Next = []string{fmt.Sprintf("The operators have revoked it, and relying parties refuse it once batch %d %s. That is final: request a new certificate.", how.Batch, when)}
 	} else if how.Key {
 		r.Next = []string{"Its key was listed as compromised in " + when + ". Make a new key, and request a certificate for that."}
 	}

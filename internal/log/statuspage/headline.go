@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -33,6 +34,9 @@ func (now *situation) headline() *headline {
 	case api.Late(p, now.published, now.time):
 		h.state = state{"bad", fmt.Sprintf("Batch %d is late", now.published)}
 		h.Why = append([]string{fmt.Sprintf("It closed %s ago, and is not published.", about(waited))}, now.faults()...)
+	case now.full:
+		h.state = state{"bad", fmt.Sprintf("Batch %d is full", now.published)}
+		h.Why = append([]string{"New certificates wait until it closes, at " + utc(p.Close(now.published)) + "."}, now.faults()...)
 	case now.those(up).Len() < p.Quorum:
 		h.state = state{"bad", "Issuance is at risk"}
 		h.Why = append([]string{fmt.Sprintf("It takes %d operators, and only %d have nothing broken.", p.Quorum, now.those(up).Len())}, now.faults()...)
@@ -65,10 +69,7 @@ func (now *situation) whyStopped() []string {
 	if running >= p.Quorum {
 		why = []string{fmt.Sprintf("It takes %d of the %d operators, and no %d can reach each other.", p.Quorum, len(p.Operators), p.Quorum)}
 	}
-	since := now.since
-	if due := p.Close(now.published); due.Before(since) {
-		since = due
-	}
+	since := slices.MinFunc([]time.Time{now.since, p.Close(now.published), now.time.Add(-now.apart)}, time.Time.Compare)
 	why = append(append(why, now.name(unreachable, recovering, failing)...), "It has been stopped for "+now.age(since))
 	if now.own != nil && now.heard == 1 && running <= 1 {
 		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")

@@ -54,13 +54,17 @@ func (l *lookUp) answer(ctx context.Context) *result {
 // cannotTell turns r into the answer of a server that lacks what it would need.
 // It must not pass for a no.
 func (l *lookUp) cannotTell(r *result, why string) *result {
-	r.State, r.Next = state{"wait", l.now.self() + " is behind"}, []string{why}
+	r.State, r.Next, r.Elsewhere = state{"wait", l.now.self() + " is behind"}, []string{why}, l.elsewhere()
+	return r
+}
+
+// elsewhere returns links to the same look-up at the operators.
+func (l *lookUp) elsewhere() []link {
 	link := l.query.link()
 	if len(link) > maxLinkSize {
 		link = ""
 	}
-	r.Elsewhere = l.now.elsewhere(link)
-	return r
+	return l.now.elsewhere(link)
 }
 
 func (l *lookUp) name(ctx context.Context) *result {
@@ -83,6 +87,8 @@ func (l *lookUp) name(ctx context.Context) *result {
 		return l.cannotTell(r, l.now.lag()+" Newer entries and revocations do not show here.")
 	case found.Unread > 0:
 		return l.cannotTell(r, fmt.Sprintf("It has yet to copy %s, whose entries do not show here.", plural(found.Unread, "live batch", "live batches")))
+	case len(found.Hits) > 0 && l.Operator == nil:
+		r.Next = []string{revokedSince}
 	case len(found.Hits) > 0:
 	case found.Before > 0:
 		r.State = state{"plain", "No entry for this name so far"}

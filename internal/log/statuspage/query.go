@@ -116,6 +116,9 @@ func parseEntry(text string) query {
 	return query{entry: &index}
 }
 
+// entryNumber matches a number, alone or as the page prints it.
+var entryNumber = regexp.MustCompile(`^(?i:entry\s+)?(\d+)(?:, in batch \d+)?$`)
+
 // hexSerial matches a serial number as OpenSSL and browsers show it.
 var hexSerial = regexp.MustCompile(`^(?:serial=|0x)?(01(?::?[[:xdigit:]]{2}){6})$`)
 
@@ -173,8 +176,8 @@ func parseText(text string) query {
 		return query{request: &id}
 	case hexSerial.MatchString(text):
 		return parseHexSerial(text)
-	case strings.Trim(text, "0123456789") == "":
-		return parseEntry(text)
+	case entryNumber.MatchString(text):
+		return parseEntry(entryNumber.FindStringSubmatch(text)[1])
 	}
 	return parseName(text)
 }

@@ -44,12 +44,17 @@ type situation struct {
 	forked bool
 	heard  int // how many operators have reported
 	// level is how many of them have just said that they have no batch which this server lacks.
-	level    int
-	outrun   bool // one of them says that it has such a batch
-	answered policy.Set
+	level  int
+	outrun bool // one of them says that it has such a batch
+	// unconfirmed says that no quorum has told this operator that it has every slice, and
+	// overtaken that one of them says that it has a later one.
+	unconfirmed, overtaken bool
+	answered               policy.Set
 	// since is from when this server has found issuance stopped, or no operator answering.
 	since time.Time
 	stall time.Duration // see [api.Stall]
+	apart time.Duration // for how long most of those that answer have had no quorum
+	full  bool          // see [api.BatchIsFull]
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
@@ -77,6 +82,7 @@ func (s *Page) survey(since time.Time) *situation {
 	recent := now.time.Sub(poll.asked) < 2*(healthTimeout+reportLife)
 	for number, h := range reports {
 		now.answered, now.outrun = now.answered.With(number), now.outrun || h.Published > now.held
+		now.overtaken = now.overtaken || now.own != nil && h.Slice > now.own.Slice
 		if h.Published <= now.held && recent && !h.Recovering {
 			now.level++
 		}
@@ -120,13 +126,16 @@ func (s *Page) askHealth() poll {
 // weigh believes an operator about itself, and most of them about anything else.
 func (now *situation) weigh(reports map[int]*api.Health) {
 	now.heard, now.conditions, now.reasons = len(reports), map[int]condition{}, map[int]string{}
-	now.stall = api.Stall(now.policy, slices.Collect(maps.Values(reports)))
+	all := slices.Collect(maps.Values(reports))
+	now.stall, now.full = api.Stall(now.policy, all), api.BatchIsFull(now.policy, all)
 	var counts []uint64
+	var apart []time.Duration
 	for _, h := range reports {
-		if !h.Recovering { // It may have an old disk.
+		if apart = append(apart, h.NoQuorum); !h.Recovering { // It may have an old disk.
 			counts = append(counts, h.Published)
 		}
 	}
+	now.apart = median(apart)
 	slices.Sort(counts)
 	if len(counts) > 0 {
 		now.published = max(now.published, min(counts[len(counts)/2], now.policy.OpenBatch(now.time)))
@@ -170,7 +179,7 @@ func hearsay(number int, reports map[int]*api.Health) condition {
 	for _, h := range reports {
 		if i := slices.IndexFunc(h.Peers, func(peer api.Peer) bool { return peer.Operator == number }); i >= 0 && h.Peers[i].Up {
 			seenUp++
-			if !h.Peers[i].Recovering {
+			if h.Peers[i].TakesPart() {
 				seenReady++
 			}
 		}
@@ -199,9 +208,15 @@ func (now *situation) stopped() bool {
 	return now.heard > 0 && now.those(up, impaired).Len() < now.policy.Quorum
 }
 
-// behind reports whether batches are, or may well be, published that this server lacks.
-// Once one is due, it is not published only if too many operators for a quorum lack it too, and none has it.
+// behind reports whether batches or slices are, or may well be, published that this server lacks.
+// In an outage it takes the word of too many operators for a quorum.
 func (now *situation) behind() bool {
+	return now.lacksBatch() || now.unconfirmed && (now.overtaken || now.own.Recovering || !now.stopped() || now.level <= now.policy.Faults())
+}
+
+// lacksBatch is behind for batches. Once one is due, it is not published only if too many operators
+// for a quorum lack it too, and none has it.
+func (now *situation) lacksBatch() bool {
 	due := now.policy.OpenBatch(now.time)
 	return now.published > now.held || (now.outrun || now.level <= now.policy.Faults()) && due > now.held
 }
@@ -231,6 +246,9 @@ func (now *situation) self() string {
 
 // lag says how far behind this server is.
 func (now *situation) lag() string {
+	if !now.lacksBatch() {
+		return now.self() + " cannot confirm that it has all that the others have signed."
+	}
 	has := "no batch yet"
 	if now.held > 0 {
 		has = fmt.Sprintf("the batches up to %d", now.held-1)

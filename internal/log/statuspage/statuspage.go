@@ -71,6 +71,8 @@ type Options struct {
 	KeyOf func(index uint64) []byte
 	// Revoking reports whether a slice has revoked an entry. A mirror learns that only from the next window.
 	Revoking func(index uint64) bool
+	// Current fails unless an operator has every slice that was signed before the call. A mirror cannot know.
+	Current func(context.Context) error
 }
 
 // A Page is the handler of an operator's or a mirror's page.
@@ -197,12 +199,14 @@ func (s *Page) frontPage() *document {
 }
 
 func (s *Page) resultPage(ctx context.Context, q query) *document {
-	// A batch that has closed may be published at any moment, so only a new report can deny it.
+	// A batch that has closed may be published at any moment, as may any slice, so only a new report can deny it.
 	var since time.Time
-	if asked := s.Now(); s.Store.Policy().OpenBatch(asked) > s.held() {
+	unconfirmed := s.Current != nil && q.mistake == "" && s.Current(ctx) != nil
+	if asked := s.Now(); unconfirmed || s.Store.Policy().OpenBatch(asked) > s.held() {
 		since = asked
 	}
 	now := s.survey(since)
+	now.unconfirmed = unconfirmed
 	p := s.newPage(now)
 	p.Result = (&lookUp{Page: s, now: now, query: q}).answer(ctx)
 	if q.mistake == "" {

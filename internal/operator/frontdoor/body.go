@@ -16,13 +16,16 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// readBody reads a call's body, within the listener's budget and deadline.
+// readBody reads a bulk call's body, within the listener's budget and deadline, and pays for each item's result.
 func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
 	if err != nil {
 		return nil, readProblem(err)
 	}
-	return body, nil
+	if count := countElements(body); count <= api.MaxBulk { // More are refused undecoded.
+		err = payForItems(r.Context(), count)
+	}
+	return body, err
 }
 
 func readProblem(err error) error {
@@ -39,7 +42,7 @@ func readProblem(err error) error {
 func decodeBulk[T any](body []byte, v any, list *[]T, field string) error {
 	// Elements cost far more in memory than "0," does on the wire, so count them first.
 	if countElements(body) > api.MaxBulk {
-		return &api.Problem{Type: api.TypeTooLarge, Detail: fmt.Sprintf("%q lists over %d", field, api.MaxBulk)}
+		return &api.Problem{Type: api.TypeTooLarge, Detail: fmt.Sprintf("%q, with any other fields, lists over %d", field, api.MaxBulk)}
 	}
 	if err := json.Unmarshal(body, v); err != nil {
 		return malformed("the body is not JSON of the form {%q: [...]}: %.200v", field, err)

@@ -36,6 +36,8 @@ type Issuer interface {
 	// Changed returns a channel that is closed at the next published slice or new
 	// signature.
 	Changed() <-chan struct{}
+	// Current returns an *api.RetryError unless the issuer has all that was acknowledged before the call.
+	Current(context.Context) error
 	// Origin fails with an *api.Problem or an *api.RetryError.
 	Origin(ctx context.Context, index uint64) (*api.Origin, error)
 	// Newest returns the policy as it has been amended.

@@ -14,10 +14,10 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A status call pays for each ID, and for its answers until it has paid for as
+// A call pays for each ID or request, and for its answers until it has paid for as
 // many as can exist at a time.
 const (
-	costOfID      = 1 << 10
+	costOfItem    = 1 << 10
 	answersAtOnce = 512 << 10
 	// The issuer builds answers ahead of those that are written: up to answersAhead
 	// bytes, of at most largeAnswer each.
@@ -34,7 +34,7 @@ func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, malformed("%v", err))
 		return
 	}
-	err := payForIDs(r.Context(), 1)
+	err := payForItems(r.Context(), 1)
 	if err == nil {
 		err = d.hold(r, ids)
 	}
@@ -104,11 +104,6 @@ func readQuery(w http.ResponseWriter, r *http.Request) (in api.StatusQuery, _ er
 	if err != nil {
 		return in, err
 	}
-	if count := countElements(body); count <= api.MaxBulk { // More are refused undecoded.
-		if err := payForIDs(r.Context(), count); err != nil {
-			return in, err
-		}
-	}
 	select {
 	case decoding <- struct{}{}:
 		defer func() { <-decoding }()
@@ -119,8 +114,8 @@ func readQuery(w http.ResponseWriter, r *http.Request) (in api.StatusQuery, _ er
 	}
 }
 
-func payForIDs(ctx context.Context, count int) error {
-	if err := serve.Charge(ctx, count*costOfID); err != nil {
+func payForItems(ctx context.Context, count int) error {
+	if err := serve.Charge(ctx, count*costOfItem); err != nil {
 		return tryLater(err.Error(), time.Second)
 	}
 	return nil

@@ -159,6 +159,11 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 			strangers = append(strangers, n)
 		}
 	}
+	if slices.ContainsFunc(strangers, func(n int) bool { return s.entries[n].Request.Revocation != nil }) {
+		if err := d.issuer.Current(ctx); err != nil { // Its screening reads the log, and a refusal is final.
+			return err
+		}
+	}
 	for some := range slices.Chunk(strangers, chunk) {
 		if d.cores.Acquire(ctx, 1) != nil {
 			return tryLater("the call was cancelled", 0)

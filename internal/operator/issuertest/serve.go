@@ -35,6 +35,9 @@ type Fake interface {
 // byStatus answers through Status, so that a wrapper has one method to change.
 type byStatus struct{ Fake }
 
+// Current implements frontdoor.Issuer.
+func (*Issuer) Current(context.Context) error { return nil }
+
 func (b byStatus) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
 		statuses, errs := b.Status(ctx, ids...)

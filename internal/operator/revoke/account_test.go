@@ -104,3 +104,15 @@ func TestNoKeyIsCalledSoundWithoutTheOpenBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestWithinABatchOnlyTheLaterCertificateIsAWarrant(t *testing.T) {
+	inWorld(t, func(w *world) {
+		older, newer := w.order("owner", "site", "a.test"), w.order("heir", "later", "a.test")
+		first, second := w.Enter(older), w.Enter(newer)
+		w.next()
+		forth, back := w.revocation("heir", older, first), w.revocation("owner", newer, second)
+		forth.Revocation.Warrant, back.Revocation.Warrant = must(w.Warrant(forth, first)), older.ID(w.Policy)
+		w.want(forth, "")
+		w.want(back, "older")
+	})
+}

@@ -24,7 +24,7 @@ func (j *Judge) Warrant(r *request.Request, index uint64) (request.ID, error) {
 	if doubt != nil {
 		return request.ID{}, retry(doubt)
 	}
-	for warrant, err := range q.issuedFor(r.Names, max(issued+1, r.Batch-min(r.Batch, WarrantLife)), q.next) {
+	for warrant, err := range q.issuedFor(r.Names, max(issued, r.Batch-min(r.Batch, WarrantLife)), q.next) {
 		if err == nil {
 			if err = q.checkWarrant(r, warrant.id, index); err == nil {
 				return warrant.id, nil
@@ -62,16 +62,19 @@ func (q *inquiry) issuedFor(names []string, first, last uint64) iter.Seq2[*issua
 // checkWarrant checks that the signer has shown control of all the names, lately
 // and since the certificate was issued.
 func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) error {
+	tooOld := refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
 	if issued, err := q.locate(index); err != nil {
 		return err
-	} else if id.Batch() <= issued || id.Batch()+WarrantLife < r.Batch {
-		return refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
+	} else if id.Batch() < issued || id.Batch()+WarrantLife < r.Batch {
+		return tooOld
 	}
 	warrant, err := q.entered(id, r.Names)
 	if err != nil {
 		return err
 	} else if warrant == nil {
 		return q.unlessBehind(r.Batch, refuse(request.Unauthorized, "the order that is to show control of the names has no certificate for them"))
+	} else if slices.ContainsFunc(warrant.indexes, func(own uint64) bool { return own <= index }) {
+		return tooOld
 	}
 	for i, name := range r.Names {
 		if !slices.Contains(warrant.Names, name) {

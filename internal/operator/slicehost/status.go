@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -169,6 +170,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	case s.Certificate != nil:
 	case r.view.Closed() != nil: // It may have given the certificate before, on the word of peers that it now lacks.
 		return nil, r.view.Closed()
+	case s.MissingSigners == 0 && entries[0].Index < r.view.inherited: // Or on their word to an earlier life.
+		return nil, &api.RetryError{Reason: "this operator has restarted, and too few others have since said that they store the entry's signatures", After: time.Second}
 	case s.MissingSigners == 0:
 		s.Detail = "Waiting for the other operators to store the entry's signatures."
 	case bar != "":
@@ -225,7 +228,11 @@ func (r Reading) prove(s *api.Status, e origins.Entry, key []byte) (err error) {
 	var entry []byte
 	if signed != nil {
 		inclusion = &api.Inclusion{Entry: shown(e), Slice: signed}
-		if entry, inclusion.Path, err = r.store.ProveIn(e.Index, signed.Size); err != nil {
+		entry, inclusion.Path, err = r.store.ProveIn(e.Index, signed.Size)
+		// A later batch's head counts the null entries that begin it, which the log holds only with its first entry.
+		if errors.Is(err, logstore.ErrNotYet) && !complete && signed.Batch > e.Batch {
+			inclusion, err = nil, nil
+		} else if err != nil {
 			return err
 		}
 	}

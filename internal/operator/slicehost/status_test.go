@@ -219,3 +219,47 @@ func TestAShortEntryThatIsBarredIsNotCalledWaiting(t *testing.T) {
 		t.Run(reason, func(t *testing.T) { inCluster(t, test) })
 	}
 }
+
+func TestAShortEntryHasItsStatusWhileTheNextBatchIsEmpty(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		other := o.obtain(2, 1)
+		id := o.enterShort(o.policy.Members() &^ policy.Set(0).With(6).With(7)).ID(o.policy)
+		o.await("it is acknowledged", func() bool {
+			_, err := o.node(2).status(id)
+			return err == nil
+		})
+		o.awaitClose()
+		_, err := o.ask(2, o.up(), sealtest.Revocation(o.policy, 1, o.batch(), other.Index, false).Request)
+		logtest.Must(t, err)
+		if s, err := o.node(2).status(id); err != nil || s.State != api.Included || !s.MissingSigners.Has(1) {
+			t.Errorf("it says %+v, %v", s, err)
+		}
+	})
+}
+
+func TestACertificateIsNotTakenBackWhilePeersCatchUp(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(6)
+		o.stop(7)
+		r := o.requests(1)[0]
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		for _, number := range []int{1, 4, 5} {
+			o.stop(number)
+		}
+		o.start(1)
+		door := o.node(1)
+		o.atEachStep.Store(new(func(int) {
+			if s, err := door.status(r.ID(o.policy)); err == nil && s.Certificate == nil {
+				t.Errorf("it says: %s", s.Detail)
+			}
+		}))
+		o.start(6)
+		o.start(7)
+		o.await("it gives the certificate again", func() bool {
+			s, err := door.status(r.ID(o.policy))
+			return err == nil && s.Certificate != nil
+		})
+		o.atEachStep.Store(nil)
+	})
+}

@@ -1,6 +1,7 @@
 package slicehost
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -15,6 +16,10 @@ type View struct {
 	unsignedAt time.Time
 	// restored is the last slice that was decided before this life. Its entries may have been acknowledged.
 	restored uint64
+	// inherited is the log's size when this life's recovery ended. An earlier life may have given those entries' certificates.
+	inherited uint64
+	// apartAt is since when less than a quorum has been up, or zero.
+	apartAt time.Time
 }
 
 // View returns the latest.
@@ -42,7 +47,13 @@ func (h *Host) Forgetful() bool { return h.View().Forgetful || h.store.LiveGaps(
 // look runs on the loop.
 func (h *Host) look() {
 	old, v := h.View(), &View{Summary: h.summarize(), At: time.Now()}
-	v.restored = old.restored
+	v.restored, v.inherited = old.restored, old.inherited
+	if old.Recovering && v.Head != nil {
+		v.inherited = v.Head.Size
+	}
+	if !v.hasQuorum() {
+		v.apartAt = cmp.Or(old.apartAt, v.At)
+	}
 	if v.Signed() < v.Applied {
 		if v.unsignedAt = old.unsignedAt; v.unsignedAt.IsZero() || v.Signed() > old.Signed() {
 			v.unsignedAt = v.At
@@ -62,6 +73,13 @@ func (h *Host) summarize() slicer.Summary {
 	return s
 }
 
+func (v *View) hasQuorum() bool {
+	return (v.Up & v.Policy.At(v.Batch).Members()).Len() >= v.Policy.Quorum
+}
+
+// Apart returns for how long the core has been in touch with less than a quorum.
+func (v *View) Apart() time.Duration { return v.At.Sub(cmp.Or(v.apartAt, v.At)) }
+
 // Closed returns an *api.RetryError while the core can get nothing issued.
 func (v *View) Closed() error {
 	switch {
@@ -69,7 +87,7 @@ func (v *View) Closed() error {
 		return ErrCatchingUp()
 	case !v.Serves:
 		return &api.RetryError{Reason: "the policy in force does not list this operator's keys", After: time.Second}
-	case (v.Up & v.Policy.At(v.Batch).Members()).Len() < v.Policy.Quorum:
+	case !v.hasQuorum():
 		return &api.RetryError{Reason: "this operator cannot reach a quorum", After: time.Second}
 	}
 	return nil

@@ -41,6 +41,7 @@ type remote struct {
 	number int
 	pulse  *message.Pulse // its latest
 	heard  time.Time
+	echoed uint64 // the round of pulses in which its echo last moved
 	early  []*message.Message
 	body   *apply.Proposal // the last that it sent ahead of a proposal
 
@@ -85,6 +86,23 @@ func (ps *peers) find(number int) *remote {
 
 func (ps *peers) isUp(p *remote) bool { return ps.now.Before(p.heard.Add(silence)) }
 
+// isInTouch reports whether a peer is up, and hears this operator too. Its echo may be as old as the links
+// are slow, but it must move. That is timed in rounds of pulses, since one that was never sent cannot come back.
+func (ps *peers) isInTouch(p *remote) bool {
+	return ps.isUp(p) && p.pulse.Echo.Boot == ps.Boot && ps.serial-p.echoed <= uint64(silence/ps.ripening())
+}
+
+// inTouch returns the peers that are so, and this operator.
+func (ps *peers) inTouch() policy.Set {
+	set := only(ps.Self)
+	for _, p := range ps.all {
+		if ps.isInTouch(p) {
+			set = set.With(p.number)
+		}
+	}
+	return set
+}
+
 // where returns the peers that are up, and whose latest pulse passes a test.
 func (ps *peers) where(test func(*message.Pulse) bool) (set policy.Set) {
 	for _, p := range ps.all {
@@ -95,9 +113,9 @@ func (ps *peers) where(test func(*message.Pulse) bool) (set policy.Set) {
 	return set
 }
 
-// reachable returns the operators in force that are up, have recovered and keep up, and this one.
+// reachable returns the operators in force that are in touch, have recovered and keep up, and this one.
 func (ps *peers) reachable() policy.Set {
-	return (ps.where(func(s *message.Pulse) bool { return !s.Recovering && s.Next+farBehind > ps.next() }) | only(ps.Self)) & ps.inForce().Members()
+	return (ps.where(func(s *message.Pulse) bool { return !s.Recovering && s.Next+farBehind > ps.next() }) | only(ps.Self)) & ps.inTouch() & ps.inForce().Members()
 }
 
 // isFarBehind reports whether an honest peer has left this operator behind.
@@ -112,6 +130,9 @@ func (ps *peers) acts() bool { return ps.recovered && ps.serves(ps.state.Batch()
 // hear takes a peer's newest pulse, after the messages that it enclosed.
 func (ps *peers) hear(p *remote, s *message.Pulse) {
 	p.greet = p.greet || s.Stamp.Boot != p.pulse.Stamp.Boot
+	if s.Echo != p.pulse.Echo {
+		p.echoed = ps.serial
+	}
 	p.pulse, p.heard = s, ps.now
 	p.lag, p.arrived = s.Clock.Sub(ps.clock), ps.load.Arrived
 	if s.Echo.Boot == ps.Boot {

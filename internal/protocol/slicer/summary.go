@@ -13,7 +13,7 @@ import (
 type Summary struct {
 	// Policy is the newest that the core knows. Messages are to be decoded under it.
 	Policy *policy.Policy
-	// Roster are the operators worth talking to, and Up those that have been heard lately, with this one.
+	// Roster are the operators worth talking to, and Up those that lately hear and are heard, with this one.
 	Roster, Up policy.Set
 
 	// Doubted are the peers whose passes this door should not count on: they are not signing, or have
@@ -82,7 +82,7 @@ type Held struct {
 // Summary returns where the core stands.
 func (c *Core) Summary() Summary {
 	s := Summary{
-		Policy: c.newest, Roster: c.roster, Up: c.peers.where(func(*message.Pulse) bool { return true }) | only(c.Self),
+		Policy: c.newest, Roster: c.roster, Up: c.peers.inTouch(),
 		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
@@ -115,7 +115,7 @@ func (ps *peers) describe(number int) Peer {
 		return Peer{Operator: number}
 	}
 	peer := Peer{
-		Operator: number, Up: ps.isUp(p), Recovering: p.pulse.Recovering, Published: p.pulse.Published, Windows: p.pulse.Windows,
+		Operator: number, Up: ps.isInTouch(p), Recovering: p.pulse.Recovering, Published: p.pulse.Published, Windows: p.pulse.Windows,
 		Load: p.pulse.Load, Arrived: p.arrived, Score: p.score,
 	}
 	if p.pulse.Echo.Boot == ps.Boot {

@@ -1,0 +1,28 @@
+package slicer
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPeerIsUpOnlyIfTheLinksWorkBothWays(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.lose = dropping(set(1), set(2, 3, 4, 5, 6))
+	c.wait(3 * time.Second)
+	if s := c.op(1).summary(); s.Up != set(1, 7) || s.Peers[0].Up || !s.Peers[5].Up {
+		t.Errorf("only operator 7 hears it, and it counts %v: %+v", s.Up, s.Peers)
+	}
+	c.lose = nil
+	if c.wait(time.Second); c.op(1).summary().Up.Len() != 7 {
+		t.Errorf("a second after the links are back it counts %v", c.op(1).summary().Up)
+	}
+}
+
+func TestNobodyWaitsForAPeerThatHearsNothing(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.lose = dropping(set(1, 2, 3, 4, 5, 6, 7), set(6, 7))
+	c.wait(3 * time.Second)
+	for range 7 { // Each has its turn to lead.
+		c.expect(c.op(1).submit(c.request()), 1500*time.Millisecond, Complete)
+	}
+}
