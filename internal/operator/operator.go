@@ -25,7 +25,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
-	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
@@ -61,7 +60,6 @@ type Operator struct {
 	space     *space
 	rations   *ration.Ledger
 	names     *nameindex.Index
-	page      *statuspage.Page
 	network   *peer.Network
 	validator *validate.Validator
 	hub       *hub.Hub // nil, like the next, unless it takes workers
@@ -209,7 +207,6 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 		return o.network.Run(ctx, peers, wrap[peer.Handler](o.parts.Inbox, inbox{o}), o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
-	g.Go(func() error { o.page.Run(ctx); return nil })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })

@@ -37,11 +37,11 @@ func (o *Operator) publicHandler() http.Handler {
 		}
 	}
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
-	o.page = statuspage.New(statuspage.Options{
+	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
 		Revoking: func(index uint64) bool { return o.hasStarted() && o.judge.Revoking(index) },
 	})
-	mux.Handle(statuspage.Pattern, o.page)
+	mux.Handle(statuspage.Pattern, page)
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
 	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.names)

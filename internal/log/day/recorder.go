@@ -1,19 +1,13 @@
 package day
 
 import (
-	"context"
+	"encoding/binary"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"os"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2/maybe"
-	"golang.org/x/time/rate"
-
-	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -22,7 +16,6 @@ import (
 const File = "day"
 
 const (
-	lookPause = 3 * time.Second
 	// remembered is how many attempts may begin before one that has not ended is forgotten:
 	// ten minutes' worth at one of seven doors, when they issue 1,500 a second.
 	remembered = 1 << 17
@@ -72,7 +65,9 @@ func (r *Recorder) Issued(id []byte) {
 // Rejected says that a request or order has failed its checks.
 func (r *Recorder) Rejected(id []byte) {
 	r.Began(id) // It may have been forgotten.
-	r.end(id, func(s *Span, _ time.Duration) { s.Rejected++ })
+	r.end(id, func(s *Span, _ time.Duration) {
+		s.Rejected, s.Sample = s.Rejected+1, s.Sample.with(binary.BigEndian.Uint32(id[len(id)-4:]))
+	})
 }
 
 func (r *Recorder) end(id []byte, count func(*Span, time.Duration)) {
@@ -80,7 +75,7 @@ func (r *Recorder) end(id []byte, count func(*Span, time.Duration)) {
 		return
 	}
 	a, _ := r.attempts.Get(keyOf(id))
-	r.change(func(s *Span) {
+	r.change(r.now(), func(s *Span) {
 		if a != nil && !a.ended {
 			a.ended = true
 			count(s, r.now().Sub(time.Unix(0, a.began)))
@@ -88,44 +83,31 @@ func (r *Recorder) end(id []byte, count func(*Span, time.Duration)) {
 	})
 }
 
-// change has the span of the present changed, under the lock.
-func (r *Recorder) change(f func(*Span)) {
-	first := SpanAt(r.policy, r.now())
+// change has the span of a time changed, under the lock.
+func (r *Recorder) change(at time.Time, f func(*Span)) {
+	first := SpanAt(r.policy, at)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.report[first]
 	if s.Waits == nil || s.Absent == nil || s.Behind == nil {
 		s = Span{Waits: Waits{}, Absent: map[int]uint32{}, Behind: map[int]uint32{}}
-		maps.DeleteFunc(r.report, func(n uint64, _ Span) bool { return n+Spans*SpanLength(r.policy) <= first })
+		r.prune(first)
 	}
 	f(&s)
 	r.report[first] = s
 }
 
-// Run looks at the peers and saves the report, until ctx ends.
-func (r *Recorder) Run(ctx context.Context, health func() api.Health) {
-	save := func() { _ = maybe.WriteFile(r.path, r.encode(), 0o600) } // Others tell of a disk that fails.
-	defer save()
-	saves := rate.Sometimes{Interval: time.Minute}
-	for slice := uint64(0); pace.For(ctx, lookPause); saves.Do(save) {
-		h := health()
-		r.look(h, slice)
-		slice = h.Slice
-		r.encode()
-	}
-}
-
-// look takes this operator's health, and its newest slice at the last look.
-func (r *Recorder) look(h api.Health, slice uint64) {
-	r.change(func(s *Span) {
-		for _, peer := range h.Peers {
-			if !peer.Up || peer.Recovering {
-				s.Absent[peer.Operator] += uint32(lookPause / time.Second)
-			} else if peer.Slice < slice {
-				s.Behind[peer.Operator] += uint32(lookPause / time.Second)
-			}
+// prune needs the lock.
+func (r *Recorder) prune(newest uint64) {
+	for first, s := range r.report {
+		switch {
+		case first+Spans*SpanLength(r.policy) > newest:
+		case len(s.HeldUp) > 0 && first+uint64(r.policy.WindowLength) > newest:
+			r.report[first] = Span{HeldUp: s.HeldUp}
+		default:
+			delete(r.report, first)
 		}
-	})
+	}
 }
 
 func (r *Recorder) encode() []byte {

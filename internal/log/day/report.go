@@ -25,14 +25,24 @@ func SpanAt(p *policy.Policy, t time.Time) uint64 {
 	return p.OpenBatch(t) / SpanLength(p) * SpanLength(p)
 }
 
-// A Report has the spans in which an operator ran, by their first batches.
+// Overdue is how long after its close a batch is plainly held up. Every copy is behind for a moment.
+func Overdue(p *policy.Policy) time.Duration { return min(time.Minute, max(p.Period, 5*time.Second)) }
+
+// A Report has the spans in which an operator ran, by their first batches. One that is over a day old has only its HeldUp.
 type Report map[uint64]Span
 
 // A Span is what one operator saw in it.
 type Span struct {
 	// Rejected counts the requests and orders at its front door that failed their checks.
 	Rejected uint32 `json:"rejected"`
+	Sample   Sample `json:"rejected_sample,omitempty"`
 	Waits    Waits  `json:"waits"`
+	// Down has the seconds for which it was not running or was recovering, and so saw nothing.
+	// Stopped has those for which it saw less than a quorum take part.
+	Down    uint32 `json:"down,omitempty"`
+	Stopped uint32 `json:"stopped,omitempty"`
+	// HeldUp has the peers that took no part when a batch became overdue for want of a quorum.
+	HeldUp map[uint64]policy.Set `json:"held_up,omitempty"`
 	// Absent has the seconds for which each peer took no part, and Behind those for
 	// which it lacked a slice that was some seconds old. Both leave out zeros.
 	Absent map[int]uint32 `json:"absent"`

@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,6 +32,7 @@ type dayRow struct {
 	From             time.Time
 	Issued, Rejected uint64
 	Known            bool // some operator has an account of it
+	Stopped          time.Duration
 	Lapses           []string
 	waits            []day.Waits
 }
@@ -78,7 +78,7 @@ func (s *Page) askDay(now *situation) map[int]day.Report {
 
 func (s *Page) lastDay(now *situation, batches []summary, open *openRow) *lastDay {
 	p, length := now.policy, day.SpanLength(now.policy)
-	reports := s.days.get(s.Now, dayLife, time.Time{}, func() map[int]day.Report { return s.askDay(now) })
+	reports := s.dayReports(now)
 	issued := map[uint64]uint64{}
 	for _, b := range batches {
 		issued[b.Number/length*length] += b.Size
@@ -93,7 +93,7 @@ func (s *Page) lastDay(now *situation, batches []summary, open *openRow) *lastDa
 		d.Rows = append(d.Rows, row)
 		d.Total = dayRow{
 			From: row.From, Issued: d.Total.Issued + row.Issued, Rejected: d.Total.Rejected + row.Rejected,
-			Known: d.Total.Known || row.Known, waits: append(d.Total.waits, row.waits...),
+			Stopped: d.Total.Stopped + row.Stopped, Known: d.Total.Known || row.Known, waits: append(d.Total.waits, row.waits...),
 		}
 	}
 	for number := range reports {
@@ -105,24 +105,40 @@ func (s *Page) lastDay(now *situation, batches []summary, open *openRow) *lastDa
 
 func newDayRow(now *situation, first uint64, reports map[int]day.Report) dayRow {
 	row := dayRow{From: now.policy.Close(first).Add(-now.policy.Period)}
-	spans := map[int]day.Span{}
+	spans := witnessesOf(first, reports)
+	for _, span := range spans {
+		row.Known, row.waits = true, append(row.waits, span.Waits)
+	}
+	row.Rejected, row.Stopped = spans.Rejected(), time.Duration(spans.Stopped())*time.Second
+	row.noteLapse("Issuance stopped for", spans.Stopped())
+	for number := range now.newest.At(first).Members().All() {
+		row.noteLapse(now.nameOf(number)+" absent", spans.Absent(number))
+		row.noteLapse(now.nameOf(number)+" behind", spans.Behind(number))
+	}
+	return row
+}
+
+func witnessesOf(first uint64, reports map[int]day.Report) day.Witnesses {
+	spans := day.Witnesses{}
 	for number, report := range reports {
 		if span, ran := report[first]; ran {
 			spans[number] = span
-			row.Known, row.Rejected, row.waits = true, row.Rejected+uint64(span.Rejected), append(row.waits, span.Waits)
 		}
 	}
-	for number := range now.newest.At(first).Members().All() {
-		var absent, behind []uint32
-		for witness, span := range spans {
-			if witness != number {
-				absent, behind = append(absent, span.Absent[number]), append(behind, span.Behind[number])
-			}
-		}
-		row.noteLapse(now.nameOf(number)+" absent", median(absent))
-		row.noteLapse(now.nameOf(number)+" behind", median(behind))
+	return spans
+}
+
+func (s *Page) dayReports(now *situation) map[int]day.Report {
+	return s.days.get(s.Now, dayLife, time.Time{}, func() map[int]day.Report { return s.askDay(now) })
+}
+
+// stoppedFrom returns for how long issuance has been stopped in the spans from a batch's on.
+func (s *Page) stoppedFrom(now *situation, batch uint64) (total time.Duration) {
+	length, newest := day.SpanLength(now.policy), day.SpanAt(now.policy, now.time)
+	for back := uint64(0); back <= newest && back < day.Spans*length && newest-back+length > batch; back += length {
+		total += time.Duration(witnessesOf(newest-back, s.dayReports(now)).Stopped()) * time.Second
 	}
-	return row
+	return total
 }
 
 func (r *dayRow) noteLapse(what string, seconds uint32) {
@@ -131,25 +147,19 @@ func (r *dayRow) noteLapse(what string, seconds uint32) {
 	}
 }
 
-// median returns the lower one, or zero. So neither liars nor an operator that was cut off can blame the rest.
-func median[T cmp.Ordered](values []T) (middle T) {
-	if len(values) == 0 {
-		return middle
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
 // delayOf says how long after the closes of the last day an operator signed.
 func delayOf(p *policy.Policy, operator int, batches []summary) string {
 	var delays []time.Duration
+	var except string
 	for _, b := range batches[max(len(batches)-day.Spans*int(day.SpanLength(p)), 0):] {
-		if b.signers.Has(operator) && !b.heldUp {
+		if b.heldUp {
+			except = ", unless the batch was held up"
+		} else if b.signers.Has(operator) {
 			delays = append(delays, time.Duration(b.signedIn[operator])*time.Second)
 		}
 	}
 	if len(delays) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("usually signs within %s, at worst %s", brief(median(delays)), brief(slices.Max(delays)))
+	return fmt.Sprintf("usually signs within %s, at worst %s%s", brief(day.Median(delays)), brief(slices.Max(delays)), except)
 }

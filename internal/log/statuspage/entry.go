@@ -257,9 +257,13 @@ func (l *lookUp) addVerdicts(r *result, status *api.Status) {
 	if status.Batch != nil {
 		then = l.now.newest.At(*status.Batch)
 	}
+	silent := "no verdict"
+	if status.State == api.Included || status.State == api.Revoked { // The log keeps only the yeses.
+		silent = "not a validator"
+	}
 	if r.Rows == nil {
 		for _, op := range then.Operators {
-			r.Rows = append(r.Rows, verdictRow{Operator: op, Verdict: state{"plain", "no verdict"}})
+			r.Rows = append(r.Rows, verdictRow{Operator: op, Verdict: state{"plain", silent}})
 		}
 	}
 	for _, v := range status.Verdicts {

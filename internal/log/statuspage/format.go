@@ -12,6 +12,7 @@ import (
 
 func formats() template.FuncMap {
 	return template.FuncMap{
+		"brief":  brief,
 		"count":  count,
 		"plural": plural,
 		"short":  func(h mtc.Hash) string { return h.String()[:10] },

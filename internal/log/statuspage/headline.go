@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/day"
 )
 
 // A headline says whether certificates are being issued, and why not.
@@ -54,7 +55,7 @@ func (now *situation) headline() *headline {
 		h.state = state{"good", "Issuing normally"}
 		h.Why = []string{fmt.Sprintf("All %d operators are up. It takes %d, so %d can be lost.", len(p.Operators), p.Quorum, spare)}
 	}
-	if now.behind() && now.time.Sub(p.Close(now.held)) > overdue(p) {
+	if now.behind() && now.time.Sub(p.Close(now.held)) > day.Overdue(p) {
 		if h.Class != "bad" {
 			h.state, h.Why = state{"wait", now.self() + " is behind"}, append([]string{h.Text + "."}, h.Why...)
 		}

@@ -35,7 +35,7 @@ type summary struct {
 	signedIn [policy.MaxOperator + 1]int32 // likewise for each of the signers, in seconds
 
 	heldUp bool       // it was overdue
-	absent policy.Set // then, if this server saw it
+	absent policy.Set // then, by the operators' word
 
 	sampled   int                         // entries
 	validated [policy.MaxOperator + 1]int // of those, by operator

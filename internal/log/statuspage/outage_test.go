@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -22,17 +23,18 @@ import (
 func TestThoseWhoHeldABatchUpAreMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, policy.Policy{})
-		world := &consortium{Issuer: f.Issuer, down: issuertest.Set(3, 4, 5)}
+		world := withDays{&consortium{Issuer: f.Issuer}, map[int]day.Report{}}
 		options := Options{Store: f.Store, HTTP: &http.Client{Transport: world}, Now: time.Now}
-		witness := New(options)
-		go witness.Run(t.Context())
+		for _, stayed := range []int{1, 2, 6} {
+			world.reports[stayed] = day.Report{3: {HeldUp: map[uint64]policy.Set{2: issuertest.Set(3, 4, 5), 3: issuertest.Set(3, 4, 5)}}}
+		}
 		time.Sleep(2*time.Hour + 5*time.Minute)
-		world.set(&world.down)
 		for range 2 {
 			f.Publish(issuertest.Set(3, 4, 5, 6, 7))
 		}
-		wantText(t, submit(witness, nil), 200,
+		wantText(t, submit(New(options), nil), 200,
 			"operator-1 up signed Batches 0 to 0, held up Batches 1 to 1 Batches 2 to 3, held up 100%", "operator-3 up signed Batches 0 to 0, held up Batches 1 to 1 Batches 2 to 3 33%")
+		delete(world.reports, 6) // Two may be lying.
 		wantText(t, submit(New(options), nil), 200,
 			"operator-1 up signed Batches 0 to 0, held up Batches 1 to 1 Batches 2 to 3, held up 100%", "operator-3 up signed Batches 0 to 0, held up Batches 1 to 1 Batches 2 to 3, held up 100%")
 	})

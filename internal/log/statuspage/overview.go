@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -74,10 +75,12 @@ func (s *Page) overview(now *situation) *overview {
 		rows = append(rows, row)
 	}
 	o.Newest, o.Earlier, o.First, o.Slots = &rows[0], rows[1:], latest.First(), len(batches)
+	// The log cannot say who held a batch up: those who return sign it too, and may outrun those who stayed.
+	absent := day.HeldUp(p, s.dayReports(now))
 	for i, b := range batches {
 		o.LiveEntries += b.Size
-		batches[i].absent = s.outages.absentFrom(b.Number)
-		batches[i].heldUp = batches[i].absent != 0 || b.Within > overdue(p)+time.Second
+		batches[i].absent = absent[b.Number]
+		batches[i].heldUp = batches[i].absent != 0 || b.Within > day.Overdue(p)+time.Second
 	}
 	o.Size, o.Delay = sizeChart(p, batches), delayChart(p, batches)
 	o.FirstClosed, o.Day = p.Close(o.First), s.lastDay(now, batches, o.Open)

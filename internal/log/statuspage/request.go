@@ -128,6 +128,9 @@ func (l *lookUp) nextForRejected(status *api.Status) []string {
 	next := fixes(status.Verdicts)
 	if len(next) == 0 {
 		next = []string{"Too few operators gave a verdict in time. None found a fault with the site."}
+	} else if stopped := l.stoppedFrom(l.now, status.ID.Batch()); stopped > 0 {
+		next = slices.Insert(next, 0, fmt.Sprintf("Issuance was stopped for %s around the time of this request. "+
+			"If your client took its challenge responses down meanwhile, that outage is the cause, and the site needs no fix. Otherwise:", about(stopped)))
 	}
 	if status.Revokes {
 		next = append(next, "Nothing was revoked: the certificate is as valid as it was.")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -135,7 +136,7 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 			counts = append(counts, h.Published)
 		}
 	}
-	now.apart = median(apart)
+	now.apart = day.Median(apart)
 	slices.Sort(counts)
 	if len(counts) > 0 {
 		now.published = max(now.published, min(counts[len(counts)/2], now.policy.OpenBatch(now.time)))

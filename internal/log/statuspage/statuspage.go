@@ -91,7 +91,7 @@ type Page struct {
 	outages  outages
 }
 
-// New returns the page of an operator or a mirror. The caller also runs [Page.Run].
+// New returns the page of an operator or a mirror.
 func New(o Options) *Page {
 	s := &Page{
 		Options:  o,

@@ -35,6 +35,8 @@ type consortium struct {
 	hung     policy.Set // these answer for their health, and never for a request
 	liars    policy.Set // these deny every request, and claim many batches
 	offering policy.Set // these have taken amendment 1
+	full     policy.Set // these say so of the open batch
+	noQuorum time.Duration
 	empty    policy.Set // these are recovering, from an empty disk
 }
 
@@ -60,6 +62,7 @@ func (m member) Health() api.Health {
 	if m.waiting.Has(m.number) {
 		h.OldestSeal = api.StallAfter + time.Second
 	}
+	h.NoQuorum, h.BatchFull = m.noQuorum, m.full.Has(m.number)
 	if m.short.Has(m.number) {
 		h.Problems = []string{"short of disk"}
 	}

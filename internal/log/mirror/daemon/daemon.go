@@ -104,7 +104,6 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return listener.Serve(ctx, public) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
-	tasks.Go(func() error { page.Run(ctx); return nil })
 	tasks.Go(func() error { return names.Run(ctx) })
 	if c.Admin != "" {
 		space := func() (free, size uint64, err error) { return datadir.Space(c.Data) }
