@@ -200,7 +200,7 @@ func (s *Server) authenticate(c *call) error {
 	tried := c.account.Thumbprint
 	wrong := s.verify(c, c.account.Key)
 	if wrong == nil && c.URL.Path == pathNewOrder {
-		return s.checkNotListed(c)
+		return s.checkNotListed(c.account.Key)
 	} else if wrong == nil {
 		return nil
 	}
@@ -219,11 +219,12 @@ func (s *Server) authenticate(c *call) error {
 
 // checkNotListed lets an account whose key is known to be compromised order nothing.
 // It may still revoke, change its key and be deactivated. The endorsers have the last word.
-func (s *Server) checkNotListed(c *call) error {
-	if !s.Revoker.ScreenKey(c.account.Key).Final {
+func (s *Server) checkNotListed(keys ...[]byte) error {
+	if !slices.ContainsFunc(keys, func(key []byte) bool { return s.Revoker.ScreenKey(key).Final }) {
 		return nil
 	}
-	return badRequest(typeBadPublicKey, "the account's key has been revoked as compromised; change it, or register a new account")
+	return badRequest(typeBadPublicKey, "the account's key, or one that it had for this order, has been revoked as compromised; "+
+		"change it, or register a new account, and then order again")
 }
 
 // awaitCurrent holds a call until this operator has all that the log had when the call came.

@@ -48,6 +48,18 @@ func TestADoorThatIsBehindGivesNoAccountAKey(t *testing.T) {
 	})
 }
 
+func TestAListedKeysOrderIsRefusedAtFinalizeAfterAKeyChange(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.revoker.listed = spki(a.Key)
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeBadPublicKey, "order again")
+		w.finalized(a, "a.test")
+	})
+}
+
 func TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()

@@ -50,7 +50,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission,
 		return nil, err
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
-		if err := s.checkNotListed(c); err != nil { // The door may have been catching up when it took the order.
+		if err := s.checkNotListed(order.AccountKeys(s.Policy, r)...); err != nil { // The door may have been catching up when it took the order.
 			return nil, err
 		}
 		if err := s.payForKey(c, r.Key); err != nil {

@@ -181,7 +181,11 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	}
 	newest := s.ordersFor(c.account.ID, r.Names)
 	members := s.newest().At(s.published()).Members()
-	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()); cited != nil {
+	up := members & s.Orders.Line.Up()
+	if up.Len() < s.Policy.Quorum { // Those whose disks are full pass no certificate, and still revoke.
+		up = members
+	}
+	if cited := s.authorizing(newest, r.Names, up); cited != nil {
 		return order.CiteOrders(r, cited)
 	}
 	for _, o := range newest {

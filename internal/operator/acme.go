@@ -26,7 +26,7 @@ func (o *Operator) openACME() (err error) {
 		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: o.parts.Disk, Secret: o.member.identity.PassSecret(),
 		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
 		Validator: watched{wrap[runner.Validator](o.parts.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk,
-		Logged: o.Logged, Entered: o.entered, HasEntry: o.hasEntry, Doubted: func() policy.Set { return o.view().Doubted },
+		Held: o.upgrade, Logged: o.Logged, Entered: o.entered, HasEntry: o.hasEntry, Doubted: func() policy.Set { return o.view().Doubted },
 		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:  o.parts.Now, Logger: o.log,
 	})

@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/version"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
@@ -113,7 +112,7 @@ func (o *Operator) describeCore(health *api.Health) {
 	}
 	for _, p := range own.Peers {
 		health.Peers = append(health.Peers, api.Peer{
-			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: cannotEndorse(p, own.Self), Published: p.Windows, Slice: p.Published,
+			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: p.Up && p.Load.Unable, Published: p.Windows, Slice: p.Published,
 			ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
 		})
 	}
@@ -169,13 +168,6 @@ func (s *spell) lasts(so bool) bool {
 	since := cmp.Or(s.since.Load(), new(time.Now()))
 	s.since.Store(since)
 	return time.Since(*since) >= settling
-}
-
-// cannotEndorse reports whether a peer says that it can endorse none of this door's certificates.
-// That it has no disk for them is the door's own doing, if that has spent its share here too.
-func cannotEndorse(peer, self slicer.Peer) bool {
-	told := peer.Up && peer.Load != (message.Load{})
-	return told && (peer.Load.Unable || peer.Load.Disk <= 0 && self.Load.Disk > 0)
 }
 
 // describeWorkers adds the workers to a health, and reports whether nobody is left to check sites.

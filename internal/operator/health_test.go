@@ -11,7 +11,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -29,14 +28,14 @@ func TestAForkInTheLogIsAProblem(t *testing.T) {
 	}
 }
 
-func TestAPeerWithNoDiskIsNoSpare(t *testing.T) {
-	with := func(l message.Load) slicer.Peer { return slicer.Peer{Up: true, Load: l} }
-	roomy, full := with(message.Load{Room: 1, Disk: 1}), with(message.Load{Room: 1})
-	if !cannotEndorse(full, roomy) || !cannotEndorse(with(message.Load{Disk: 1, Unable: true}), roomy) {
-		t.Error("it counts one that can endorse nothing")
-	}
-	if cannotEndorse(roomy, roomy) || cannotEndorse(with(message.Load{}), roomy) || cannotEndorse(full, full) {
-		t.Error("it blames one that has room, has yet to say, or has given this door all its share")
+func TestPeersAreToldOfAFullDisk(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	runAccounts(t, o)
+	for level, unable := range map[shortage]bool{short: false, nearlyFull: true} {
+		if o.space.level.Store(int32(level)); o.desk.Load().For[2].Unable != unable {
+			t.Errorf("at shortage %d it says %+v", level, o.desk.Load().For[2])
+		}
 	}
 }
 

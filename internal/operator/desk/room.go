@@ -57,7 +57,7 @@ func (d *Desk) Load() slicer.Load {
 	}
 	load, doors := slicer.Load{For: map[int]message.Load{}, Arrived: d.arrived}, len(p.Operators)
 	for door := range (p.Members() | p.At(d.machine.Batch).Members()).All() {
-		l := message.Load{Fit: visits.Fit(c.trying[door], doors), Disk: int64(d.with.Rations.Left(door)), Unable: unable}
+		l := message.Load{Fit: visits.Fit(c.trying[door], doors), Disk: int64(d.with.Rations.Left(door)), Unable: unable || d.with.DiskFull()}
 		if works && !unable {
 			l.Room = max(v.Room(line.Against(waiting, c.byDoor[door], doors), started), 0)
 		}
