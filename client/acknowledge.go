@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -50,7 +51,7 @@ func (c *Client) verifyInclusion(ctx context.Context, source *viewSource, r *req
 		c.askAmendments(ctx, source.door)
 	}
 	p := c.Policy()
-	if err := in.VerifyPath(p, r); err != nil {
+	if err := cmp.Or(in.VerifyPath(p, r), checkNew(ctx, r, in.Entry.Index)); err != nil {
 		return err
 	}
 	if source.verified == nil {

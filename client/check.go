@@ -50,6 +50,12 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 	if cert.NotAfter.Before(c.policy.NotAfter(r.Batch)) {
 		return errors.New("the certificate is older than the request")
 	}
+	if err := checkNew(ctx, r, cert.Index); err != nil {
+		return err
+	}
+	if len(cert.Signatures) > c.policy.Quorum { // Verifiers ignore them, but every handshake would carry them.
+		return errors.New("the certificate is padded with signatures")
+	}
 	// If our clock is behind, a signed window or slice proves that its validity has begun.
 	now := slices.MaxFunc([]time.Time{c.Now(), cert.NotBefore}, time.Time.Compare)
 	if err := c.verify(ctx, source, der, now); err != nil {

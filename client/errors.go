@@ -41,11 +41,15 @@ func (e *RefusedError) Is(target error) bool {
 // type alone would not do: it is also that of a weak key, and of a listed account.
 func (e *RefusedError) compromised() bool {
 	for _, p := range e.Problems {
-		if p.Type != request.BadPublicKey.String() || !strings.HasPrefix(p.Detail, "the key has been revoked as compromised") {
+		if !isCompromised(p) {
 			return false
 		}
 	}
 	return true
+}
+
+func isCompromised(p *api.Problem) bool {
+	return p.Type == request.BadPublicKey.String() && strings.HasPrefix(p.Detail, "the key has been revoked as compromised")
 }
 
 func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"reflect"
@@ -18,9 +19,19 @@ const lateSigners = 2 * time.Minute
 
 // hearsay is the bad news of one request.
 type hearsay struct {
-	req    *request.Request
-	id     request.ID
-	claims map[int]claim // each operator's latest
+	req      *request.Request
+	id       request.ID
+	claims   map[int]claim // each operator's latest
+	outvoted time.Time     // since when only a door's word that it is pending has kept it alive
+}
+
+// checksTime is more than a door needs to finish a request that it has taken.
+const checksTime = 5 * time.Minute
+
+// mayFinish reports whether such a word still counts. The door may be lying.
+func (h *hearsay) mayFinish() bool {
+	h.outvoted = cmp.Or(h.outvoted, time.Now())
+	return time.Since(h.outvoted) < checksTime
 }
 
 // A claim is one operator's word that no certificate will come. Unlike a

@@ -34,6 +34,9 @@ type Order struct {
 	Operator int
 	// Receipt, from an earlier attempt, resumes the order without submitting.
 	Receipt *request.Receipt
+	// After is the index of a certificate for the same key and names that the caller has already.
+	// An entry does not name its request, so one of the same batch would pass for the answer.
+	After uint64
 	// Abandoned, if set, is an earlier request whose responses are taken down first.
 	Abandoned *request.Request
 
@@ -73,6 +76,7 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // caller's own solvers. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
 	ctx = withFloor(ctx, max(c.policy.Period/patiencesPerPeriod, 2*time.Second))
+	ctx = withHeld(ctx, orders)
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {

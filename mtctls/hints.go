@@ -1,7 +1,9 @@
 package mtctls
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -54,4 +56,14 @@ func (h *clockHints) hasten(wait time.Duration, closes time.Time, step time.Dura
 		}
 	}
 	return wait, hastened
+}
+
+// Fast returns by how much the local clock is ahead of all the sources' that the updater has seen. Nothing vouches for that.
+func (u *Updater) Fast() time.Duration {
+	u.hints.mu.Lock()
+	defer u.hints.mu.Unlock()
+	if len(u.hints.ahead) == 0 || !u.overdue(u.verifier.View()) {
+		return 0
+	}
+	return max(-slices.Max(slices.Collect(maps.Values(u.hints.ahead))), 0)
 }

@@ -1,12 +1,18 @@
 package mtctls_test
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
 )
 
 func TestStaleSourcesDelayNoWindow(t *testing.T) {
@@ -75,4 +81,55 @@ func TestASourcesClockOnlyBringsARoundForward(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowClockBelievesNoStaleSource(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+		ca.Issue()
+		m.serve("stale", ca.View()...)
+		ca.Issue()
+		m.serve("current", ca.View()...)
+		for range 20 { // Each draws its own sources.
+			u, began := m.updater(t, ca, "", "stale", "current", "silent"), time.Now()
+			if check(t, u.Refresh(t.Context())); u.Verifier().View()[0].Number != 1 || time.Since(began) > 3*time.Second {
+				t.Fatalf("after %v it has window %d", time.Since(began), u.Verifier().View()[0].Number)
+			}
+		}
+	})
+}
+
+// trickling has every list arrive for ever.
+type trickling struct {
+	*mirrors
+	call *http.Request
+}
+
+func (s trickling) RoundTrip(r *http.Request) (*http.Response, error) {
+	if s.call = r; !strings.Contains(r.URL.Path, "revocations") {
+		return s.mirrors.RoundTrip(r)
+	}
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(s)}, nil
+}
+
+func (s trickling) Read(b []byte) (int, error) {
+	pace.For(s.call.Context(), 10*time.Millisecond)
+	return min(len(b), 50), s.call.Context().Err()
+}
+
+func TestATricklingListHoldsUpNoOtherSource(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+		ca.Revoke(revocation.New(nil, []mtc.Hash{{1}}))
+		bare, err := window.ParseSigned(ca.Policy, ca.View()[0].Marshal())
+		check(t, err)
+		m.serve("liar", bare)
+		m.bodies.Store("honest", []byte("down"))
+		u, err := mtctls.NewUpdater(ca.Policy, mtctls.Options{Sources: []string{"http://liar", "http://honest"}, HTTP: &http.Client{Transport: trickling{mirrors: m}}})
+		check(t, err)
+		go u.Run(t.Context(), func(error) {})
+		time.Sleep(7 * time.Second)
+		m.serve("honest", ca.View()...)
+		if time.Sleep(30 * time.Second); len(u.Verifier().View()) == 0 {
+			t.Error("the honest source is not asked again")
+		}
+	})
 }

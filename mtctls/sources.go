@@ -22,6 +22,8 @@ const (
 	roundTimeout = 15 * time.Second
 	// lastCall is how long the rest have, in a brisk round, once a quorum have answered.
 	lastCall = time.Second
+	// secondOpinion is how long others have, once one source has given enough.
+	secondOpinion = maxAsked * headStart
 	// grudgePeriods is for how many periods a source that was no help is asked last.
 	grudgePeriods = 24
 )
@@ -57,6 +59,8 @@ type round struct {
 	// is as new as the view held does. The view must then have so many batches as the round wants.
 	enough func() bool
 	wants  uint64
+	// least is how many must answer, if they do so soon: an old window is enough by a slow clock.
+	least int
 	// A brisk round does not wait out a silent source. That is usually the operator whose signature is missing.
 	brisk bool
 }
@@ -79,8 +83,12 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	late := time.After(roundTimeout)
 	var tooLate <-chan time.Time
 
+	// Those lists may be a liar's junk, so the sources that fail meanwhile are asked again.
+	prolonged := time.Tick(roundTimeout + lastCall)
+	var idle []*logclient.Client
+
 	var failures []error
-	heard := 0
+	heard, served, over := 0, 0, false
 	for answered := 0; answered < len(order); {
 		var impatient <-chan time.Time
 		if asked < len(order) {
@@ -96,8 +104,10 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 		case <-impatient:
 		case <-tooLate:
 			cancel()
+		case <-prolonged:
+			order, idle = append(order, idle...), nil
 		case a := <-answers:
-			answered++
+			answered, idle = answered+1, append(idle, a.source)
 			err := u.take(a)
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", a.source.URL(), err))
@@ -110,8 +120,15 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 					tooLate = time.After(lastCall)
 				}
 			}
+			if err == nil {
+				served++
+			}
 			if r.endsWith(err, u.verifier.View()) {
-				return asked, firstConflict(failures)
+				if served >= r.least {
+					return asked, firstConflict(failures)
+				} else if !over {
+					over, tooLate = true, time.After(secondOpinion)
+				}
 			}
 		}
 	}

@@ -106,11 +106,13 @@ func (u *Updater) complete() bool {
 	return open > 0 && u.verifier.Policy().At(open-1).Members()&^u.verifier.View().Signers(open-1) == 0
 }
 
-// Refresh asks sources until the view is complete, and merges their answers. It
+// Refresh asks sources until the view is complete, and merges their answers. In case the clock
+// is slow, it hears all that were named, or else more operators than may lie. It
 // fails if none gave a view as new as the one held, and with a
 // [*verify.ConflictError] if any showed a fork. What is held stays in use.
 func (u *Updater) Refresh(ctx context.Context) error {
-	_, err := u.ask(ctx, round{most: maxAsked, headStart: headStart, enough: u.complete, brisk: true})
+	least := cmp.Or(len(u.options.Sources), u.policy.Faults()+1)
+	_, err := u.ask(ctx, round{most: maxAsked, least: least, headStart: headStart, enough: u.complete, brisk: true})
 	return errors.Join(err, u.save())
 }
 

@@ -23,6 +23,13 @@ func (p *Profile) Follow(ctx context.Context, u *mtctls.Updater, written window.
 		if bytes.Equal(view.Marshal(), written.Marshal()) {
 			continue
 		}
+		if batch := view[0].Number; view.Newest(p.Policy).At(batch).Members()&^view.Signers(batch) != 0 {
+			// A source may be hiding signatures, and no handshake of Chromium's asks for them.
+			limited, cancel := context.WithTimeout(ctx, 15*time.Second)
+			_ = u.Refresh(limited) // Run reports sources that fail.
+			cancel()
+			view = u.Verifier().View()
+		}
 		if _, err := p.Write(ctx, view, time.Now()); err == nil {
 			written = view
 		} else if ctx.Err() == nil {

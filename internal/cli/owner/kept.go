@@ -31,10 +31,11 @@ const (
 // Once it is known to be revoked they are set aside, and a file with no key says so.
 type kept struct {
 	*mtc.Certificate
-	compact    []byte    // DER; nil for a slice's certificate, until its batch has closed
-	standalone []byte    // DER; nil until it has been fetched
-	key        []byte    // PEM; nil if only the owner has it
-	arrived    time.Time // when clients could first hear of its batch, if that is not its notBefore
+	compact    []byte        // DER; nil for a slice's certificate, until its batch has closed
+	standalone []byte        // DER; nil until it has been fetched
+	key        []byte        // PEM; nil if only the owner has it
+	arrived    time.Time     // when clients could first hear of its batch, if that is not its notBefore
+	fast       time.Duration // how much of its age is only that of a fast clock
 	revoked    bool
 	invalid    bool // it does not verify
 	endangered bool // an amendment could end its standalone form, so it is due early

@@ -106,10 +106,10 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	session.newestWindow(ctx)
 	s := &site{session: session, folder: &folder{dir: job.Certificate}}
 	keys, left := s.loot()
+	s.listKeys(ctx, keys) // which also looks for their certificates in the log
 	if !slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(key *takenKey) bool { return key.certificate != nil || key.requests != nil }) {
 		left = errors.Join(left, fmt.Errorf("%s has no live certificate with its key, if this machine's clock is right: name a certificate, and give --key", s.dir))
 	}
-	s.listKeys(ctx, keys)
 	left = errors.Join(left, s.notTakenIn(keys), keys.failures(keys))
 	listed, last := keys.acknowledged()
 	if listed == 0 && left != nil {

@@ -84,6 +84,7 @@ func (s *site) judge(ctx context.Context, k *kept) {
 	}
 	k.revoked = s.newestWindow(ctx).Revoked().HasIndex(k.Index) || s.compromised(k.PublicKey)
 	k.invalid = s.isInvalid(k.der())
+	k.fast = s.revocations.updater.Fast()
 }
 
 // isInvalid reports whether a certificate is sure not to verify, whatever later windows say.

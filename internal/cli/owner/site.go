@@ -81,7 +81,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 		p = s.newPending(o.Request)
 		s.say("The request's ID is %v.", p.ID)
 	}
-	o.Request, o.Receipt = p.request, p.Receipt
+	o.Request, o.Receipt, o.After = p.request, p.Receipt, p.After
 	o.Acknowledged = func(ack client.Ack) error {
 		if s.sent = true; ack.Certificate != nil {
 			return nil // That is kept in its place.

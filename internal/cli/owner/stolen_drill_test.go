@@ -56,7 +56,7 @@ func TestStolenCommand(t *testing.T) {
 	defer running.Wait()
 	for name, story := range map[string]func(user){
 		"every key that a site has had": everyKey, "a shared key": sharedKey, "killed": killedRecovery, "a site that fails": failingSite, "an ACME client's": clientsKeys,
-		"a certificate that misses the close": lateCertificate,
+		"a certificate that misses the close": lateCertificate, "a certificate that only the log has": keyAlone,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { story(user{t, lab, t.TempDir()}) }) })
 	}
@@ -76,6 +76,14 @@ func everyKey(u user) {
 		u.Error("the server lacks the compact form")
 	}
 	u.want(u.revoke(false, "--key", "loot/account.key", "site.test/cert.pem"), "neither the certificate's key nor the account")
+}
+
+func keyAlone(u user) {
+	u.check(os.MkdirAll(filepath.Join(u.dir, "bare/keys"), 0o700))
+	u.saveKey("bare/keys/only.key", issuertest.NewKey())
+	u.request(true, "--key", "bare/keys/only.key", "--webroot", u.webRoot("alone.test", 0), "alone.test")
+	u.awaitWindows(1, 2)
+	u.want(u.revoke(true, "--compromised", "bare"), "has revoked 1 keys")
 }
 
 // The site answers only in a later batch than that of its revocation.

@@ -1,0 +1,11 @@
+# One run with a fast clock moved `server.pem` too soon, for good
+
+**Found by** a model-run test of wrong clocks. A client whose view was three hours old then refused the site.
+
+**Cause.** A certificate's 25 hours went by the local clock alone.
+
+**Fix.** If a window is overdue, and all the sources' `Date` headers are behind the clock, that much does not count. It can only put off a move that is not needed yet.
+
+**Tests.** `TestAFastClockAgesNoCertificate`.
+
+**Not taken.** Counting only up to the newest window cannot tell a fast clock from an outage, in which the hours do pass.
