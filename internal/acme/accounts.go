@@ -188,7 +188,11 @@ func (s *Server) register(c *call, thumbprint string, in *registration) (int, er
 	if a.Exists() {
 		return http.StatusOK, s.confirmAccount(c, &a)
 	}
-	return http.StatusCreated, s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+	err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+	if errors.Is(err, account.ErrTaken) {
+		err = newProblem(http.StatusConflict, typeMalformed, "another account has asked to change to this key, and that may still take effect; use another key")
+	}
+	return http.StatusCreated, err
 }
 
 func (s *Server) checkRegistration(c *call, in *registration) error {

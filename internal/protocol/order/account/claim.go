@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/policy"
@@ -15,6 +16,8 @@ import (
 //
 // Only the key's holder can make a claim, so no liar can keep it from an account. For the same reason a
 // promise does not depend on whether the key is registered: a liar that has seen the claim could do that.
+
+var errRival = errors.New("another change of the key may be under way")
 
 // claim returns the claim in an end that has passed [ReadEnd], or nil in a deactivation. This operator
 // is the first to promise.
@@ -45,8 +48,15 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 		m.spend(from, forged, 1)
 		return false, errUnproved
 	}
-	if late, err := m.isOvertaken(agreed); err != nil || late {
+	old, err := request.Thumbprint(agreed.oldKey)
+	if err != nil {
+		return false, errUnproved
+	}
+	if late, err := m.isOvertaken(old, agreed.key); err != nil || late {
 		return false, err
+	}
+	if m.rivals.mustWait(m.now, from, old, id) && from != m.Self {
+		return false, errRival
 	}
 	r, err := m.record(id)
 	if err != nil || cmp.Or(r.Account, r.Promised, agreed.account) != agreed.account {
@@ -61,13 +71,22 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 
 // isOvertaken reports whether the old key has ended otherwise. No other door sees a change that waits
 // for promises, so one may have confirmed that end, and this change would now close the account.
-func (m *Machine) isOvertaken(a agreement) (bool, error) {
-	id, err := request.Thumbprint(a.oldKey)
-	if err != nil {
-		return false, errUnproved
-	}
+func (m *Machine) isOvertaken(id string, next []byte) (bool, error) {
 	old, err := m.record(id)
-	return len(old.Ends) > 0 && !old.hasEnd(a.key), err
+	return len(old.Ends) > 0 && !old.hasEnd(next), err
+}
+
+// isReserved reports whether a change that this operator has yet to see may hand the key to an account.
+// Some operator may have it though its call has failed.
+func (r *Record) isReserved() bool { return r.Promised != "" && r.Account == "" }
+
+// registersReserved reports whether an offer would confirm such a key as an account of its own, which that change would end.
+func (m *Machine) registersReserved(theirs Record) bool {
+	if theirs.Key == nil || theirs.Account != "" || theirs.Feed() == Endings {
+		return false
+	}
+	ours, _ := m.record(theirs.ID) // The merge meets any error again.
+	return ours.isReserved()
 }
 
 func (m *Machine) takePromise(from int, p Promise) {

@@ -112,6 +112,7 @@ type Machine struct {
 	tickets  Ticket
 	copier   copier
 	lease    lease
+	rivals   rivals
 	budget   spending
 	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -120,7 +121,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	return &Machine{
 		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(), next: c.Policy.First(),
-		tickets: Ticket(c.Life), changed: map[string]Record{},
+		tickets: Ticket(c.Life), changed: map[string]Record{}, rivals: rivals{claims: map[string]map[string]rival{}},
 		copier: copier{cursors: map[Source]Cursor{}, asked: map[Source]Pull{}},
 	}
 }
@@ -161,6 +162,9 @@ func (m *Machine) Register(key []byte, contacts []string) (Ticket, error) {
 		return 0, err
 	}
 	return m.propose(id, func(r *Record) error {
+		if r.isReserved() {
+			return ErrTaken
+		}
 		if r.Key == nil {
 			r.Key, r.Contacts, r.Local = key, contacts, true
 		}
@@ -276,7 +280,7 @@ func (m *Machine) Receive(from int, message Message) {
 	switch message := message.(type) {
 	case Offer:
 		m.offers[from]++
-		if m.offers[from] > maxOffers || m.merge(from, offered, message.Record) != nil {
+		if m.offers[from] > maxOffers || m.registersReserved(message.Record) || m.merge(from, offered, message.Record) != nil {
 			return
 		}
 		if r, err := m.record(message.Record.ID); err == nil {

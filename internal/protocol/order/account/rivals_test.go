@@ -1,0 +1,136 @@
+package account_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A network has seven honest operators. Each link keeps its order, and has a delay of its own.
+type network struct {
+	operators [8]operator
+	delays    [8][8]time.Duration
+	arrivals  map[time.Duration][]flight
+	now       time.Duration
+	apart     policy.Set // from the rest
+	confirmed []account.Ticket
+}
+
+const tick = 50 * time.Millisecond
+
+func newNetwork(p *policy.Policy, seed uint64, registered *ordertest.Key) *network {
+	n, random := &network{arrivals: map[time.Duration][]flight{}}, rand.New(rand.NewPCG(seed, 0))
+	for i := 1; i <= 7; i++ {
+		store := new(ordertest.Accounts)
+		n.operators[i] = operator{account.New(account.Config{Policy: p, Self: i, Life: random.Uint64(), Storage: store}), store}
+		n.operators[i].offer(i%7+1, recordOf(registered))
+		for j := range n.delays[i] {
+			n.delays[i][j] = tick * time.Duration(1+random.IntN(6))
+		}
+	}
+	return n
+}
+
+func (n *network) run(d time.Duration) {
+	for end := n.now + d; n.now < end; n.now += tick {
+		for _, f := range n.arrivals[n.now] {
+			if n.apart.Has(f.from) == n.apart.Has(f.To) {
+				n.operators[f.To].Receive(f.from, f.Message)
+			}
+		}
+		for _, o := range n.operators[1:] {
+			o.Tick(n.now)
+			ready := o.step()
+			n.confirmed = append(n.confirmed, ready.Confirmed...)
+			for _, m := range ready.Send {
+				at := n.now + n.delays[o.Self][m.To]
+				n.arrivals[at] = append(n.arrivals[at], flight{o.Self, m})
+			}
+		}
+	}
+}
+
+// strand has door 1 begin a change, and cuts it off with one peer once it has stored that.
+func (n *network) strand(t *testing.T, old, next *ordertest.Key) {
+	for i := range n.delays {
+		n.delays[1][i] = 6 * tick
+	}
+	n.delays[1][7], n.delays[7][1] = tick, tick
+	if _, err := n.operators[1].End(old.Thumbprint, old.ChangeTo(old.Thumbprint, next)); err != nil {
+		t.Fatal(err)
+	}
+	for n.operators[1].allows(old) == nil {
+		n.run(tick)
+	}
+	n.apart = policy.Set(0).With(1).With(7)
+	n.run(time.Minute)
+}
+
+func TestOfTwoChangesAtOnceOnlyOneIsMade(t *testing.T) {
+	p, old, next := newOperator().Policy, ordertest.NewKey(0), []*ordertest.Key{ordertest.NewKey(1), ordertest.NewKey(2)}
+	for seed := range uint64(30) {
+		n := newNetwork(p, seed, old)
+		var tickets [2]account.Ticket
+		for i, k := range next {
+			tickets[i], _ = n.operators[1+i].End(old.Thumbprint, old.ChangeTo(old.Thumbprint, k))
+			n.run(tick * time.Duration(seed%3))
+		}
+		if n.run(20 * time.Second); len(n.confirmed) != 1 {
+			t.Fatalf("seed %d: %d are confirmed", seed, len(n.confirmed))
+		}
+		for _, o := range n.operators[1:] {
+			if err := o.allows(next[slices.Index(tickets[:], n.confirmed[0])]); err != nil {
+				t.Fatalf("seed %d: operator %d says: %v", seed, o.Self, err)
+			}
+		}
+	}
+}
+
+func TestALiarsClaimsOnlyDelayAChange(t *testing.T) {
+	old := ordertest.NewKey("old")
+	n := newNetwork(newOperator().Policy, 0, old)
+	_, err := n.operators[1].End(old.Thumbprint, old.ChangeTo(old.Thumbprint, ordertest.NewKey("new")))
+	for i := range 20 {
+		for _, o := range n.operators[1:7] {
+			o.Receive(7, claimOf(old, ordertest.NewKey(i)))
+		}
+		n.run(time.Second / 2)
+	}
+	if len(n.confirmed) != 1 {
+		t.Errorf("it is not confirmed in ten seconds: %v", err)
+	}
+}
+
+func TestTheKeyOfAFailedChangeIsNotConfirmedAsAnAccount(t *testing.T) {
+	old, tried := ordertest.NewKey(0), ordertest.NewKey(1)
+	n := newNetwork(newOperator().Policy, 0, old)
+	n.apart = policy.Set(0).With(3) // which so gives no promise
+	n.strand(t, old, tried)
+	if _, err := n.operators[2].Register(tried.SPKI, nil); !errors.Is(err, account.ErrTaken) {
+		t.Errorf("a door that has promised it says %v", err)
+	}
+	_, err := n.operators[3].Register(tried.SPKI, nil)
+	if n.run(time.Minute); err != nil || len(n.confirmed) > 0 {
+		t.Errorf("at a door that has not, %d are confirmed: %v", len(n.confirmed), err)
+	}
+}
+
+func TestKnownBugAFailedChangeClosesTheAccountAfterAnother(t *testing.T) {
+	old, next := ordertest.NewKey(0), ordertest.NewKey(2)
+	n := newNetwork(newOperator().Policy, 0, old)
+	n.strand(t, old, ordertest.NewKey(1))
+	_, err := n.operators[2].End(old.Thumbprint, old.ChangeTo(old.Thumbprint, next))
+	n.run(time.Minute)
+	n.apart = 0
+	if n.run(2 * time.Minute); err != nil || len(n.confirmed) != 1 {
+		t.Fatalf("the second change is not confirmed: %v", err)
+	}
+	knownbug.Shows(t, n.operators[2].allows(next))
+}
