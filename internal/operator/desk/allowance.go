@@ -2,6 +2,7 @@ package desk
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -46,6 +47,9 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) ration.Claim {
 func (d *Desk) checkAllowance(c ration.Claim) error {
 	if reason, wait := d.allowance.Check(d.operator.Newest(), d.with.Now(), c); reason != "" {
 		return &api.RetryError{Reason: reason, After: wait}
+	}
+	if c.Issues && !c.Owed && d.with.DiskFull() { // The others' room would let it go on filling its own disk.
+		return &api.RetryError{Reason: "this operator is short of disk, and takes no new certificates; try another", After: time.Minute}
 	}
 	return nil
 }

@@ -220,3 +220,15 @@ func TestAllowancesAreRenewedAfterAClockThatWasAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestANearlyFullDoorOnlyRevokesAndFinishesItsOrders(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.setLeft(wholeShare)
+		o.with.DiskFull = func() bool { return true }
+		_, ordering := o.Charge(ration.Claim{Cost: ration.Of(sized(91, 0))})
+		_, finishing := o.Charge(ration.Claim{Cost: ration.Of(sized(91, 0)), Owed: true})
+		if issued, revoked := o.send("here", sized(91, 0), 1), o.send("here", revoking("a.test"), 1); issued > 0 || revoked == 0 || ordering == nil || finishing != nil {
+			t.Errorf("it issues %d and revokes %d; a new order gets %v, and a finalize %v", issued, revoked, ordering, finishing)
+		}
+	})
+}
