@@ -271,3 +271,23 @@ func TestAddingADomainDropsNoBatchThatWasStillToBeSearched(t *testing.T) {
 		t.Errorf("it goes on from %+v", place)
 	}
 }
+
+func TestEntriesThatReplaceSearchedOnesAreAFork(t *testing.T) {
+	for _, replace := range []func(*logtest.Log){
+		func(l *logtest.Log) { l.Append(1, logtest.Everyone) },
+		func(l *logtest.Log) { l.Append(2, logtest.Everyone) },
+		func(l *logtest.Log) { l.Grow(3, logtest.Everyone) },
+	} {
+		w := newWorld(t)
+		fork := w.log.Fork()
+		w.log.Author.Sites = nil
+		w.log.Grow(2, logtest.Everyone)
+		w.want()
+		replace(fork)
+		w.Sources = []string{fork.URL}
+		w.wantError("has forked")
+		if out, err := w.run(t.Context()); !strings.Contains(out, `"a.test"`) {
+			t.Errorf("the next run lists %q: %v", out, err)
+		}
+	}
+}

@@ -46,6 +46,7 @@ func (x *exporter) lendOnce(n uint64) (err error) {
 	if result, tried := l.results[n]; tried {
 		return result
 	}
+	_ = x.store.Doubt(n) // A mirror that cannot be told finds it by its routine check.
 	if len(l.results) == maxLoans {
 		return fmt.Errorf("it stands in for %d batches at most", maxLoans)
 	}

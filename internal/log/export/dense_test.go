@@ -58,3 +58,14 @@ func TestTheHashTilesOfAnEarlierCheckpointAreMended(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportIsNotOverwrittenFromAFork(t *testing.T) {
+	l, o := logtest.New(t, 3), export.Options{Dir: t.TempDir()}
+	fork := l.Fork()
+	l.Append(3, logtest.Everyone)
+	fork.Append(3, logtest.Everyone)
+	if logtest.Must(t, exportSnapshot(t, l, o)); exportSnapshot(t, fork, o) == nil {
+		t.Error("the fork is exported")
+	}
+	wantAudited(t, l, o)
+}

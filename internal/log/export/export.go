@@ -146,6 +146,13 @@ func (x *exporter) claimDir() error {
 	if unknown == nil && view[0].Number > x.latest.Number {
 		return fmt.Errorf("%s already has window %d, and the store only %d", x.Dir, view[0].Number, x.latest.Number)
 	}
+	if unknown != nil {
+		return nil //nolint:nilerr // The view is replaced.
+	}
+	own, err := x.window(view[0].Number)
+	if err == nil && own.Hash() != view[0].Hash() {
+		return fmt.Errorf("the log has forked: %s and the store have different windows numbered %d; keep both as evidence", x.Dir, own.Number)
+	}
 	return nil
 }
 

@@ -23,6 +23,13 @@ func (c *Client) Edge(ctx context.Context, w *window.Window, outline bundle.Outl
 	})
 }
 
+// Frontier returns the log as of a size within the batch, given the edge before that. If the size
+// ends no bundle, it needs the leaves of the one that it lies in.
+func (b *Batch) Frontier(before mtc.Edge, size uint64, leaves []mtc.Hash) mtc.Frontier {
+	count := size - b.Head.Start
+	return before.Open().AppendBundles(b.Outline.Full[:count/bundle.Width]...).Append(leaves[:count%bundle.Width]...)
+}
+
 // Prove returns the inclusion proof of an entry of a format 3 batch in a subtree that ends
 // within the batch: one of its window's two, or the whole log. The leaves are those of the
 // entry's bundle.

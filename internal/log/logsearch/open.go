@@ -40,8 +40,11 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) e
 	if !l.readsOpen(w, latest) {
 		return nil
 	}
-	open, found, err := scanOpen(ctx, l, latest, w.open, w.OpenEnd, w.matcher.find)
+	open, found, err := scanOpen(ctx, l, latest, w.open, w.OpenEnd, w.finder())
 	if open == nil {
+		return err
+	}
+	if err := w.checkFork(open.Number, open.Head.End); err != nil {
 		return err
 	}
 	if len(found) > 0 {
@@ -51,6 +54,7 @@ func (l *Log) searchOpen(ctx context.Context, w *Watch, latest *window.Signed) e
 		return reportError{err}
 	}
 	w.open, w.OpenBatch, w.OpenEnd = open, open.Number, open.Head.End
+	w.OpenHash = searchedHash(open.Batch, w.OpenEnd, open.Outline.Last)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -68,6 +69,7 @@ type Watch struct {
 
 	matcher *matcher
 	open    *logclient.Open // as it was last searched, or nil
+	forked  *atomic.Bool
 	uses    map[use]bool
 	keysFor uint64     // how many windows there were when Keys last answered
 	triedAt time.Time  // when skipped batches were last tried
@@ -79,15 +81,16 @@ type Place struct {
 	// From is the first batch to search. By default it is the oldest live one.
 	From *uint64 `json:"from"`
 	// OpenBatch was searched up to the index OpenEnd while it was open.
-	OpenBatch uint64 `json:"open_batch"`
-	OpenEnd   uint64 `json:"open_end"`
+	OpenBatch uint64   `json:"open_batch"`
+	OpenEnd   uint64   `json:"open_end"`
+	OpenHash  mtc.Hash `json:"open_hash,omitzero"` // of its entries before that
 	// Skipped has expired batches that no source had, in the order in which to try them again.
 	Skipped []uint64 `json:"skipped"`
 }
 
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
-	w.matcher, w.whole = newMatcher(w.Domains), make(map[mtc.Hash][]byte)
+	w.matcher, w.whole, w.forked = newMatcher(w.Domains), make(map[mtc.Hash][]byte), new(atomic.Bool)
 	if err := w.readKeys(); err != nil {
 		return err
 	}
@@ -186,12 +189,20 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, wait
 		return reportError{err}
 	}
 	var hasEntries sync.Map // by batch
+	match := w.finder()
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) ([]Sighting, error) {
 		hasEntries.Store(b.Number, true)
-		return w.matcher.find(b, i, c)
+		return match(b, i, c)
 	}
 	// One more than the cores, since each also waits for its source.
 	return scan(ctx, l, latest, w.unsearched(latest), min(runtime.GOMAXPROCS(0), 7)+1, find, func(n uint64, found []Sighting) error {
+		end := latest.Size
+		if head, live := latest.Batch(n); live {
+			end = head.End
+		}
+		if err := w.checkFork(n, end); err != nil {
+			return err
+		}
 		if err := w.report(latest, n, found); err != nil {
 			return err
 		}

@@ -1,6 +1,9 @@
 package logstore
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
@@ -88,6 +91,30 @@ func (s *Store) Grown() <-chan struct{} {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.grown
+}
+
+// CheckOpen holds what came of a batch while it was open to the batch as it has closed, which ends at
+// a size and has the roots that rootAt gives. If they conflict, it keeps the slice as evidence.
+func (s *Store) CheckOpen(batch, end uint64, rootAt func(before mtc.Edge, size uint64) (mtc.Hash, error)) error {
+	open := s.growing.Load()
+	if open == nil || open.number != batch {
+		return nil
+	}
+	held, err := open.root()
+	if err != nil {
+		return err
+	}
+	if open.size() <= end && open.start() == s.record(batch).head.Start {
+		if closed, err := rootAt(open.before, open.size()); err != nil || closed == held {
+			return err
+		}
+	}
+	var signed []byte // After a restart, the signatures are among the cosignatures.
+	if shown := s.Shown(); shown != nil {
+		signed = shown.Marshal()
+	}
+	err = fmt.Errorf("%w: batch %d has closed without the entries that a quorum signed while it was open", ErrConflict, batch)
+	return errors.Join(err, s.keepFork(batchName(batch, held), signed))
 }
 
 // size returns that of the largest log that readers may see.

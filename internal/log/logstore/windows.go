@@ -21,7 +21,7 @@ func (s *Store) Publish(w *window.Signed) error {
 	defer s.lockWriter(w.Number)()
 	err := s.publish(w)
 	if errors.Is(err, ErrConflict) {
-		return errors.Join(err, s.keepFork(w))
+		return errors.Join(err, s.keepFork(batchName(w.Number, w.Hash()), w.MarshalAlone()))
 	}
 	if err != nil {
 		return err
@@ -29,14 +29,13 @@ func (s *Store) Publish(w *window.Signed) error {
 	return s.keepCosigned(nil, true)
 }
 
-// keepFork saves a conflicting window as evidence. The first few are enough.
-func (s *Store) keepFork(w *window.Signed) error {
+// keepFork saves a conflicting head as evidence. The first few are enough.
+func (s *Store) keepFork(name string, signed []byte) error {
 	const maxForks = 64
-	name := batchName(w.Number, w.Hash())
 	if s.Progress().Forks >= maxForks {
 		return nil
 	}
-	if err := s.writeFile(filepath.Join(s.dir, forksDir, name), w.MarshalAlone()); err != nil {
+	if err := s.writeFile(filepath.Join(s.dir, forksDir, name), signed); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -66,6 +65,9 @@ func (s *Store) publish(w *window.Signed) error {
 		}
 	}
 
+	if shown := s.Shown(); shown != nil && shown.Batch == w.Number && shown.Size > w.Size {
+		return fmt.Errorf("%w: window %d has a smaller log than slice %d of its batch", ErrConflict, w.Number, shown.Number)
+	}
 	s.mu.Lock()
 	err = s.learn(w.Window)
 	s.mu.Unlock()

@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/export"
@@ -78,30 +80,45 @@ func TestEntriesThatKeepFailingAreMissingUntilNoSourceHasThem(t *testing.T) {
 	}
 }
 
+// mirrorOfClaimants follows seven operators, of which some claim batch 0 and fail to serve it. The rest have pruned it.
+func mirrorOfClaimants(t *testing.T, claimants int) *logtest.Copy {
+	template := policy.Policy{WindowLength: logtest.WindowLength, Period: time.Second, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}
+	muxes := make([]*http.ServeMux, 7)
+	for i := range muxes {
+		muxes[i] = http.NewServeMux()
+		template.Operators = append(template.Operators, policy.Operator{URL: logtest.Serve(t, muxes[i])})
+	}
+	p, keys := policytest.New(template, len(muxes))
+	l := &logtest.Log{Copy: logtest.NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
+	for range logtest.WindowLength + 1 {
+		l.Append(3, logtest.Everyone)
+	}
+	pruned := prunedCopy(t, l)
+	for i, mux := range muxes {
+		if i < claimants {
+			mux.Handle("/", failing(l))
+		} else {
+			mux.Handle("/", pruned.Handler)
+		}
+	}
+	c := emptyCopy(t, l)
+	follow(t, c, mirror.Options{})
+	return c
+}
+
+func TestKnownBugEntriesThatTwoOperatorsFailToServeLookPruned(t *testing.T) {
+	t.Parallel()
+	err := openFirst(t, mirrorOfClaimants(t, 2))
+	if errors.Is(err, logstore.ErrNotYet) {
+		err = nil
+	}
+	knownbug.Shows(t, err)
+}
+
 func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
 	t.Parallel()
 	for claimants, want := range map[int]error{2: logstore.ErrPruned, 7: logstore.ErrNotYet} {
-		template := policy.Policy{WindowLength: logtest.WindowLength, Period: time.Second, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}
-		muxes := make([]*http.ServeMux, 7)
-		for i := range muxes {
-			muxes[i] = http.NewServeMux()
-			template.Operators = append(template.Operators, policy.Operator{URL: logtest.Serve(t, muxes[i])})
-		}
-		p, keys := policytest.New(template, len(muxes))
-		l := &logtest.Log{Copy: logtest.NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
-		for range logtest.WindowLength + 1 {
-			l.Append(3, logtest.Everyone)
-		}
-		pruned := prunedCopy(t, l)
-		for i, mux := range muxes {
-			if i < claimants {
-				mux.Handle("/", failing(l))
-			} else {
-				mux.Handle("/", pruned.Handler)
-			}
-		}
-		c := emptyCopy(t, l)
-		follow(t, c, mirror.Options{})
+		c := mirrorOfClaimants(t, claimants)
 		logtest.Eventually(t, fmt.Sprintf("%d claims give %q", claimants, want), func() bool { return errors.Is(openFirst(t, c), want) })
 	}
 }
@@ -173,4 +190,19 @@ func TestHistoryIsLackingOnlyWhileItIsToBeHad(t *testing.T) {
 			t.Errorf("it lacks history: %t", !lacking)
 		}
 	}
+}
+
+func TestDamageThatStopsAnExportIsMendedWithoutTheRoutineCheck(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, 3, 3)
+	c := l.Fork().Copy
+	c.Damage(0, 5)
+	follow(t, c, mirror.Options{ScrubInterval: time.Hour}, l.URL)
+	dir := t.TempDir()
+	logtest.Eventually(t, "an export succeeds", func() bool {
+		snapshot, err := logstore.OpenSnapshot(c.Dir, l.Policy(), slog.New(slog.DiscardHandler))
+		logtest.Must(t, err)
+		_, err = export.Run(t.Context(), snapshot, export.Options{Dir: dir})
+		return err == nil
+	})
 }

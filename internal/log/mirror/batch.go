@@ -45,6 +45,9 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 	if f.open.Load().finish(ctx, batch) {
 		return nil
 	}
+	if err := f.checkOpen(ctx, batch); err != nil {
+		return err
+	}
 	err = f.copyEntries(ctx, g, batch)
 	// An outline alone may be served as pruned, and one fault can fail all the copies under way.
 	if expired && err == nil {

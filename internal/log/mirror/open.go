@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ func (f *Follower) copyOpen(ctx context.Context, pause time.Duration) error {
 
 func (c *openCopy) catchUp(ctx context.Context) error {
 	batch, before := logclient.Before(c.store.Latest())
-	if !c.store.Policy().At(batch).Instant || c.store.Count() > batch { // Closed batches go first.
+	if !c.store.Policy().At(batch).Instant || c.store.Count() > batch || c.store.Progress().Forks > 0 { // Closed batches go first, and evidence stays.
 		return nil
 	}
 	size := mtc.DenseStart(before.End)
@@ -114,6 +115,25 @@ func (c *openCopy) finish(ctx context.Context, b *logclient.Batch) bool {
 	}
 	g, _ := c.store.Gap(b.Number)
 	return !g.Entries && !g.Outline
+}
+
+// checkOpen keeps a closed batch from taking the place of other entries that were copied while it was open.
+func (f *Follower) checkOpen(ctx context.Context, b *logclient.Batch) error {
+	if !f.options.Open || f.store.Expired(b.Number) { // The entries of that may never come.
+		return nil
+	}
+	return f.store.CheckOpen(b.Number, b.Head.End, func(before mtc.Edge, size uint64) (mtc.Hash, error) {
+		leaves, i := b.Outline.Last, int((size-b.Head.Start)/bundle.Width)
+		if size%bundle.Width > 0 && i < len(b.Outline.Full) {
+			err := f.sources.ask(ctx, need{number: b.Number, entries: true}, func(ctx context.Context, s *source) error {
+				return f.read(ctx, s, b, i, i+1, func(_ int, _ []byte, c *bundle.Contents) error { leaves = slices.Clone(c.Leaves); return nil })
+			})
+			if err != nil {
+				return mtc.Hash{}, err
+			}
+		}
+		return b.Frontier(before, size, leaves).Root(), nil
+	})
 }
 
 // extend stores the bundles that the store lacks, in order.

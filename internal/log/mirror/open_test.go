@@ -200,3 +200,20 @@ func TestADamagedBundleOfTheOpenBatchIsFetchedAgain(t *testing.T) {
 	}
 	logtest.Eventually(t, "the entry is back", func() bool { _, err := c.Entry(c.Shown().Start); return err == nil })
 }
+
+func TestABatchThatClosesWithOtherEntriesIsAFork(t *testing.T) {
+	t.Parallel()
+	for _, closesWith := range []int{0, 2, 3, 900} {
+		l := instantLog(t)
+		fork, c := l.Fork(), emptyCopy(t, l)
+		_, stop := follow(t, c, withOpen, l.URL)
+		grow(t, l, 3, c)
+		stop()
+		fork.Append(closesWith, logtest.Everyone)
+		follow(t, c, withOpen, fork.URL)
+		logtest.Eventually(t, "it has judged the batch", func() bool { return c.Progress().Forks > 0 || c.Latest() != nil })
+		if c.Latest() != nil || c.Shown().Hash() != l.Shown().Hash() {
+			t.Errorf("it has taken a batch of %d", closesWith)
+		}
+	}
+}

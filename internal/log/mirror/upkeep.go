@@ -55,11 +55,14 @@ func scrubPace(ctx context.Context, due time.Time) func(bytes int) error {
 	}
 }
 
-// prune applies the retention setting, and learns what the sources have pruned.
+// prune applies the retention setting, learns what the sources have pruned, and checks what an export could not read.
 func (f *Follower) prune(ctx context.Context) {
 	for ok := true; ok; ok = pace.For(ctx, min(f.store.Policy().Period, time.Minute)) {
 		if err := f.store.Prune(); err != nil {
 			f.log.Error("cannot prune the log", "error", err)
+		}
+		if err := f.store.ScrubDoubted(func(int) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
+			f.log.Warn("cannot check a stored batch", "error", err)
 		}
 		if err := f.reviewAwaited(); err != nil {
 			f.cannotStore("the mark of a missing batch", err)
