@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 const manyOrders = 1000
@@ -71,4 +75,29 @@ func lostIn(t *testing.T, dir string) (lost int) {
 	}
 	t.Log("lost", lost)
 	return lost
+}
+
+func TestKnownBugNoOrderIsStoredDuringASalvage(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "orders")
+	s, _ := open(t, dir)
+	var orders []*order.Order
+	for i := range manyOrders {
+		orders = append(orders, versionOf(i, 0))
+		orders[i].Unsent = nil // or a start would read it
+	}
+	must(t, s.Commit(orders))
+	s.Close()
+	s, _ = openOn(t, func(path string, flag int, perm os.FileMode) (disk.File, error) {
+		if strings.Contains(path, salvagedSuffix) { // so the copy never ends
+			return nil, &os.PathError{Op: "open", Path: path, Err: syscall.ENOSPC}
+		}
+		return disk.Disk(nil).Open(path, flag, perm)
+	}, dir)
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	table, err := os.OpenFile(tables[0], os.O_WRONLY, 0)
+	must(t, err)
+	_, err = table.WriteAt([]byte("damage"), 20_000)
+	must(t, err, table.Close())
+	_ = s.db.Load().Scan(nil, nil, func(_, _ []byte) bool { return true })
+	knownbug.Shows(t, s.put(placedIn(2)))
 }

@@ -17,6 +17,7 @@ Each value is then read through the whole map, which fails if a damaged block ma
 
 **What is left.**
 
-- Damage to Pebble's log or manifest still loses them all, since nothing says which orders it had changed. Damage to a table's index or filter can lose all in that table's range.
+- Damage to Pebble's log or manifest lost them all, [until each got a twin](../storage/one-small-file-lost-all-orders.md). Damage to a table's index or filter can lose all in that table's range.
 - With two damaged blocks in one table, an order between them is lost unless another table names it.
-- No order is stored during the copy, which costs a look-up for each key and needs as much disk again. It was not timed on a large store.
+- No order is stored during the copy, which costs a look-up for each key and needs as much disk again. It took 0.8 s and 17 MB for 200,000 orders. `TestKnownBugNoOrderIsStoredDuringASalvage` shows the wait. Writing beside the copy was weighed and left out: an order's changes are appended to a value that may not have been copied yet.
+- A second damage replaces `orders.damaged`. That loses nothing which can be read, since all of that was copied.

@@ -8,6 +8,6 @@
 
 **Tests.** `TestOneDamagedFileLosesOnlyATablesOwnKeys` deletes, empties, cuts and changes each file. `TestLongOrderIsWrittenOnceAndReadWhole` now leaves the twins out of its sum.
 
-**Cost.** The log is written twice, and synced once.
+**Cost.** The log is written twice, and synced once. `BenchmarkOrders` at 200,000 orders took 36 and 39 µs for one, against 33 and 34 at `3e43c57d`, on four cores of a busy machine.
 
 **Limit.** A table has no second copy. One that is lost takes the keys of its range that were not written whole since, for an older value could unbind an order from its key: `TestKnownBugALostTableLosesItsKeys`.
