@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -18,8 +19,8 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// ErrAlreadyRevoked means that the signed lists, or more operators than may be lying, show
-// nothing left to revoke.
+// ErrAlreadyRevoked means that there was nothing left to revoke. [Client.Revoke] and [Client.Enact]
+// give it only once signed lists have what an earlier request revoked.
 var ErrAlreadyRevoked = errors.New("already revoked")
 
 // A Revocation is an owner's wish to take a certificate back.
@@ -98,12 +99,13 @@ func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Reques
 			acknowledged(ack)
 		}
 	}
+	open := c.openBatch()
 	for n, outcome := range c.Wait(ctx, pick(reqs, held)...) {
 		outcomes[held[n]] = outcome
 	}
 	for i := range outcomes {
 		if c.isAlreadyRevoked(ctx, reqs[i], outcomes[i].Err) {
-			outcomes[i].Err = ErrAlreadyRevoked
+			outcomes[i].Err = cmp.Or(c.awaitLists(ctx, reqs[i].Revocation.List, open, acknowledged), ErrAlreadyRevoked)
 		}
 	}
 	return outcomes

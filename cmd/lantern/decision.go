@@ -185,7 +185,7 @@ until the next close. After a failure, run the same command again.`,
 		var once sync.Once
 		batch, err := c.Enact(cmd.Context(), d, func(ack client.Ack) {
 			once.Do(func() {
-				cmd.PrintErrf("Receipt verified. Waiting: batch %d closes at %s.\n", ack.Receipt.Batch, p.Close(ack.Receipt.Batch).Format(time.RFC3339))
+				cmd.PrintErrf("Acknowledged. Waiting: batch %d closes at %s.\n", ack.Receipt.Batch, p.Close(ack.Receipt.Batch).Format(time.RFC3339))
 			})
 		})
 		switch {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
@@ -261,5 +262,18 @@ func TestACertificateIsNotTakenBackWhilePeersCatchUp(t *testing.T) {
 			return err == nil && s.Certificate != nil
 		})
 		o.atEachStep.Store(nil)
+	})
+}
+
+func TestKnownBugARevocationsStatusIsForgotten(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		it := sealtest.Revocation(o.policy, 1, o.batch(), o.obtain(1, 1).Index, false)
+		_, err := o.ask(1, o.up(), it.Request)
+		logtest.Must(t, err)
+		time.Sleep(time.Duration(o.policy.Lifetime+8) * period)
+		if _, err = o.node(1).status(it.ID); err != nil && !errors.Is(err, api.ErrExpired) {
+			t.Fatal(err)
+		}
+		knownbug.Shows(t, err)
 	})
 }
