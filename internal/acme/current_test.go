@@ -168,3 +168,13 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		w.ok(post(issued.Certificate, nil)())
 	})
 }
+
+func TestAnAccountIsReadInAHandoverWithoutTheNewcomers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(2)
+		w.handOver()
+		w.ok(errorOf(a.Post(w.ctx, a.URL, nil, nil)))
+		w.refused(w.deactivate(a), 503, typeServerInternal, "too few")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -51,4 +52,15 @@ func TestADoorIsNamedForNewOrdersOnlyWhileItsHealthAllowsThem(t *testing.T) {
 			t.Errorf("one that is %s names %v", kind, doors)
 		}
 	}
+}
+
+func TestOnlyALastingFaultOfTheAccountsIsTold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s spell
+		for i, look := range []struct{ so, lasts bool }{{true, false}, {true, true}, {false, false}, {true, false}} {
+			if time.Sleep(settling); s.lasts(look.so) != look.lasts {
+				t.Errorf("look %d is wrong", i+1)
+			}
+		}
+	})
 }

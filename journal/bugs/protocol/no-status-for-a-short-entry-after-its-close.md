@@ -1,13 +1,11 @@
 # No status for a short entry after its close
 
-Open. It costs time.
+**Found by** the check of the promises, on a starved machine: for 13 s after a close, every honest operator answered `tryLater` about short entries. A later model-run test met it for old certificates whose fifth validator was down.
 
-**Found by** the check of the promises, on a starved machine: for 13 s after a close, every honest operator answered `tryLater` about short entries of the closed batch.
+**Cause.** Such an entry is proved in the newest signed slice. If the open batch has a slice but no entry, that slice's size counts the null entries which begin the batch, and the log does not hold those yet. The proof failed, and the whole status with it.
 
-**Cause.** A short entry's inclusion is proved in the newest signed slice. If the open batch has a slice but no entry, that slice's size counts the null entries which begin the batch,
-and the log does not hold those yet. The proof fails, and the whole status with it.
+**Fix.** `Reading.prove` then leaves out the inclusion, as the API allows.
 
-**To see it.** In the cluster of package `slicehost`, leave an entry short, pass the close, have a revocation granted, and ask for the status: "entry 259: not held yet".
-That this is what the check met is likely, and is not confirmed.
+**Tests.** `TestAShortEntryHasItsStatusWhileTheNextBatchIsEmpty`.
 
-**A cure, not tested.** `Reading.prove` can leave out the inclusion of a closed batch's entry when the proof gives `logstore.ErrNotYet`. The API allows that.
+**Cost.** Until the batch has an entry, that status has no receipt.
