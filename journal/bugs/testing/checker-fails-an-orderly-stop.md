@@ -6,6 +6,6 @@
 
 **Fix.** The lab records `stopped` once the process has gone, and the rule counts from there.
 
-**Tests.** `scenarios/ci/rolling-restart.toml`, and a doctored record in which an operator signs after it has stopped.
+**Tests.** `scenarios/ci/rolling-restart-acme.toml`, and a doctored record in which an operator signs after it has stopped.
 
 **Cost.** None.
