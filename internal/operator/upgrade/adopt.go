@@ -66,9 +66,11 @@ func (u *Upgrade) mayAdopt(id request.ID) bool {
 		return true
 	}
 	_, passed := u.grace(id.Batch())
+	stored, unread := a.holdings.find(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return (a.members&^a.heard|a.holders[id]).Len() > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
+	possible := a.members&^a.heard | a.holders[id] | cmp.Or(stored, new(hold)).holders
+	return unread != nil || possible.Len() > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
 }
 
 // disowns reports whether a request that this operator does not hold can get its yes no longer.

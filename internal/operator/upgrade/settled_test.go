@@ -154,3 +154,17 @@ func TestARejectionOutlastsEveryDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAHolderCountsItselfBeforeItDisownsARequest(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, o := w.hold("a", 1), w.operators[0]
+		w.leave(1)
+		w.start(w.operators[:3]...)
+		for range 6 {
+			w.closeSlices(0)
+		}
+		if !strings.Contains(o.says(h), "fetching") {
+			t.Errorf("it says %q of a request that operator 4's list would make it adopt", o.says(h))
+		}
+	})
+}
