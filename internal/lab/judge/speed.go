@@ -9,7 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
-// A Speed is a bound on a rate or a latency, and what a run reached. Unlike a promise, it depends on the machine.
+// A Speed is a bound on a rate or a latency, and what a run reached.
 type Speed struct {
 	Key   string  `json:"key"` // in [bounds]
 	Got   float64 `json:"got"`
@@ -66,11 +66,16 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 		r.Speed = append(r.Speed, Speed{"only_providers_wait", float64(r.WronglyHeldBack), 0, r.WronglyHeldBack == 0})
 	}
 	for _, speed := range r.Speed {
-		if !speed.Met {
+		if !speed.Met && slices.Contains(promised, speed.Key) {
+			v.Addf(OutOfBounds, "%v", speed)
+		} else if !speed.Met {
 			v.Addf(Slow, "%v", speed)
 		}
 	}
 }
+
+// promised are the bounds that no slow machine excuses: how many good owners are served, and by when under a fault or a flood.
+var promised = []string{"issued", "ack_from_due", "returning_p99", "new_p99"}
 
 // fewestEntries returns the size of the smallest of the first so many batches.
 func (r *Report) fewestEntries(batches int) uint64 {
