@@ -123,7 +123,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	if revoke.NeedsNoAccount(r) {
 		f.Account = verdict.Of(request.Verdict{})
 	} else if k == nativeKind || !it.IsOrder() && !f.Account.Holds() { // That of a held request may be settled.
-		f.Account = e.acme.Accounts.Fact(r)
+		f.Account = e.acme.Accounts.Fact(r, r.Revocation == nil && it.Related.Count() > 0) // No yes comes unless the log has those entries.
 	}
 	return f
 }

@@ -12,6 +12,6 @@ A bare run heals exactly a quorum, also with `--amend`, whose amendments then se
 a snapshot's slice, or is cut off for more than a lifetime. In half the runs the other honest operators stay up, deaf or mute for good.
 
 With the old horizon put back, seed 5 failed. With the old rule for snapshots, seed 3 did. With neither, 2,500 seeds passed, at about 13 a second on four cores.
-On an earlier build, one seed of 300 took a revocation past the bound of 15 s. Its door waited 5 s to ask a restarted operator again, and 5 s more for a deaf one that it took for reachable.
+On an earlier build, one seed of 300 took a revocation past the bound of 15 s. Its door waited 5 s to ask a restarted operator again, and 5 s more for a deaf one that it took for reachable. A deaf peer no longer counts so.
 
 The simulator has no HTTP, so it cannot find [the cycle through the public log](../bugs/protocol/fifth-and-four-wait-for-each-other.md). It has no rations either, so only a unit test has a liar fill a batch.

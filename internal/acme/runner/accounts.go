@@ -211,12 +211,12 @@ func (a *Accounts) Refusal(r *request.Request) request.Verdict {
 	if !a.trusted.Load() {
 		return request.Verdict{}
 	}
-	return a.Fact(r).Verdict
+	return a.Fact(r, false).Verdict
 }
 
-// Fact returns the [verdict.Facts.Account] of a native request.
-func (a *Accounts) Fact(r *request.Request) verdict.Fact {
-	_, v, err := a.lookUp(r.Account)
+// Fact returns the [verdict.Facts.Account] of a native request. One that the log has entered came before any key change.
+func (a *Accounts) Fact(r *request.Request, entered bool) verdict.Fact {
+	_, v, err := a.lookUp(r.Account, entered)
 	return verdict.Fact{Known: err == nil, Verdict: v}
 }
 
@@ -227,7 +227,7 @@ func (a *Accounts) warm(thumbprint string) {
 	}
 }
 
-func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
+func (a *Accounts) lookUp(key []byte, entered bool) (id string, _ request.Verdict, _ error) {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return "", request.Verdict{}, nil //nolint:nilerr // the validator refuses such a key
@@ -236,7 +236,7 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	if err != nil {
 		return "", request.Verdict{}, err
 	}
-	if err := owner.Allows(thumbprint); err != nil {
+	if err := owner.Allows(thumbprint); err != nil && (!entered || !errors.Is(err, account.ErrReplaced)) {
 		return owner.ID, request.Refusal(request.Unauthorized, 0, err.Error()), nil
 	}
 	return owner.ID, request.Verdict{}, nil
@@ -263,7 +263,10 @@ func (a *Accounts) guard(job validate.Job) {
 
 // ifAllowed refuses a job or calls proceed, now or once the account is known.
 func (a *Accounts) ifAllowed(job validate.Job, proceed func(id string)) {
-	switch id, verdict, err := a.lookUp(job.Request.Account); {
+	if job.Wanted != nil && job.Wanted.Err() != nil {
+		return
+	}
+	switch id, verdict, err := a.lookUp(job.Request.Account, false); {
 	case err != nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()

@@ -157,3 +157,51 @@ func TestAKeyChangeWithTooFewPromisesHoldsUpNothingElse(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyChangeDoesNotStrandAnEnteredRequest(t *testing.T) {
+	withKeepers(t, func(t *testing.T, k *keepers) {
+		a, first, second := k.at[1], ordertest.NewKey(1), ordertest.NewKey(2)
+		must := func(change func(*account.Machine) (account.Ticket, error)) {
+			if err := a.Confirm(t.Context(), change); err != nil {
+				t.Fatal(err)
+			}
+		}
+		refused := func(entered bool) bool {
+			r := &request.Request{Account: first.SPKI}
+			for range 10 { // Each of its keys takes a round of questions.
+				if f := a.Fact(r, entered); f.Known {
+					return !f.Holds()
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			t.Fatal("the account is not known")
+			return false
+		}
+		must(func(m *account.Machine) (account.Ticket, error) { return m.Register(first.SPKI, nil) })
+		must(func(m *account.Machine) (account.Ticket, error) {
+			return m.End(first.Thumbprint, first.ChangeTo(first.Thumbprint, second))
+		})
+		if !refused(false) || refused(true) {
+			t.Error("the old key gets a new entry, or none to mend a short one")
+		}
+		must(func(m *account.Machine) (account.Ticket, error) {
+			return m.End(second.Thumbprint, second.Deactivate(first.Thumbprint))
+		})
+		if !refused(true) {
+			t.Error("a closed account gets another entry")
+		}
+	})
+}
+
+func TestADroppedJobDoesNotWaitForItsAccount(t *testing.T) {
+	withKeepers(t, func(t *testing.T, k *keepers) {
+		k.cutOff(1)
+		wanted, drop := context.WithCancel(t.Context())
+		job := validate.Job{Request: &request.Request{Account: ordertest.NewKey(1).SPKI}, Wanted: wanted}
+		k.at[1].ifAllowed(job, func(string) { t.Error("it was kept until its account was known") })
+		drop()
+		time.Sleep(5 * time.Second)
+		k.cutOff()
+		time.Sleep(10 * time.Second)
+	})
+}

@@ -141,8 +141,10 @@ type Reading struct {
 }
 
 // Probe connects to a peer and hangs up. It needs no Run, and does not disturb
-// the connections of a running operator that has the same key.
+// the connections of a running operator that has the same key. It is less patient than they are.
 func (n *Network) Probe(ctx context.Context, to int) (Reading, error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
 	conn, reading, err := n.dialStream(ctx, n.link(to), Control)
 	if err == nil {
 		hangUp(conn)

@@ -387,3 +387,10 @@ func BenchmarkReconnect(b *testing.B) {
 		reach(x.a, x.b, Control)
 	}
 }
+
+// A link that an open connection would outlast must also let a restarted operator back in.
+func TestAConnectionIsMadeOverASlowLink(t *testing.T) {
+	t.Parallel()
+	x := newPair(t, deadAfter*3/10)
+	reach(x.a, x.b, Bulk)
+}

@@ -11,14 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// handshakeTimeout covers a dial, its TLS handshake and the greeting.
-const handshakeTimeout = 5 * time.Second
+// handshakeTimeout covers a dial, its TLS handshake and the greeting. Each is a round trip, and may
+// take as long as one on an open connection.
+const handshakeTimeout = 3 * deadAfter
 
 // ErrWrongKey means that the other end does not have the expected peer key.
 var ErrWrongKey = errors.New("its key is not the peer key in the policy")
@@ -85,7 +85,7 @@ func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
 }
 
 func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn, error) {
-	dialer := tls.Dialer{Config: n.tlsConfig(l, protocol)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: deadAfter}, Config: n.tlsConfig(l, protocol)}
 	failures := l.failures.Load()
 	address := l.addresses[failures%uint32(len(l.addresses))]
 	conn, err := dialer.DialContext(ctx, "tcp", address)

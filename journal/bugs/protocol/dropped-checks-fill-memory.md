@@ -4,9 +4,9 @@
 
 **Cause.** A drop gave the door its budget back, but the timer for the retry kept the whole request for half an hour. So did the timers of a request's other names after its final no.
 
-**Fix.** A job has a context, which ends with its last asker or its verdict, and with it every wait for a retry.
+**Fix.** A job has a context, which ends with its last asker or its verdict, and with it every wait for a retry or for its account.
 Holding the budget until the timer fires was not taken: honest doors drop failing requests too, so any client could have kept their budgets spent.
 
-**Tests.** `TestADroppedJobDoesNotWaitForItsRetry`, `TestTheValidatorHearsOfADropAtOnce`.
+**Tests.** `TestADroppedJobDoesNotWaitForItsRetry`, `TestADroppedJobDoesNotWaitForItsAccount`, `TestTheValidatorHearsOfADropAtOnce`.
 
 **Cost.** A context for each check. A dropped one that is in a queue stays until the next sweep, at most 3 s.

@@ -1,0 +1,11 @@
+# A key change stranded a short native entry
+
+**Found by** a model's reading, and reproduced in a unit test of the accounts only.
+
+**Cause.** Endorsers refused the replaced key again when the door came to mend the entry.
+
+**Fix.** An entry in the endorser's own log shows that the request came before the change, so only a deactivation stops its mending.
+
+**Tests.** `TestAKeyChangeDoesNotStrandAnEnteredRequest`.
+
+**Cost.** None. An operator that has restarted since its pass still does not check the old key's request again.
