@@ -11,16 +11,21 @@ import (
 // only while the site's certificates are as they were, since a client may check the old one again.
 func (s *Selector) TLSConfig() *tls.Config {
 	config := &tls.Config{GetCertificate: s.GetCertificate}
-	config.WrapSession = func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		session.Extra = [][]byte{s.stock(conn.ServerName)}
-		return config.EncryptTicket(conn, session)
-	}
-	config.UnwrapSession = func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
-		session, err := config.DecryptTicket(ticket, conn)
-		if session == nil || len(session.Extra) != 1 || !bytes.Equal(session.Extra[0], s.stock(conn.ServerName)) {
-			return nil, err
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		// This comes before the certificate is chosen, or a ticket could vouch for one that has gone since.
+		own, stock := config.Clone(), s.stock(hello.ServerName)
+		own.WrapSession = func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			session.Extra = [][]byte{stock}
+			return config.EncryptTicket(conn, session)
 		}
-		return session, nil
+		own.UnwrapSession = func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
+			session, err := config.DecryptTicket(ticket, conn)
+			if session == nil || len(session.Extra) != 1 || !bytes.Equal(session.Extra[0], stock) {
+				return nil, err
+			}
+			return session, nil
+		}
+		return own, nil
 	}
 	return config
 }

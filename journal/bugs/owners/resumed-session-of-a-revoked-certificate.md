@@ -9,3 +9,5 @@
 **Tests.** `TestNoSessionOutlivesItsCertificate`.
 
 **Cost.** Each change to a site's certificates costs its visitors one full handshake.
+
+**First try.** The digest was taken as the ticket was made. A change in the middle of a handshake then gave the old session a new digest, and the test failed 2 runs of 8 under the race detector. It is now taken at the hello: `TestAChangeDuringAHandshakeEndsItsSession`.
