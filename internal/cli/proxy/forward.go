@@ -18,8 +18,11 @@ import (
 // proxysHeader matches the headers that a web server takes for its proxy's word, in each spelling that gives the same CGI variable.
 var proxysHeader = regexp.MustCompile(`(?i)^x[\W_](real[\W_]ip$|forwarded[\W_])`)
 
+// parentSegment matches what some web server reads as "..", in a path that has been decoded.
+var parentSegment = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
+
 // newForwarder passes calls on with the visitor's Host, and X-Forwarded headers of its own.
-func newForwarder(target *url.URL, log *slog.Logger) http.Handler {
+func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 	complaints := &rate.Sometimes{Interval: 10 * time.Second}
 	forwarder := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -35,7 +38,7 @@ func newForwarder(target *url.URL, log *slog.Logger) http.Handler {
 			}
 		},
 		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: headerTimeout, Control: callAsOutsider}).DialContext, TLSHandshakeTimeout: headerTimeout,
+			DialContext: (&net.Dialer{Timeout: headerTimeout, Control: from.bind}).DialContext, TLSHandshakeTimeout: headerTimeout,
 			MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second, DisableCompression: true,
 		},
 		BufferPool: &buffers{sync.Pool{New: func() any { return new([bufferSize]byte) }}},
@@ -47,7 +50,13 @@ func newForwarder(target *url.URL, log *slog.Logger) http.Handler {
 			http.Error(w, "The site's web server does not answer.", http.StatusBadGateway)
 		},
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { forwarder.ServeHTTP(unsniffed{w}, r) })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Trim(target.Path, "/") != "" && parentSegment.MatchString(r.URL.Path) {
+			http.Error(w, "The path must not go upwards.", http.StatusBadRequest)
+			return
+		}
+		forwarder.ServeHTTP(unsniffed{w}, r)
+	})
 }
 
 // unsniffed keeps net/http from guessing a type that the web server has not given.

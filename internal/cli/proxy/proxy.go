@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"time"
 
@@ -35,6 +34,7 @@ type Config struct {
 	Policy *policy.Policy
 	Sites  []string // directories, as Selector.Watch takes them. Each is also a web root for challenges
 	To     string   // the web server's URL
+	From   string   // optional: the IP address from which to call it
 	Listen string
 	HTTP   string // optional, for challenges and redirects
 	Admin  string // optional, for metrics and profiles
@@ -49,11 +49,6 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if _, err := net.LookupPort("tcp", target.Port()); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
-	if address, err := netip.ParseAddr(target.Hostname()); err == nil {
-		if _, err := findSource(address); err != nil {
-			return fmt.Errorf("--to: %w", err)
-		}
-	}
 	secure, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -66,6 +61,13 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		}
 		defer plain.Close()
 	}
+	from, err := newSource(c.From, secure, plain)
+	if err != nil {
+		return err
+	}
+	if err := from.check(ctx, target.Hostname()); err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	sites := new(mtctls.Selector)
@@ -74,7 +76,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	registry := prometheus.NewRegistry()
 	m := newMetrics(registry, sites)
-	web := newForwarder(target, log)
+	web := newForwarder(target, from, log)
 	log.Info("proxy is serving", "address", secure.Addr().String(), "to", target.String())
 
 	tasks, ctx := errgroup.WithContext(ctx)

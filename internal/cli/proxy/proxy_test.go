@@ -56,7 +56,9 @@ type world struct {
 	transport *http.Transport
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldWith(t, "", "") }
+
+func newWorldWith(t *testing.T, path, from string) *world {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/plain")
@@ -75,7 +77,7 @@ func newWorld(t *testing.T) *world {
 	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
 	t.Cleanup(w.web.Close)
 	sitetest.Write(t, filepath.Join(dir, "a/ordinary.pem"), w.ca.Issue(t, "a.test"))
-	w.Config = start(t, proxy.Config{Policy: policytest.NewCA(policy.Policy{}).Policy, Sites: []string{dir}, To: w.web.URL})
+	w.Config = start(t, proxy.Config{Policy: policytest.NewCA(policy.Policy{}).Policy, Sites: []string{dir}, To: w.web.URL + path, From: from})
 	w.transport = &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: w.ca.Roots}, ForceAttemptHTTP2: true, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -185,9 +187,15 @@ func TestAnAnswerWithNoTypeGetsNone(t *testing.T) {
 	}
 }
 
-func TestAVisitorDoesNotPassForTheWebServersOwnMachine(t *testing.T) {
-	if got := newWorld(t).get("https://a.test/caller", ""); !strings.Contains(got, "200 from ") || strings.Contains(got, "127.0.0.1:") {
-		t.Errorf("got %q", got)
+func TestCallsComeFromTheAddressThatIsKeptForThem(t *testing.T) {
+	newWorldWith(t, "", "127.0.0.8").expect("https://a.test/caller", "200 from 127.0.0.8:")
+}
+
+func TestAVisitorStaysBelowThePathOfTheWebServer(t *testing.T) {
+	w := newWorldWith(t, "/public", "")
+	w.expect("https://a.test/..a/b..", "200 web https://a.test/public/..a/b..")
+	for _, path := range []string{"/../a", "/%2e%2e/a", "/..%2fa", "/..;/a", "/a%5c..%5c..", "/.."} {
+		w.expect("https://a.test"+path, " 400 ")
 	}
 }
 
@@ -224,6 +232,7 @@ func TestBadSettings(t *testing.T) {
 		"with no user name":                   {To: "http://me:secret@127.0.0.1"},
 		"--listen: listen tcp: address 443":   {To: w.To, Listen: "443"},
 		"--http: listen tcp " + w.HTTP:        {To: w.To, Listen: "127.0.0.1:0", HTTP: w.HTTP},
+		`--from "eth0": want an IP`:           {To: w.To, Listen: "127.0.0.1:0", From: "eth0"},
 		"sites: open missing":                 {To: w.To, Listen: "127.0.0.1:0", Sites: []string{"missing"}},
 	} {
 		if err := proxy.Run(t.Context(), c, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), want) {

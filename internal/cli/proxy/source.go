@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -10,61 +11,78 @@ import (
 	"syscall"
 )
 
-// Web servers keep pages for their own machine: nginx by "allow 127.0.0.1", and Apache by "Require local",
-// which takes any loopback address, and the one that was called. So no visitor's call may come from those.
+// Web servers keep pages for their own machine, and for its network. So a visitor's call must come
+// from none of the machine's usual addresses, loopback or not, but from one that is kept for that.
 
-// secluded is the source on a machine that has only loopback addresses, where no visitor is from outside.
-var secluded = netip.AddrFrom4([4]byte{127, 0, 0, 2})
+// outsider is the default. It is RFC 7600's dummy address, which is on no network.
+var outsider = netip.AddrFrom4([4]byte{192, 0, 0, 8})
 
-// sourceFor returns which of the machine's own addresses is to call target. For another machine's, it returns none.
-func sourceFor(target netip.Addr, own []netip.Addr) (netip.Addr, error) {
-	if !target.IsLoopback() && !target.IsUnspecified() && !slices.Contains(own, target) {
+// A source says where calls to the web server come from.
+type source struct {
+	chosen netip.Addr            // by the owner, if at all
+	public bool                  // other machines can reach the proxy
+	isOwn  func(netip.Addr) bool // reports whether this machine has an address
+}
+
+func newSource(from string, listeners ...net.Listener) (s source, err error) {
+	s.isOwn = canBind
+	s.public = slices.ContainsFunc(listeners, func(l net.Listener) bool { return l != nil && !l.Addr().(*net.TCPAddr).IP.IsLoopback() })
+	if from == "" {
+		return s, nil
+	}
+	if s.chosen, err = netip.ParseAddr(from); err != nil || !canBind(s.chosen) {
+		return s, fmt.Errorf("--from %q: want an IP address of this machine", from)
+	}
+	return s, nil
+}
+
+func canBind(address netip.Addr) bool {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	return err == nil && socket.Close() == nil
+}
+
+// to returns the address from which to call target, or none if any will do.
+func (s source) to(target netip.Addr) (netip.Addr, error) {
+	switch {
+	case s.chosen.IsValid() || !s.isOwn(target):
+		return s.chosen, nil
+	case target.Is4() && !target.IsUnspecified() && target != outsider && s.isOwn(outsider): // A call to its own source counts as local.
+		return outsider, nil
+	case !s.public:
 		return netip.Addr{}, nil
 	}
-	for _, address := range own {
-		if address.IsGlobalUnicast() && address != target && address.Is4() == target.Is4() {
-			return address, nil
-		}
-	}
-	if target.Is4() && !slices.ContainsFunc(own, netip.Addr.IsGlobalUnicast) {
-		return secluded, nil
-	}
-	return netip.Addr{}, fmt.Errorf("this machine has no outward address from which to call %v, so the web server would show every visitor the pages "+
-		"that it keeps for local ones: have it listen on 127.0.0.1, or on [::1] if the machine has only IPv6", target)
+	return netip.Addr{}, fmt.Errorf("the web server would take every visitor for a local one, and show its private pages. Have it listen on 127.0.0.1, and run "+
+		"`ip address add %v/32 dev lo scope host`, as lantern-proxy.service does. If it grants nothing by address, give --from %v instead", outsider, target)
 }
 
-// findSource is sourceFor with the addresses that the machine has now.
-func findSource(target netip.Addr) (netip.Addr, error) {
-	networks, err := net.InterfaceAddrs()
-	if err != nil {
-		return netip.Addr{}, fmt.Errorf("listing this machine's addresses, which under systemd needs AF_NETLINK: %w", err)
-	}
-	var own []netip.Addr
-	for _, network := range networks {
-		if prefix, err := netip.ParsePrefix(network.String()); err == nil {
-			own = append(own, prefix.Addr())
-		}
-	}
-	return sourceFor(target.Unmap().WithZone(""), own)
-}
-
-// callAsOutsider is a dialer's Control.
-func callAsOutsider(_, address string, conn syscall.RawConn) error {
+// bind is a dialer's Control.
+func (s source) bind(_, address string, conn syscall.RawConn) error {
 	target, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
-	source, err := findSource(target.Addr())
-	if !source.IsValid() {
+	own, err := s.to(target.Addr().Unmap())
+	if !own.IsValid() {
 		return err
 	}
-	var from syscall.Sockaddr = &syscall.SockaddrInet6{Addr: source.As16()}
-	if source.Is4() {
-		from = &syscall.SockaddrInet4{Addr: source.As4()}
+	var from syscall.Sockaddr = &syscall.SockaddrInet6{Addr: own.As16()}
+	if own.Is4() {
+		from = &syscall.SockaddrInet4{Addr: own.As4()}
 	}
 	closed := conn.Control(func(socket uintptr) {
 		choosePortLate(int(socket))
 		err = os.NewSyscallError("bind", syscall.Bind(int(socket), from))
 	})
 	return errors.Join(closed, err)
+}
+
+// check fails if none of a host's addresses may be called. One that has none yet is judged at each call.
+func (s source) check(ctx context.Context, host string) (err error) {
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, address := range addresses {
+		if _, err = s.to(address.Unmap()); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -2,27 +2,30 @@ package proxy
 
 import (
 	"net/netip"
-	"strings"
 	"testing"
 )
 
 func TestNoCallComesFromAnAddressThatCountsAsLocal(t *testing.T) {
-	for _, c := range []struct{ target, outward, want string }{
-		{"127.0.0.1", "2001:db8::1 192.0.2.1", "192.0.2.1"},
-		{"0.0.0.0", "10.0.0.1", "10.0.0.1"},
-		{"::1", "192.0.2.1 2001:db8::1", "2001:db8::1"},
-		{"192.0.2.1", "192.0.2.1 10.0.0.1", "10.0.0.1"},
-		{"192.0.2.9", "192.0.2.1", "invalid IP"},
-		{"127.0.0.1", "", "127.0.0.2"},
-		{"192.0.2.1", "192.0.2.1", "refused"},
-		{"127.0.0.1", "2001:db8::1", "refused"},
-		{"::1", "192.0.2.1", "refused"},
+	for _, c := range []struct {
+		target           string
+		prepared, public bool
+		want             string
+	}{
+		{"127.0.0.1", true, true, "192.0.0.8"},
+		{"10.0.0.5", true, true, "192.0.0.8"},
+		{"127.0.0.1", true, false, "192.0.0.8"},
+		{"10.0.0.6", false, true, "invalid IP"},
+		{"127.0.0.1", false, false, "invalid IP"},
+		{"127.0.0.1", false, true, "refused"},
+		{"10.0.0.5", false, true, "refused"},
+		{"0.0.0.0", true, true, "refused"},
+		{"192.0.0.8", true, true, "refused"},
+		{"::1", true, true, "refused"},
 	} {
-		var own []netip.Addr
-		for address := range strings.FieldsSeq("127.0.0.1 ::1 fe80::1 " + c.outward) {
-			own = append(own, netip.MustParseAddr(address))
-		}
-		if got, err := sourceFor(netip.MustParseAddr(c.target), own); (err != nil) != (c.want == "refused") || err == nil && got.String() != c.want {
+		s := source{public: c.public, isOwn: func(a netip.Addr) bool {
+			return a.IsLoopback() || a.IsUnspecified() || a.String() == "10.0.0.5" || c.prepared && a == outsider
+		}}
+		if got, err := s.to(netip.MustParseAddr(c.target)); (err != nil) != (c.want == "refused") || err == nil && got.String() != c.want {
 			t.Errorf("%+v: got %v, %v", c, got, err)
 		}
 	}

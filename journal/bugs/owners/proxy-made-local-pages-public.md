@@ -1,13 +1,16 @@
 # The proxy made a web server's local pages public
 
-**Found by** [a model's reading](../../reviews/validation-and-the-proxy-read.md) of the proxy. Debian's Apache shows `/server-status` to local visitors, and behind the proxy all were local.
+**Found by** [a model's reading](../../reviews/validation-and-the-proxy-read.md) of the proxy. Apache's `/server-status` with `Require local` gave 200 to every visitor.
 
 **Cause.** Every call came from `127.0.0.1`.
 
-**Fix.** The proxy binds each connection to a web server on its own machine to the machine's first outward address of that family, other than the one called. If there is none it refuses, and says where to listen. A machine with only loopback addresses has no outside visitor, and uses `127.0.0.2`.
+**Fix.** A web server on the same machine is called from `192.0.0.8`, which the unit puts on the loopback device. Without it, a proxy that others can reach does not start, and says what to run. `--from` is for a machine that cannot have it.
 
-**Tests.** `TestAVisitorDoesNotPassForTheWebServersOwnMachine`, `TestNoCallComesFromAnAddressThatCountsAsLocal`.
+**Tests.** `TestNoCallComesFromAnAddressThatCountsAsLocal`, `TestCallsComeFromTheAddressThatIsKeptForThem`.
 
-**Cost.** A web server that believes `X-Forwarded-For` only from `127.0.0.1` must be given the outward address. The unit needs `AF_NETLINK`. Each new connection to the web server lists the machine's addresses. A rule that grants access to the machine's own network still lets visitors in, as behind any proxy.
+**Cost.** An upgrade needs the new unit, or one command. A web server that believes `X-Forwarded-For` only from `127.0.0.1` must be given the new address, and one on `[::1]` must move.
 
-**Not taken.** `127.0.0.2` everywhere stops nginx's `allow 127.0.0.1`, but Apache's `Require local` takes all of 127/8. A list of refused paths misses every page that is not on it. The visitor's own address as the source needs `CAP_NET_ADMIN` and routing rules.
+**Tried, and undone.** Calls came from the machine's first outward address, which needs no setting up. A model-run test of that change showed that on a machine in 10/8 every visitor then passed nginx's `allow 10.0.0.0/8`,
+which had kept them out before. With `--to 0.0.0.0`, source and target were also the same, which Apache calls local. Any address that the machine already has may be in some rule.
+
+**Not taken.** `127.0.0.2` stops nginx's `allow 127.0.0.1`, but Apache's `Require local` takes all of 127/8. A list of refused paths misses every page that is not on it. The visitor's own address as the source needs routing rules.
