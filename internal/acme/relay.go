@@ -15,10 +15,10 @@ import (
 type Relay interface {
 	// Vouches reports whether the worker says that the call is signed by a key.
 	Vouches(key []byte) bool
-	// Spent notes that the call has redeemed its nonce.
-	Spent()
+	// Spend calls redeem, which must not block, and notes if the call has so redeemed its nonce.
+	Spend(redeem func() bool) bool
 	// Repeats reports whether the call is, byte for byte, one that redeemed its nonce and
-	// whose answer was lost with a worker. It may wait to find out. It says so once for each loss.
+	// whose answer was lost on its way. It may wait to find out.
 	Repeats() bool
 	// Began returns when the client began to wait, which for a repeat is before the first try.
 	Began() time.Time
@@ -40,17 +40,19 @@ func RelayOf(ctx context.Context) Relay {
 // redeem reports whether a call's nonce lets it be served.
 func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
 	own, door, _ := nonce.Split(m.Nonce)
-	relay, fresh := RelayOf(r.Context()), false
-	if door == 0 || door == s.Self {
-		fresh = s.nonces.Redeem(own)
-	} else if strings.HasPrefix(m.URL, s.base()+pathAccount) {
-		// A client keeps its account's URL, and takes its nonces from whichever door the consortium's name leads to.
-		fresh = s.guests.Redeem(m.Nonce, s.Now())
+	guest := door != 0 && door != s.Self
+	redeem := func() bool {
+		if guest { // A client keeps its account's URL, and takes its nonces from whichever door the consortium's name leads to.
+			return strings.HasPrefix(m.URL, s.base()+pathAccount) && s.guests.Redeem(m.Nonce, s.Now())
+		}
+		return s.nonces.Redeem(own)
 	}
-	if fresh && relay != nil {
-		relay.Spent()
+	relay := RelayOf(r.Context())
+	if relay == nil {
+		return redeem()
 	}
-	return fresh || relay != nil && relay.Repeats()
+	// Calls that were saved at a stop are good only with that stop's nonces, which no copy of the disk has.
+	return relay.Spend(redeem) || (guest || s.nonces.Knows(own)) && relay.Repeats()
 }
 
 // deadlineOf returns when a call must have its answer. The time that it lost on its way counts,

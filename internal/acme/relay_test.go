@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -25,8 +26,15 @@ func (k *worker) Vouches(key []byte) bool {
 	return k.vouches
 }
 func (k *worker) Began() time.Time { return time.Now().Add(-k.lost) }
-func (k *worker) Spent()           { k.spent++ }
 func (k *worker) Repeats() bool    { return k.repeats }
+
+func (k *worker) Spend(redeem func() bool) bool {
+	fresh := redeem()
+	if fresh {
+		k.spent++
+	}
+	return fresh
+}
 
 func (k *worker) RoundTrip(r *http.Request) (*http.Response, error) {
 	return k.world.RoundTrip(r.WithContext(WithRelay(r.Context(), k)))
@@ -109,6 +117,13 @@ func TestASpentNonceServesOnlyACallWhoseAnswerWasLost(t *testing.T) {
 		if k.spent != 1 {
 			t.Errorf("the worker was told %d times that the nonce was redeemed", k.spent)
 		}
+		w.stop(1)
+		w.start(1)
+		w.ok(send())
+		w.stop(1)
+		w.ok(os.Remove(noncePath(w.dirs[1])))
+		w.start(1)
+		w.refused(send(), 400, typeBadNonce)
 	})
 }
 

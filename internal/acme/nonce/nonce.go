@@ -57,16 +57,28 @@ func (s *Source) Issue() string {
 	return base64.RawURLEncoding.EncodeToString(b[:])
 }
 
+func (s *Source) number(nonce string) (n uint64, issued bool) {
+	b, err := base64.RawURLEncoding.DecodeString(nonce)
+	if err != nil || len(b) != aes.BlockSize {
+		return 0, false
+	}
+	s.block.Decrypt(b, b)
+	n = binary.BigEndian.Uint64(b)
+	tag, known := s.tagOf(n)
+	return n, known && tag == binary.BigEndian.Uint64(b[8:])
+}
+
+// Knows reports whether nonce was issued here, spent or not.
+func (s *Source) Knows(nonce string) bool {
+	_, issued := s.number(nonce)
+	return issued
+}
+
 // Redeem reports whether nonce was recently issued here and is used for the
 // first time.
 func (s *Source) Redeem(nonce string) bool {
-	b, err := base64.RawURLEncoding.DecodeString(nonce)
-	if err != nil || len(b) != aes.BlockSize {
-		return false
-	}
-	s.block.Decrypt(b, b)
-	n := binary.BigEndian.Uint64(b)
-	if tag, known := s.tagOf(n); !known || tag != binary.BigEndian.Uint64(b[8:]) {
+	n, issued := s.number(nonce)
+	if !issued {
 		return false
 	}
 

@@ -46,11 +46,12 @@ type account struct {
 }
 
 // Accept has the hub's serving workers pass their clients' calls on to handler. Those
-// that are at work share memory, in bytes, equally.
+// that are at work share memory, in bytes, equally, but for the part that has the traces of calls.
 func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monitor) *Clients {
 	c := &Clients{
-		hub: h, handler: handler, memory: memory, monitor: monitor,
-		spent: spent{visits: map[digest]*visit{}}, accounts: map[string]*account{}, shifts: map[*shift]bool{},
+		hub: h, handler: handler, memory: memory - memory/tracesPart, monitor: monitor,
+		spent:    spent{visits: map[digest]*visit{}, traces: traces{room: memory / tracesPart, byCall: map[digest]*trace{}}},
+		accounts: map[string]*account{}, shifts: map[*shift]bool{},
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	go c.clerks.dismiss(c.running)

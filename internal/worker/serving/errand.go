@@ -50,14 +50,14 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	}
 	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
-		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
+		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"), Stamp: stamp(^rand.Int64()),
 	}}
 	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
 	if received, ok := receivedAt(r); ok {
-		e.returnable = e.began.Add(handBackTime)
+		e.returnable, e.call.Stamp = e.began.Add(handBackTime), stamp(received.UnixMilli())
 		e.began = e.began.Add(-min(max(time.Since(received), 0), Patience))
 	}
 	serve.Keep(r, e.call.size()+len(r.RequestURI))

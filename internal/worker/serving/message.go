@@ -65,7 +65,16 @@ type call struct {
 	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
+	Stamp    stamp  `cbor:"10,keyasint,omitempty"`
 }
+
+// A stamp is the same in all tries of a call, and another in a replay. It is the balancer's
+// [HeaderReceived], or else a negative number that the worker draws. Zero is none.
+type stamp int64
+
+func (s stamp) byBalancer() bool { return s > 0 }
+
+func (s stamp) matches(other stamp) bool { return s != 0 && s == other }
 
 func (c *call) size() int {
 	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Body)

@@ -12,6 +12,8 @@ import (
 // knows each call by its digest until the client has its answer, and serves it again
 // if that answer was lost. A client that got no answer could have done the same. A call that
 // acts once, and has succeeded, would find its own work done. It gets the lost answer instead.
+//
+// An answer can also be lost beyond a worker whose link is sound. Then the call's stamp tells a repeat from a replay.
 
 const (
 	// repeatTime is how long after its loss a call may be repeated.
@@ -24,39 +26,71 @@ const (
 
 type digest [sha256.Size]byte
 
-// digestOf leaves out the URL, which the body has under its signature.
-func digestOf(c *call) digest { return sha256.Sum256(c.Body) }
+// digestOf has the path, so that all tries of a call agree on whether it acts once.
+func digestOf(path string, body []byte) digest {
+	sum := sha256.Sum256(body)
+	return sha256.Sum256(append(append(make([]byte, 0, 256), sum[:]...), path...))
+}
 
-// spent has the visits that have redeemed a nonce and are not forgotten.
+// spent has the latest try of each call that has redeemed a nonce and is not forgotten.
 type spent struct {
 	mu     sync.Mutex
 	visits map[digest]*visit
+	traces traces
 }
 
-// replace puts next in the place of old, either of which may be nil, and reports whether old had it.
-func (s *spent) replace(d digest, old, next *visit) bool {
+// retire forgets a visit that has its answer, and leaves a trace if a repeat may yet come.
+func (s *spent) retire(v *visit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.visits[d] != old:
-		return false
-	case next == nil:
-		delete(s.visits, d)
-	default:
-		s.visits[d] = next
+	if s.visits[v.digest] != v {
+		return
 	}
-	return true
+	delete(s.visits, v.digest)
+	if cutShort := v.lost && v.shift.running.Err() != nil; cutShort || v.stamp.byBalancer() {
+		s.traces.add(v.trace(cutShort))
+	}
 }
 
-func (s *spent) remove(v *visit) { s.replace(v.digest, v, nil) }
-
-func (s *spent) find(d digest) *visit {
+// succeed puts v in the place of its call's last try, if it may repeat that. It returns the visit that it found there, if any.
+func (s *spent) succeed(v *visit) (last *visit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.visits[d]
+	if last = s.visits[v.digest]; last == nil {
+		if t := s.traces.take(v.digest, v.stamp); t != nil {
+			v.repeats, v.began, v.kept = true, t.Began, t.Kept
+		}
+	} else if last != v && (v.stamp.matches(last.stamp) || last.isLost()) {
+		v.repeats, v.began = true, last.began
+	}
+	if v.repeats {
+		s.visits[v.digest] = v
+	}
+	return last
 }
 
-func (v *visit) Spent() { v.shift.spent.replace(v.digest, nil, v) }
+func (v *visit) isLost() bool { return isClosed(v.over) && v.lost }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// Spend holds the lock, so that a try which finds the nonce spent also finds who spent it.
+func (v *visit) Spend(redeem func() bool) bool {
+	s := &v.shift.spent
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fresh := redeem()
+	if fresh {
+		s.visits[v.digest] = v
+	}
+	return fresh
+}
 
 // ServeHTTP looks for a lost answer first, since a handler may refuse a call before it comes to its nonce.
 func (v *visit) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -70,29 +104,18 @@ func (v *visit) Repeats() bool {
 	if v.repeats {
 		return v.kept == nil
 	}
-	first := v.shift.spent.find(v.digest)
-	if first == nil || first.shift == v.shift {
-		return false
-	}
-	if !first.awaited.Swap(true) { // so that replays of one call cannot fill the memory
+	last := v.shift.spent.succeed(v)
+	if !v.repeats && last != nil && last.shift != v.shift && !last.awaited.Swap(true) { // so that replays of one call cannot fill the memory
 		select {
-		case <-first.over:
+		case <-last.over:
 		case <-v.ctx.Done():
 		case <-time.After(lossTime):
 		}
+		last = v.shift.spent.succeed(v)
 	}
-	select {
-	case <-first.over:
-		v.began = first.began
-		v.repeats = first.lost && v.shift.spent.replace(v.digest, first, v)
-	default:
-	}
-	if v.repeats && v.settled != nil && first.settled != nil {
-		select {
-		case <-first.settled:
-			v.kept = first.kept
-		case <-v.ctx.Done():
-		}
+	if v.repeats && last != nil && last.settled != nil {
+		<-last.settled // even if this try's client has gone, since the next try takes the answer from here
+		v.kept = last.kept
 	}
 	return v.repeats && v.kept == nil
 }

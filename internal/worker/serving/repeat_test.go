@@ -24,7 +24,7 @@ func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
 	relay := acme.RelayOf(r.Context())
 	_, used := d.spent.LoadOrStore(must(io.ReadAll(r.Body))[0], nil)
 	if d.arrived.Add(1); !used {
-		relay.Spent()
+		relay.Spend(func() bool { return true })
 	} else if !relay.Repeats() {
 		fmt.Fprint(w, "badNonce")
 		return
@@ -107,7 +107,7 @@ func TestARepeatOfACallThatActsOnceGetsTheLostAnswer(t *testing.T) {
 		release := make(chan struct{})
 		r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
 			if relay := acme.RelayOf(r.Context()); served.Load() == 0 {
-				relay.Spent()
+				relay.Spend(func() bool { return true })
 				served.Add(1)
 				<-release
 				w.Header().Set("Location", "account")
@@ -128,6 +128,69 @@ func TestARepeatOfACallThatActsOnceGetsTheLostAnswer(t *testing.T) {
 		}
 		if got := w.post("/acme/new-account", "1"); got.status != http.StatusBadRequest {
 			t.Errorf("a replay got %+v", got)
+		}
+	}
+}
+
+// actor counts the calls that get past their nonce, which is the body, and answers with the count.
+func actor(acted *atomic.Int64, nonces *sync.Map, release <-chan struct{}) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		relay := acme.RelayOf(r.Context())
+		if _, used := nonces.LoadOrStore(string(must(io.ReadAll(r.Body))), nil); !used {
+			relay.Spend(func() bool { return true })
+		} else if !relay.Repeats() {
+			http.Error(w, "badNonce", http.StatusBadRequest)
+			return
+		}
+		n := acted.Add(1)
+		if r.URL.RawQuery == "stay" {
+			<-release
+		}
+		fmt.Fprint(w, n)
+	}
+}
+
+func receivedAgo(age time.Duration) string { return fmt.Sprint(time.Now().Add(-age).UnixMilli()) }
+
+// The answers to a repeat of a call whose first try acted.
+var repeatGets = map[string]string{"/acme/order/1": "2", "/acme/new-order": "1"}
+
+func TestABalancerMayRepeatACallThatItsWorkerHasAnswered(t *testing.T) {
+	t.Parallel()
+	for path, want := range repeatGets {
+		for _, through := range []string{"a", "b"} {
+			r := newRig(t, plenty, actor(new(atomic.Int64), new(sync.Map), nil))
+			workers, received := map[string]*worker{"a": r.worker("a"), "b": r.worker("b")}, receivedAgo(time.Second)
+			workers["a"].post(path, "call", HeaderReceived, received)
+			r.await("the call is over", func() bool { return r.used() == 0 })
+			w := workers[through]
+			for _, replay := range []result{w.post(path, "call"), w.post(path, "call", HeaderReceived, receivedAgo(0)), w.post("/acme/order/2", "call", HeaderReceived, received)} {
+				if replay.status != http.StatusBadRequest {
+					t.Errorf("%s through %s: a replay got %+v", path, through, replay)
+				}
+			}
+			if got := w.post(path, "call", HeaderReceived, received); got.body != want {
+				t.Errorf("%s through %s: the repeat got %+v", path, through, got)
+			}
+		}
+	}
+}
+
+func TestTriesThatOverlapActOnce(t *testing.T) {
+	t.Parallel()
+	const path = "/acme/new-order"
+	var acted atomic.Int64
+	release, answers, received := make(chan struct{}), make(chan result), receivedAgo(0)
+	r := newRig(t, plenty, actor(&acted, new(sync.Map), release))
+	w := r.worker("a")
+	for n := range 3 {
+		go func() { answers <- w.post(path+"?stay", "call", HeaderReceived, received) }()
+		r.await("the try is at the core", func() bool { return acted.Load() > 0 && r.used() > (n+1)*16<<10 })
+	}
+	close(release)
+	for range 3 {
+		if got := <-answers; got.body != "1" || acted.Load() != 1 {
+			t.Errorf("got %+v, and it acted %d times", got, acted.Load())
 		}
 	}
 }

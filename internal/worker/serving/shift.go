@@ -47,10 +47,11 @@ type visit struct {
 	began  time.Time // it changes only before the visit is among the spent
 
 	digest  digest
+	stamp   stamp
 	awaited atomic.Bool   // by a call with the same digest
 	over    chan struct{} // closed by the worker's word, or by the end of its link
 	lost    bool          // it was the end of the link; set before over is closed
-	repeats bool          // it has taken a lost visit's place
+	repeats bool          // it has taken an earlier try's place
 
 	// These are for a call that acts once.
 	settled chan struct{} // closed at its answer
@@ -111,13 +112,13 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if c.size() > maxCall(target.Path) {
 		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
 	}
-	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
+	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, stamp: c.Stamp, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, NoRoom: true})
 		return nil
 	}
-	if v.digest = digestOf(c); acme.ActsOnce(target.Path) {
+	if v.digest = digestOf(target.Path, c.Body); acme.ActsOnce(target.Path) {
 		v.settled = make(chan struct{})
 	}
 	v.ctx, v.cancel = context.WithCancel(context.Background()) // a shared parent would be one lock for all calls
@@ -158,7 +159,6 @@ func (s *shift) abandon() {
 
 func (v *visit) forget() {
 	v.cancel()
-	v.shift.spent.remove(v)
 	v.settle(&v.forgotten)
 }
 
@@ -173,7 +173,7 @@ func (v *visit) settle(flag *bool) {
 		v.letter.Shrink(lostCost + v.kept.size())
 	}
 	if free {
-		v.shift.spent.remove(v) // it may have been added after it was forgotten
+		v.shift.spent.retire(v)
 		v.letter.Close()
 	}
 }
