@@ -25,3 +25,18 @@ func TestARejectionListsTheNamesThatEnoughOperatorsBlame(t *testing.T) {
 		t.Errorf("got %v: %v", rejection.Failed, rejection)
 	}
 }
+
+func TestANoThatIsNotFinalBlamesNoName(t *testing.T) {
+	names := []string{"a.test", "b.test"}
+	for final, want := range map[int][]string{2: nil, 3: {"b.test"}} {
+		var verdicts []api.Verdict
+		for operator := 1; operator <= 7; operator++ {
+			v := request.Refusal(request.DNS, 1, "no answer in time")
+			v.Final = operator <= final
+			verdicts = append(verdicts, api.NewVerdict(operator, v, names))
+		}
+		if got := blamed(names, verdicts, 2); !slices.Equal(got, want) {
+			t.Errorf("%d final noes of seven blame %v", final, got)
+		}
+	}
+}
