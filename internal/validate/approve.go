@@ -64,11 +64,16 @@ func (v *Validator) CheckKey(spki []byte) error {
 	}
 	if slices.ContainsFunc(*v.crew.usable.Load(), func(h *hand) bool { return h.Checker != v.prober }) {
 		passed := make(chan bool, 1)
-		v.crew.take(&Step{Kind: TestKeys, AccountKey: spki}, whenDone(func(r *Result) { passed <- !r.Lost && r.Failure == nil }))
+		v.crew.take(&Step{Kind: TestKeys, AccountKey: spki}, whenDone(func(r *Result) {
+			ok := !r.Lost && r.Failure == nil
+			if ok {
+				v.primes.Remember(spki) // here, so that it precedes the checker's dismissal
+			}
+			passed <- ok
+		}))
 		select {
 		case ok := <-passed:
 			if ok {
-				v.primes.Remember(spki)
 				return nil
 			}
 		case <-time.After(testWait):

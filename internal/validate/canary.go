@@ -20,6 +20,7 @@ const (
 	probeGap     = 50 * time.Millisecond  // between probes, however many failures wait for one
 	failingGap   = 500 * time.Millisecond // likewise, while probes fail
 	idleGap      = 30 * time.Second       // between probes that nothing waits for
+	busyGap      = 5 * time.Second        // likewise, while a worker has steps, which a lost network would keep for their whole time-out
 	dnssecGap    = time.Second            // between looks at whether the resolver still validates
 	maxProbeTime = 3 * time.Second
 )
@@ -39,7 +40,9 @@ type canary struct {
 	wake    chan struct{}
 	failing atomic.Bool
 	hosts   references
-	unsure  atomic.Bool // failing rests only on hosts that do not answer
+	servers nameServers
+	steps   atomic.Int64 // that a worker has under way
+	unsure  atomic.Bool  // failing rests only on hosts that do not answer
 
 	mu           sync.Mutex
 	doubts       []doubt
@@ -68,8 +71,9 @@ type watch struct {
 func newCanary(s Settings, sites *challenge.Client, log *slog.Logger) *canary {
 	c := &canary{
 		sites: sites, zone: s.CanaryZone, timeout: min(s.Timeout, maxProbeTime), log: log,
-		wake:  make(chan struct{}, 1),
-		hosts: references{sites: sites, timeout: min(s.Timeout, maxProbeTime)},
+		wake:    make(chan struct{}, 1),
+		hosts:   references{sites: sites, timeout: min(s.Timeout, maxProbeTime)},
+		servers: nameServers{sites: sites, port: dnsPort, timeout: min(s.Timeout, maxProbeTime)},
 	}
 	if len(s.TestSuffixes) == 0 {
 		sites.Resolver.RequireDNSSEC()
@@ -129,13 +133,15 @@ func (c *canary) run(ctx context.Context) {
 		if err == nil {
 			err = probeResolver(ctx, c.sites.Resolver, c.zone, c.timeout)
 		}
-		if err != nil {
-			c.unsure.Store(false)
-		}
-		c.conclude(ctx, lookups, err)
 		if err == nil {
-			err = c.probeNetwork(ctx, network, latest)
+			noTCP := c.probeNameServers(ctx, lookups)
+			if err = c.probeNetwork(ctx, network, latest); err == nil && noTCP != nil {
+				c.unsure.Store(true)
+				err = noTCP
+			}
 		} else {
+			c.unsure.Store(false)
+			c.conclude(ctx, lookups, err)
 			for _, w := range network {
 				c.conclude(ctx, w, err)
 			}
@@ -145,6 +151,19 @@ func (c *canary) run(ctx context.Context) {
 		}
 		c.rest(ctx, err != nil)
 	}
+}
+
+// probeNameServers settles the lookups that failed at a resolver which works. A block on TCP
+// stops no requests, since few names need it.
+func (c *canary) probeNameServers(ctx context.Context, lookups *watch) (err error) {
+	if lookups.shut || len(lookups.doubts) > 0 {
+		err = c.servers.probe(ctx)
+	}
+	if lookups.shut = err != nil; lookups.shut && !c.failing.Load() {
+		c.unsure.Store(true)
+	}
+	c.conclude(ctx, lookups, err)
+	return err
 }
 
 // probeNetwork settles each symptom by itself, since a firewall may close one port alone.
@@ -220,8 +239,8 @@ func (c *canary) rest(ctx context.Context, failing bool) {
 		return
 	}
 	idle(probeGap, nil)
-	for range idleGap / dnssecGap {
-		if !idle(dnssecGap, c.wake) || c.checkDNSSEC(ctx) != nil {
+	for rested := dnssecGap; rested <= idleGap; rested += dnssecGap {
+		if !idle(dnssecGap, c.wake) || c.checkDNSSEC(ctx) != nil || rested >= busyGap && c.steps.Load() > 0 {
 			return
 		}
 	}

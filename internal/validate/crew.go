@@ -38,6 +38,7 @@ func (v *Validator) Hire(c Checker) (dismiss func()) {
 	v.crew.review(func(all []*hand) []*hand { return append(all, h) })
 	return func() {
 		v.crew.review(func(all []*hand) []*hand { return slices.DeleteFunc(all, func(other *hand) bool { return other == h }) })
+		v.primes.Forget() // It may have been dismissed for lying.
 	}
 }
 
@@ -67,7 +68,13 @@ func (c *crew) review(change func([]*hand) []*hand) {
 			break
 		}
 	}
-	c.usable.Store(&usable)
+	if before := c.usable.Swap(&usable); before != nil {
+		for _, h := range *before {
+			if failing, can := h.Checker.(Recaller); can && !slices.Contains(usable, h) {
+				go failing.Recall()
+			}
+		}
+	}
 	c.resized(c.total, len(usable))
 }
 

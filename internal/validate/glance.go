@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 )
 
@@ -79,6 +80,9 @@ func (v *Validator) glanceAt(c *check, host uint64) *glance {
 // takeGlance starts the next, if there is a socket for it.
 func (v *Validator) takeGlance() {
 	g := v.glances.next()
+	for ; g != nil && v.prompt.visits.Paces(g.host); g = v.glances.next() { // It waits for its host's turn.
+		v.glances.end(g)
+	}
 	if g == nil {
 		return
 	}
@@ -87,6 +91,8 @@ func (v *Validator) takeGlance() {
 			c.start()
 			c.disband(r)
 			c.finish(r)
+		} else if r.Failure != nil && r.Failure.Cause == challenge.Throttled {
+			v.noteRefusal(r.Hops)
 		}
 		v.glances.end(g)
 		v.takeGlance()

@@ -54,7 +54,7 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 	return nil
 }
 
-// ProbeNetwork reports why a site that is silent, at the port of a challenge, would get no verdict.
+// ProbeNetwork reports why a site that is silent, at the port of a challenge, or whose DNS answer is large, would get no verdict.
 func ProbeNetwork(ctx context.Context, p *policy.Policy, cfg Config) error {
 	cfg = cfg.withDefaults(p)
 	client, err := cfg.dialResolver()
@@ -72,7 +72,8 @@ func ProbeNetwork(ctx context.Context, p *policy.Policy, cfg Config) error {
 			return err
 		}
 	}
-	return nil
+	servers := nameServers{sites: sites, port: dnsPort, timeout: hosts.timeout}
+	return servers.probe(ctx)
 }
 
 // probeResolver asks for a name that no cache can hold, so that the resolver

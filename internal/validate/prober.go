@@ -109,7 +109,10 @@ func (p *Prober) Take(s *Step, c Caller) {
 		starter = p.lookups
 	}
 	starter.Go(func(ctx context.Context) {
-		c.Begun()
+		if c.Begun(); p.worker {
+			p.canary.steps.Add(1)
+			defer p.canary.steps.Add(-1)
+		}
 		if result := p.do(ctx, s); ctx.Err() == nil {
 			c.Done(result)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 )
 
 const (
@@ -195,18 +196,26 @@ func (r *references) lookUp(ctx context.Context, reference string) netip.AddrPor
 	if err != nil {
 		return netip.AddrPort{}
 	}
-	literal, err := netip.ParseAddr(u.Hostname())
-	addresses := []netip.Addr{literal}
+	address, err := netip.ParseAddr(u.Hostname())
 	if err != nil {
 		session := r.sites.Resolver.Begin(ctx, r.timeout)
 		defer session.Close()
-		session.AskAddresses(u.Hostname())
-		addresses, _ = r.sites.Locate(session, u.Hostname(), 1) // A first attempt may not wait for IPv4.
+		address = locateIPv4(r.sites, session, u.Hostname())
 	}
+	if !address.Is4() || !r.sites.Guard.Permits(address) {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(address, uint16(port))
+}
+
+// locateIPv4 returns an address of a host that the guard permits, if it has one.
+func locateIPv4(sites *challenge.Client, session *resolver.Session, host string) netip.Addr {
+	session.AskAddresses(host)
+	addresses, _ := sites.Locate(session, host, 1) // A first attempt may not wait for IPv4.
 	for _, address := range addresses {
-		if address.Is4() && r.sites.Guard.Permits(address) {
-			return netip.AddrPortFrom(address, uint16(port))
+		if address.Is4() && sites.Guard.Permits(address) {
+			return address
 		}
 	}
-	return netip.AddrPort{}
+	return netip.Addr{}
 }

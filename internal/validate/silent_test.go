@@ -3,10 +3,14 @@ package validate
 import (
 	"fmt"
 	"hash/crc32"
+	"net/http"
 	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -59,6 +63,44 @@ func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
 		// It has six waves of silent sites before it, and then takes most of a time-out.
 		if verdict := <-slow; !verdict.Yes() || time.Since(began) > 6*v.Timeout() {
 			w.Errorf("after %v the slow site gets %+v", time.Since(began), verdict)
+		}
+	})
+}
+
+// busyHost is ownHosts, and one more that refuses every visit to the names under busy.test.
+type busyHost struct {
+	ownHosts
+	visits *atomic.Int64
+}
+
+func (h busyHost) Take(s *Step, caller Caller) {
+	switch address := netip.MustParseAddr(siteAddress); {
+	case !strings.HasSuffix(s.Name, ".busy.test"):
+		h.ownHosts.Take(s, caller)
+	case s.Kind == LookUp:
+		answer(caller, &Result{Addresses: []netip.Addr{address}})
+	default:
+		h.visits.Add(1)
+		answer(caller, &Result{
+			Failure: &challenge.Failure{Problem: request.Connection, Cause: challenge.Throttled},
+			Hops:    []challenge.Hop{{Address: netip.AddrPortFrom(address, 80), Status: http.StatusTooManyRequests}},
+		})
+	}
+}
+
+func TestAHostThatRefusesAGlanceGetsNoMore(t *testing.T) {
+	host := busyHost{visits: new(atomic.Int64)}
+	withChecker(t, host, func(w *world, v *Validator) {
+		for i := range 400 {
+			w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.silent.test", i)), urgent)
+		}
+		time.Sleep(15 * time.Second)
+		for i := range 10 {
+			w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.busy.test", i)), urgent)
+			time.Sleep(300 * time.Millisecond)
+		}
+		if n := host.visits.Load(); n != 1 {
+			w.Errorf("it had %d visits while no socket was free", n)
 		}
 	})
 }

@@ -18,6 +18,12 @@ type Checker interface {
 	Room() Room
 }
 
+// A Recaller is a Checker that can give its steps back.
+type Recaller interface {
+	// Recall ends each step that it has, as lost.
+	Recall()
+}
+
 // A Caller waits for a step. Its methods must not block.
 type Caller interface {
 	// Begun is called once, before Done, when the step leaves the checker's queue.

@@ -59,6 +59,9 @@ func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 	return c, nil
 }
 
+// IsLocal reports whether the resolver is surely on this machine.
+func (c *Client) IsLocal() bool { return c.server.Addr().IsLoopback() }
+
 // Close closes the sockets.
 func (c *Client) Close() { c.ports.close() }
 

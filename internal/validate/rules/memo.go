@@ -32,6 +32,12 @@ func (m *memo) add(key []byte) {
 	*place = mark
 }
 
+func (m *memo) clear() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.marks)
+}
+
 // A KeyTest is [Key], and remembers those that have lately passed. A front door sees each
 // key several times, and a host's account comes with all its sites. It is safe for concurrent use.
 type KeyTest struct{ passed memo }

@@ -60,6 +60,9 @@ func (t *PrimeTest) Remember(spki []byte) {
 	t.passed.add(key)
 }
 
+// Forget makes every key due again.
+func (t *PrimeTest) Forget() { t.passed.clear() }
+
 // Check tests a DER SubjectPublicKeyInfo that [Key] has accepted. If the test is
 // due, it takes up to a twentieth of a second, mostly in waiting for other calls.
 func (t *PrimeTest) Check(spki []byte) error {

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -273,4 +274,22 @@ func TestWorkerChecksProofs(t *testing.T) {
 	if errs[0] != nil || errs[1] == nil {
 		t.Errorf("got %v", errs)
 	}
+}
+
+func TestAWorkerIsFailingWhileItCannotReadItsList(t *testing.T) {
+	c := newCore(t)
+	transport, config := link.NewTransport(c.address, c.admit("one", credential.Check).TLS()), c.internet.Validation(1)
+	config.PublicSuffixList = filepath.Join(t.TempDir(), "list")
+	ended := make(chan error, 1)
+	c.background(func(ctx context.Context) {
+		defer transport.CloseIdleConnections()
+		ended <- Work(ctx, transport, config, quiet)
+	})
+	c.await("it has come", func() bool { return len(ended) > 0 || c.hub.Has(credential.Check) })
+	c.Prove([]*request.Request{c.request("a.site.test")})
+	if state := c.hub.Roll()[0].State; state != api.WorkerFailing || len(ended) > 0 {
+		t.Fatalf("it is %s, and %d links have ended", state, len(ended))
+	}
+	must(0, os.WriteFile(config.PublicSuffixList, []byte("com\n// ===BEGIN PRIVATE DOMAINS===\n// ===END PRIVATE DOMAINS===\n"), 0o600))
+	c.await("it makes way for a new link", func() bool { return len(ended) > 0 })
 }

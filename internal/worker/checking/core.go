@@ -117,6 +117,8 @@ type remote struct {
 	// These are under the lock of Workers.
 	allowances []string
 
+	telling sync.Mutex // is taken before mu, so that no caller hears Done before Begun
+
 	mu     sync.Mutex
 	last   uint64             // ID
 	steps  map[uint64]pending // nil once the link has broken
@@ -138,7 +140,7 @@ func (r *remote) Room() validate.Room { return *r.room.Load() }
 func (r *remote) trouble() string {
 	switch room := r.room.Load(); {
 	case room == nil:
-		return "it is starting"
+		return "it is starting, or cannot start to check; see its log"
 	case room.Failing:
 		return "its resolver or network is failing"
 	}
@@ -177,6 +179,8 @@ func (r *remote) receive(news *report) error {
 		r.late.Store(false)
 		return nil
 	}
+	r.telling.Lock()
+	defer r.telling.Unlock()
 	switch step, err := r.advance(news); {
 	case err != nil:
 		return err
@@ -208,6 +212,28 @@ func (r *remote) advance(news *report) (pending, error) {
 	}
 	return step, nil
 }
+
+// Recall implements validate.Recaller. The worker still reports on the steps, to nobody.
+func (r *remote) Recall() {
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	var recalled []pending
+	r.mu.Lock()
+	for id, step := range r.steps {
+		recalled = append(recalled, step)
+		step.Caller = nobody{}
+		r.steps[id] = step
+	}
+	r.mu.Unlock()
+	for _, step := range recalled {
+		step.end(&validate.Result{Lost: true})
+	}
+}
+
+type nobody struct{}
+
+func (nobody) Begun()                {}
+func (nobody) Done(*validate.Result) {}
 
 // loseAll ends what the worker had, so that it goes to the others.
 func (r *remote) loseAll() {

@@ -141,3 +141,21 @@ func TestTheCoreKeepsLittleOfAResult(t *testing.T) {
 		t.Errorf("it keeps %d bytes", size)
 	}
 }
+
+func TestAFailingWorkersStepsGoToASoundOne(t *testing.T) {
+	c := newCore(t)
+	var given atomic.Int64
+	c.lie(&report{Room: &validate.Room{Sockets: 100, Ahead: 100}}, func(t *task) *report {
+		if given.Add(1); t.Step == nil {
+			return &report{Room: &validate.Room{Sockets: 100, Ahead: 100, Failing: true}}
+		}
+		return &report{ID: t.ID} // begun, and never ended
+	})
+	verdict := c.submit(c.request("a.site.test"))
+	c.await("it has the step", func() bool { return given.Load() > 0 })
+	c.Prove([]*request.Request{c.request("b.site.test")}) // to which it says that it is failing
+	c.hire("sound", c.address)
+	if v := verdict(); !v.Yes() || c.validator.Stats().Attempts != 1 {
+		t.Errorf("got %+v, and %+v", v, c.validator.Stats())
+	}
+}

@@ -46,10 +46,12 @@ type shift struct {
 	// These come with the first setup.
 	policy *policy.Policy
 	prober *validate.Prober
+	unfit  bool // it could make no prober
 }
 
 func (s *shift) receive(t *task) error {
 	switch {
+	case s.unfit:
 	case t.Setup != nil && s.prober == nil:
 		return s.begin(t.Setup)
 	case t.Setup != nil:
@@ -76,7 +78,10 @@ func (s *shift) begin(with *setup) (err error) {
 		return fmt.Errorf("the core's policy: %w", err)
 	}
 	if s.prober, err = validate.NewProber(s.policy, with.Settings, s.config, s.log); err != nil {
-		return err
+		s.unfit = true
+		s.log.Error("cannot check sites until this is mended", "error", err)
+		s.running.Go(func() { s.awaitMending(with) })
+		return nil
 	}
 	s.log.Info("checking for the core")
 	s.running.Go(func() { s.prober.Run(s.ctx) })
@@ -85,6 +90,16 @@ func (s *shift) begin(with *setup) (err error) {
 	}
 	s.running.Go(s.reportRoom)
 	return nil
+}
+
+// awaitMending keeps the link with no room, by which the core sees that the worker is failing.
+func (s *shift) awaitMending(with *setup) {
+	for pace.For(s.ctx, time.Second) {
+		if trial, err := validate.NewProber(s.policy, with.Settings, s.config, s.log); err == nil {
+			s.link.Close(errors.New("it can check sites again"))
+			trial.Run(s.ctx) // which closes its sockets
+		}
+	}
 }
 
 func (s *shift) reportRoom() {

@@ -4,10 +4,9 @@
 
 **Cause.** The list was read only when a link began, and the failure passed for a lost link.
 
-**Fix.** The worker reads it at its start, and exits if it cannot.
+**Fix.** The worker reads it at its start, and exits if it cannot. If the file is bad at a later link, it keeps that link and offers no room, so the core calls it `failing` until the file is mended.
+To exit then would take every serving worker down at a restart of the core.
 
-**Tests.** `TestAWorkerThatCouldCheckNothingDoesNotStart`.
+**Tests.** `TestAWorkerThatCouldCheckNothingDoesNotStart`, `TestAWorkerIsFailingWhileItCannotReadItsList`.
 
 **Cost.** None.
-
-**What is left.** By reading, a file that goes bad later has the same effect at the next new link. The worker logs that, and the core does not see it.
