@@ -27,6 +27,7 @@ type call struct {
 	base string
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
+	arrived  time.Time
 	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
 	outOfTurn bool
 	// customer is the one whose external account binding it has, if any.
@@ -66,7 +67,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		// acme.sh tries again only if it finds the first words.
 		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 	}
-	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r)}
+	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
 		return nil, err
 	}
@@ -101,6 +102,7 @@ func readBody(body io.Reader, limit int) ([]byte, error) {
 // waits even if room is short, which leaves the rest of a crowd in the kernel's queue.
 func (c *call) pause() bool {
 	const moment = 200 * time.Millisecond
+	c.makeUpLostTime()
 	return time.Until(c.deadline) > moment && (c.PathValue("order") != "" || serve.MayHold(c.Context())) && pace.For(c.Context(), moment)
 }
 

@@ -102,10 +102,10 @@ func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.
 		if s.hasLeft() { // Its peers may never answer again.
 			return nil, errLeft()
 		}
-		ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
-		defer cancel()
 		for errors.Is(err, order.ErrUnsure) && c.pause() {
+			ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 			o, err = look(ctx, id)
+			cancel()
 		}
 	}
 	return o, err

@@ -55,14 +55,25 @@ func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
 	return relay.Spend(redeem) || (guest || s.nonces.Knows(own)) && relay.Repeats()
 }
 
+// leastHold is what a call has, however late it comes.
+const leastHold = time.Second
+
 // deadlineOf returns when a call must have its answer. The time that it lost on its way counts,
 // since its client's clock has been running.
 func deadlineOf(r *http.Request) time.Time {
 	hold := holdPoll
 	if relay := RelayOf(r.Context()); relay != nil {
-		hold = max(hold-time.Since(relay.Began()), time.Second)
+		hold = max(hold-time.Since(relay.Began()), leastHold)
 	}
 	return time.Now().Add(hold)
+}
+
+// makeUpLostTime lets a call that came late wait for the operator as long as any other. Its
+// client may still be there, and a refusal would surely end it.
+func (c *call) makeUpLostTime() {
+	if RelayOf(c.Context()) != nil && time.Until(c.deadline) < leastHold && time.Since(c.arrived) < holdPoll-leastHold {
+		c.deadline = time.Now().Add(leastHold)
+	}
 }
 
 // MayBeVouchedFor reports whether a serving worker's word for a call's signature is enough. These

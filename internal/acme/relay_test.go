@@ -139,3 +139,23 @@ func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatHasWaitedForItsCoreWaitsForItToCatchUp(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		k := &worker{world: w}
+		a := k.as(w.owner())
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		certificate := base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])
+		revoke := func() error {
+			return errorOf(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": certificate}, nil))
+		}
+		k.lost = 26 * time.Second
+		began, catchUp := time.Now(), w.fallBehind()
+		if w.refused(revoke(), 503, typeServerInternal); time.Since(began) > holdPoll {
+			t.Errorf("it was held for %v", time.Since(began))
+		}
+		time.AfterFunc(8*time.Second, catchUp)
+		w.ok(revoke())
+	})
+}

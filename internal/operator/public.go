@@ -122,12 +122,19 @@ func (o *Operator) servePublic(ctx context.Context) error {
 	g.Go(func() error { return o.listenPublic(ctx) })
 	if o.hub != nil {
 		clients := serving.Accept(o.hub, o.public, serve.PublicMemory(o.config.Listen.MemoryMiB), o.monitor)
+		calls := filepath.Join(o.dir.ACME, "calls")
+		if err := clients.Resume(o.parts.Disk, calls); err != nil {
+			o.log.Warn("cannot read the last run's ACME calls; a repeat of one will get badNonce", "error", err)
+		}
 		// The hub outlives ctx, to carry the last answers.
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
 		<-ctx.Done()
 		clients.Stop(linger)
 		unlink()
+		if err := clients.Save(o.parts.Disk, calls); err != nil {
+			o.log.Warn("cannot keep the latest ACME calls; a repeat of one will get badNonce", "error", err)
+		}
 	}
 	return g.Wait()
 }
