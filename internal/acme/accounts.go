@@ -160,7 +160,7 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	case c.customer != nil && a.Allows(thumbprint) == nil:
 		out := c.showAccount(status, &a)
 		out.body.(*accountObject).Binding = in.ExternalAccountBinding
-		return c.paced(out), s.limits.bindings.bind(a.ID, c.customer.Customer)
+		return c.paced(out), s.limits.bindings.bind(a.ID, c.customer.binding())
 	}
 	return c.paced(c.showAccount(status, &a)), a.Allows(thumbprint)
 }

@@ -61,7 +61,15 @@ type limits struct {
 }
 
 // SetLimits takes the Limits and Overrides of a configuration that has passed its Check.
-func (s *Server) SetLimits(c Config) { s.limits.rates.Store(c.rates()) }
+func (s *Server) SetLimits(c Config) {
+	rates := c.rates()
+	for _, customer := range rates.customers {
+		if err := s.limits.bindings.adopt(customer.binding()); err != nil {
+			s.Logger.Warn("cannot record which key bound a customer's accounts", "customer", customer.Customer, "error", err)
+		}
+	}
+	s.limits.rates.Store(rates)
+}
 
 // Weigh returns the turns and the disk that the overrides give an owner, at either door: its limit over the usual one.
 func (s *Server) Weigh(o line.Owner) line.Weights {
@@ -81,7 +89,10 @@ func (l *limits) overrideOf(account string) (_ Override, found bool) {
 	rates := l.rates.Load()
 	o, found := rates.accounts[account]
 	if !found && len(rates.customers) > 0 {
-		o, found = rates.customers[l.bindings.customerOf(account)]
+		to := l.bindings.of(account)
+		if customer, known := rates.customers[to.customer]; known && customer.binding() == to {
+			return customer, true
+		}
 	}
 	return o, found
 }

@@ -1,0 +1,39 @@
+package acme
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+func TestACustomersNewKeyUnbindsWhatItsOldOneBound(t *testing.T) {
+	inWorld(t, Config{Overrides: []Override{bighost}}, func(w *world) {
+		early, thief, good, renewed := w.owner(), w.owner(), w.owner(), bighost
+		renewed.Key = strings.Repeat("n", 44)
+		expect := func(under Override, want ...bool) {
+			t.Helper()
+			s := w.operator(1).server
+			s.SetLimits(Config{Overrides: []Override{under}})
+			for i, a := range []*acmeclient.Account{early, thief, good} {
+				if _, bound := s.limits.overrideOf(path.Base(a.URL)); bound != want[i] {
+					t.Errorf("under key %.1s, account %d is bound: %v", under.Key, i, bound)
+				}
+			}
+		}
+		w.stop(1) // An earlier release's file names no key.
+		w.ok(os.WriteFile(filepath.Join(w.dirs[1], "customers"), []byte(path.Base(early.URL)+" bighost\n"), 0o600))
+		w.start(1)
+		w.ok(w.bind(thief, thief, bighost, ""))
+		w.ok(w.bind(good, good, bighost, ""))
+		expect(bighost, true, true, true)
+		expect(renewed, false, false, false)
+		w.ok(w.bind(good, good, renewed, ""))
+		w.stop(1)
+		w.start(1)
+		expect(renewed, false, false, true)
+	})
+}
