@@ -16,4 +16,5 @@
 
 **Cost.** Up to four connections in 10 s, while lookups fail.
 
-**What is left.** A block on a resolver that is not on loopback, or on the resolver's user alone, is not seen.
+**What is left.** A block on a resolver that is not on loopback, or on the resolver's user or source address alone, is not seen.
+The test that found the bug blocks only that address, and so still shows it. With each operator at its resolver's address, it does not.
