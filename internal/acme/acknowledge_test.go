@@ -221,3 +221,21 @@ func TestAnEndorsementDoesNotWaitForADiskThatFailsUnderIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndorserKeepsTheRequestAcrossARestartAndDoesNotSubmitIt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		o := w.finalized(w.owner(), "a.test")
+		time.Sleep(time.Minute)
+		w.restartFrom(2, w.dirs[2])
+		orders, r := w.operator(2).Orders, w.requests[o.Request]
+		want := seal.Ward{ID: o.Request, Order: idOf(o), Door: 1, Stamp: r.Batch, Size: r.Size()}
+		if !slices.Equal(orders.Wards(), []seal.Ward{want}) || !slices.Equal(orders.Request(want.Order).Proof, r.Proof) || w.operator(2).server.Status(o.Request) != nil {
+			t.Fatalf("it keeps %+v", orders.Wards())
+		}
+		orders.Release(want.Order)
+		time.Sleep(time.Second)
+		if w.restartFrom(2, w.dirs[2]); len(w.operator(2).Orders.Wards())+len(w.operator(1).Orders.Wards()) > 0 {
+			t.Error("the request is still kept")
+		}
+	})
+}

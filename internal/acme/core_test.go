@@ -66,9 +66,19 @@ func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer
 		}
 		if status := c.statusOf(it.ID); status != nil && status.Certificate != nil {
 			news(slicer.Answer{Stage: slicer.Complete})
+			c.release(it.Request.OrderID(c.policy))
 			return
 		} else if status != nil {
 			news(slicer.Answer{Stage: slicer.Included})
+		}
+	}
+}
+
+// release does what the other operators' cores do when an order is complete.
+func (w *world) release(order mtc.Hash) {
+	for n := range w.policy.Members().All() {
+		if o := w.operator(n); o != nil {
+			o.Orders.Release(order)
 		}
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -112,4 +114,28 @@ func TestFormerKeyGetsNoYesWithoutFiveWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEntryShowsThatAFinalizeCameBeforeAKeyChange(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.stop(7)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.ok(w.changeKey(a, newKey()))
+		w.start(7)
+		time.Sleep(5 * time.Second)
+		w.stop(5)
+		w.stop(6)
+		r := w.requests[o.Request]
+		it := seal.Item{Request: r, ID: o.Request, Stamp: r.Batch, Related: verdict.Related([]verdict.Entry{{Index: 1}})}
+		w.unindexed.Store(new(api.ErrUnknown))
+		if w.operator(7).Desk.Facts(w.policy, it).Account.Holds() {
+			t.Error("it takes the door's word for the entry")
+		}
+		w.unindexed.Store(nil)
+		if f := w.operator(7).Desk.Facts(w.policy, it); !f.Account.Holds() {
+			t.Errorf("with the entry in its log, it says %+v", f.Account)
+		}
+	})
 }

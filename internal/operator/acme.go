@@ -33,7 +33,7 @@ func (o *Operator) openACME() (err error) {
 	if err != nil {
 		return err
 	}
-	o.judge = o.newJudge()
+	o.judge, o.guardian = o.newJudge(), o.acme.Orders
 	o.checker = wrap[Validator](o.parts.Validator, o.judge)
 	var checked func(body, key []byte, names []string) []byte
 	if o.config.Workers.Listen != "" {

@@ -54,7 +54,7 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		},
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
-			t.Judged = o.upgrade.Judged
+			t.Judged, t.Guardian = o.upgrade.Judged, o.guardian
 		},
 	})
 	if err != nil {

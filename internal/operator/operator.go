@@ -30,6 +30,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -79,6 +80,7 @@ type Operator struct {
 	// These are set before started is closed: see issue.
 	acme       *runner.Runner
 	acmeServer *acme.Server
+	guardian   slicedriver.Guardian
 	judge      *revoke.Judge
 	checker    Validator // the judge, wrapped
 	started    chan struct{}

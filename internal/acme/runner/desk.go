@@ -73,6 +73,7 @@ func (d *Desk) Facts(_ *policy.Policy, it seal.Item) (f verdict.Facts) {
 		return verdict.Facts{Account: verdict.Of(notYet(ErrFailing))}
 	}
 	c := d.caseOf(it.Request)
+	c.Entered = it.Related.Count() > 0 && d.orders.HasEntry(it.ID)
 	d.orders.accounts.warm(c.Thumbprint)
 	d.orders.ahead(func(m *order.Machine) { f = m.Facts(c, it.Stamp) })
 	return f

@@ -61,21 +61,19 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
 		seeks: map[uint64]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
 	}
+	s.machine = order.New(order.Config{
+		Policy: o.Policy, Self: o.Self, Life: s.life, Secret: o.Secret, Timeout: o.Validator.Timeout(),
+		Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
+	})
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
-		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
+		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger, Resume: s.machine.Resume,
 		Entered:  func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
 		HasEntry: func(batch uint64, id, key mtc.Hash) bool { return o.HasEntry(request.NewID(o.Policy, batch, id, key)) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.machine = order.New(order.Config{
-		Policy: o.Policy, Self: o.Self, Life: s.life, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-		Storage: s.Store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
-	})
-	for _, unsent := range s.unsent {
-		s.machine.Resume(unsent)
-	}
+	s.machine.Storage = s.Store
 	s.posted.drained, s.clients.enter = s.flush, s.enter
 	return s, nil
 }

@@ -42,6 +42,11 @@ func (l *life) openOrders() {
 		Storage: l.orders, Log: windows{l.process}, Accounts: oneAccount(l.run.keys[0]), Busy: func() bool { return l.run.busy },
 		Up: func() policy.Set { return l.summary.Able() }, Doubted: func() policy.Set { return l.summary.Doubted },
 	})
+	for _, s := range l.run.sites {
+		if s.placed != nil && l.orders[s.placed.ID] != nil && len(l.orders[s.placed.ID].Unsent) > 0 {
+			l.orderer.Resume(l.orders[s.placed.ID])
+		}
+	}
 }
 
 // atOrders gives the machine an event, and does what follows. Its sync takes no time.

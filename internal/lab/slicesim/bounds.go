@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
@@ -49,6 +50,9 @@ func (r *run) leftovers() string {
 		}
 		if held.Requests+held.Packs+held.Parcels+held.Unexamined+held.Unstored+held.Trail > 0 {
 			return fmt.Sprintf("operator %d holds %+v", p.number, held)
+		}
+		if slices.ContainsFunc(p.life.Wards(), func(w seal.Ward) bool { return r.open > w.Stamp+1 }) {
+			return fmt.Sprintf("operator %d keeps the requests of orders that have ended", p.number)
 		}
 		if p.logged > p.pruned+r.policy.Lapse()+maxUnpruned {
 			return fmt.Sprintf("operator %d has slices %d to %d in its write-ahead log", p.number, p.pruned, p.logged)

@@ -3,11 +3,13 @@ package slicesim
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -18,9 +20,10 @@ type file struct {
 	stamp    uint64
 	evidence bool // for a yes
 	order    verdict.Order
+	ward     seal.Ward // of an order that is made up; zero if none is kept
 }
 
-// A desk is a [slicedriver.Desk].
+// A desk is a [slicedriver.Desk] and a [slicedriver.Guardian].
 type desk struct{ *job }
 
 func (p *process) fileOf(s *site) file {
@@ -94,6 +97,10 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 		if f.evidence = true; s.isOrder() && parcel.Door == s.door {
 			f.order = was.Bind(it)
 		}
+		if s.placed == nil && parcel.Door != d.number && it.MakesWard() {
+			f.ward = it.Ward(it.Request.OrderID(d.run.policy), parcel.Door)
+			d.run.byOrder[f.ward.Order] = s.order
+		}
 		if f != d.fileOf(s) {
 			d.unsynced[s.order] = f
 		}
@@ -110,4 +117,33 @@ func (d desk) Sync() error {
 		clear(d.unsynced)
 		d.atOrders(func() {})
 	})
+}
+
+func (l *life) Wards() []seal.Ward {
+	wards := l.orderer.Wards()
+	for _, f := range l.files {
+		if f.ward.Door != 0 {
+			wards = append(wards, f.ward)
+		}
+	}
+	slices.SortFunc(wards, func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return wards
+}
+
+func (p *process) Request(id mtc.Hash) (q *request.Request) {
+	if o := p.orders[id]; o != nil {
+		q, _ = request.Parse(o.Unsent) // It may have been released.
+	} else if s := p.run.byID[p.files[p.run.byOrder[id]].ward.ID]; s != nil {
+		q = s.Request
+	}
+	return q
+}
+
+func (d desk) Release(id mtc.Hash) {
+	if s := d.run.byOrder[id]; s == nil || s.placed != nil {
+		d.atOrders(func() { d.orderer.Release(id) })
+	} else if f, ok := d.files[s.order]; ok {
+		f.ward = seal.Ward{}
+		d.files[s.order] = f
+	}
 }

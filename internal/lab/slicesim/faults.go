@@ -112,6 +112,7 @@ func (r *run) faults() []fault {
 		{"delay", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: r.someKinds(), delay: d}, d) }},
 		{"hidden decision", r.hideDecision},
 		{"signatures that only a door has", r.strand},
+		{"an order that its door leaves short", r.orphan},
 		{"twins change sides", func(*process, time.Duration) { r.splitTwins() }},
 	}
 }

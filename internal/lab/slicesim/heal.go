@@ -116,6 +116,7 @@ func (r *run) behind() string {
 
 // owed reports whether an owner still waits for what is due, and checks that none has for too long.
 func (r *run) owed() (owed bool) {
+	owed = r.owedEntered()
 	for _, u := range r.pursuits {
 		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
 			continue

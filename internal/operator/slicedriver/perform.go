@@ -15,6 +15,8 @@ func (with Tools) Perform(task slicer.Task) (err error) {
 		return with.prepare(t)
 	case *slicer.Examine:
 		return with.examine(t)
+	case *slicer.Inherit:
+		return with.inherit(t)
 	case *slicer.Append:
 		return with.append(t)
 	case *slicer.Sign:

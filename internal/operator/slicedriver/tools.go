@@ -23,6 +23,8 @@ type Tools struct {
 	Log     Log
 	Origins Origins
 	Desk    Desk
+	// Guardian may be nil if the Desk says yes to no ACME order.
+	Guardian Guardian
 
 	// Sign is [window.SignSlice] with the operator's signing key.
 	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)

@@ -15,6 +15,8 @@ type Case struct {
 	Thumbprint string // of the order's account key; empty if that has none
 	// Signer is the thumbprint of the key that finalized it, unless that cannot be traced.
 	Signer string
+	// Entered is for the caller to set, if this operator's log has an entry of the request.
+	Entered bool
 
 	terms    Terms
 	keyHash  mtc.Hash

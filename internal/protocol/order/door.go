@@ -124,9 +124,6 @@ func (m *Machine) Finalize(id mtc.Hash, r *request.Request) error {
 	return nil
 }
 
-// Resume takes up an order that has an unsent request on the disk, after a start.
-func (m *Machine) Resume(o *Order) { m.enlist(o) }
-
 // Settle takes the core's last word on an order's request, with the noes if it got no entry.
 func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
 	if o, err := m.order(id); err == nil {

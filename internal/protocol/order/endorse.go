@@ -110,7 +110,7 @@ type Grounds struct {
 	Checked int64  // as in the pass
 }
 
-// Grant gives an order its one key and its one stamp, before a yes. Two quorums share an honest
+// Grant gives an order its one key and its one stamp, and keeps its request, before a yes. Two quorums share an honest
 // operator, so at most one key gets a certificate, and none does after the order has ended.
 // Another front door may pack an order that has an entry, but its word gives no stamp.
 func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
@@ -126,7 +126,10 @@ func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 	if !o.MayPack(door) && !it.Held {
 		return grounds, m.finalize(o, c.keyHash)
 	}
-	return grounds, m.bind(o, c.keyHash, it.Stamp)
+	if err := m.bind(o, c.keyHash, it.Stamp); err != nil {
+		return grounds, err
+	}
+	return grounds, m.guard(o, door, it)
 }
 
 // finalize gives an order its key, unless it has one.

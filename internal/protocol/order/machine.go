@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -121,6 +122,7 @@ type Machine struct {
 	door      door
 	pace      pace
 	checker   checker
+	wards     wards
 	seeks     []*seek                     // oldest first
 	numbered  uint64                      // the last search or hearing
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
@@ -132,6 +134,7 @@ func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
+		wards:   wards{byOrder: map[mtc.Hash]seal.Ward{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
 	m.followPolicy()

@@ -91,7 +91,8 @@ type Order struct {
 	// Reserved is the hash of the first subject key that the client sent. It is on
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
-	// Unsent is the request, from finalize until the core has its last word on it.
+	// Unsent is the request, from finalize until the core has its last word on it. Any other
+	// operator has it from its yes, as a [seal.Ward].
 	Unsent []byte
 	// Refusals has each operator's last no to a request that got no entry.
 	Refusals []OperatorResult

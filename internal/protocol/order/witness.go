@@ -43,7 +43,7 @@ func (o *Order) witnessed() mtc.Hash {
 
 // cameFirst reports whether a finalize came before its signer was replaced, if that is known yet.
 func (m *Machine) cameFirst(o *Order, c *Case) (early, known bool) {
-	if o.witnessed() == c.keyHash {
+	if c.Entered || o.witnessed() == c.keyHash { // An entry has a quorum of witnesses.
 		return true, true
 	}
 	h, self := m.checker.hearings[c.Order], policy.Set(0).With(m.Self)

@@ -58,7 +58,9 @@ type actor struct {
 
 	stalls  func(Task) bool // those tasks wait
 	refuses request.Verdict // what its own check says of every request
-	proofs  [][]byte
+	// refusesOnly, if it is set, is the one request of which it says that.
+	refusesOnly request.ID
+	proofs      [][]byte
 }
 
 func newCast(t testing.TB, template policy.Policy, operators int) *cast {

@@ -107,8 +107,7 @@ func newCore(config Config, clock time.Time) *Core {
 	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
 	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
-	c.heir = &heir{env: e, peers: c.peers, notary: c.notary, door: c.door}
-	c.voter.concluded = c.heir.inherit
+	c.heir = &heir{env: e, peers: c.peers, storer: c.storer, notary: c.notary, door: c.door, wards: map[request.ID]*ward{}}
 	c.endorser.own = func(r *message.Reply) { c.sealer.receiveReply(e.Self, r) }
 	return c
 }
@@ -246,9 +245,13 @@ func (c *Core) Done(task Task, err error) {
 		c.sealer.pack(c.door.prepared(t))
 	case *Examine:
 		c.endorser.examined(t)
+		c.heir.examined(t)
+	case *Inherit:
+		c.heir.inherited(t)
 	case *Append:
 		c.storer.appended(t)
 		c.door.appended(t)
+		c.heir.appended(t)
 		c.replayPages()
 	case *Sign:
 		c.notary.signed(t)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -23,7 +24,6 @@ type door struct {
 	notary *notary
 
 	tickets map[request.ID]*ticket
-	adopted int // the bytes of those that are
 	idle    []*ticket
 	fresh   int // how many have become idle since the last look at them
 	lookAt  time.Time
@@ -34,6 +34,8 @@ type door struct {
 	watched []*ticket
 	parked  []*ticket // watched, but only a window can complete them
 	stirred bool      // something has come that may answer one
+
+	reachable policy.Set // in this step
 }
 
 func (d *door) submit(r *request.Request, passers policy.Set) {
@@ -42,7 +44,10 @@ func (d *door) submit(r *request.Request, passers policy.Set) {
 		d.tickets[id] = &ticket{Item: seal.Item{Request: r, ID: id}, epoch: -1}
 		d.release(d.tickets[id])
 	}
-	d.disown(d.tickets[id])
+	if t := d.tickets[id]; t.adopted {
+		t.adopted, t.told = false, 0
+		d.stir()
+	}
 	d.passed(id, passers)
 }
 
@@ -55,13 +60,15 @@ func (d *door) passed(id request.ID, passers policy.Set) {
 func (d *door) withdraw(id request.ID) {
 	if t := d.tickets[id]; t != nil {
 		t.ended = true
-		d.disown(t)
 		delete(d.tickets, id)
 	}
 }
 
-// release makes a ticket idle.
+// release makes a ticket idle, or ends its try if it is adopted.
 func (d *door) release(t *ticket) {
+	if t.adopted && !t.ended {
+		d.withdraw(t.ID)
+	}
 	if !t.ended {
 		d.idle = append(d.idle, t)
 		d.fresh++
@@ -109,6 +116,9 @@ func (e *env) packEvery() time.Duration { return max(e.tick/4, 100*time.Millisec
 // prepare looks up the idle requests that are to be packed, as many bytes of them as there is room
 // for, and those that have not been looked up in this batch. Revocations have a reserve.
 func (d *door) prepare(room int) {
+	if len(d.idle) > 2*len(d.tickets) { // Requests come and go while the door cannot pack.
+		d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool { return t.ended })
+	}
 	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isOverdue() || d.peers.isFarBehind() ||
 		d.fresh < seal.MaxItems && !d.due(d.lookAt) {
 		return
@@ -118,9 +128,6 @@ func (d *door) prepare(room int) {
 	task, reachable := &Prepare{Batch: d.state.Batch(), epoch: d.epoch}, d.peers.reachable()
 	closing := d.isClosing()
 	d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool {
-		if t.adopted && (t.spent || t.packs >= heirTries) {
-			d.withdraw(t.ID)
-		}
 		if t.asleep = t.parked; t.ended || t.asleep {
 			return true
 		}
@@ -217,11 +224,15 @@ func (d *door) appended(task *Append) {
 			if t.Stamp = r.Stamp; r.Revoked != nil {
 				t.granted, t.slice = true, step.Change.Number
 			} else {
-				t.note(d.newest, Entry{Batch: step.Change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
+				t.note(d.newest, entryOf(step, r))
 			}
 			d.watch(t)
 		}
 	}
+}
+
+func entryOf(step Step, r apply.Record) Entry {
+	return Entry{Batch: step.Change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators}
 }
 
 func (d *door) tell(t *ticket, a Answer) {
@@ -256,6 +267,9 @@ func (d *door) watch(t *ticket) {
 
 // answer tells of what signatures have made of the requests that the log has.
 func (d *door) answer() {
+	if reachable := d.peers.reachable(); reachable != d.reachable {
+		d.reachable, d.stirred = reachable, true
+	}
 	if !d.stirred || len(d.notary.synced) == 0 {
 		return
 	}
@@ -285,22 +299,8 @@ func (d *door) judge(t *ticket, all Signatures) {
 		}
 		return
 	}
-	t.missing = 0
-	for _, e := range t.entries {
-		signed, missing := d.notary.synced.best(d.newest, e)
-		if signed == nil && e.Door != d.Self && t.passers&^e.Validators != 0 {
-			continue // A lying door could have the request wait for each close in vain.
-		}
-		if signed == nil {
-			if t.shortAt = (time.Time{}); e.Batch == d.state.Batch() && !d.inForce().Instant && len(t.entries) == 1 {
-				t.parked, d.parked = true, append(d.parked, t)
-			}
-			return
-		}
-		t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
-	}
-	if t.shortAt.IsZero() {
-		t.shortAt = d.now
+	if e := d.measure(t); e != nil && d.awaitsClose(*e) && len(t.entries) == 1 && !t.isLastChance(*e) {
+		t.parked, d.parked = true, append(d.parked, t)
 	}
 }
 

@@ -288,3 +288,12 @@ func TestARequestDoesNotInheritTheWaitOfAnother(t *testing.T) {
 		t.Errorf("a second parcel waits %v for a silent operator", k.wait)
 	}
 }
+
+func TestADoorThatCannotPackForgetsWhatIsWithdrawn(t *testing.T) {
+	c := newIdleCast(t, instant, 7)
+	c.op(1).boot()
+	id := c.op(1).submit(c.request())
+	if c.op(1).event(func(core *Core) { core.Withdraw(id) }); len(c.op(1).core.door.idle) > 0 {
+		t.Error("the request is still listed")
+	}
+}

@@ -1,134 +1,230 @@
 package slicer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
-	// wardBytes is how much of one door's settled parcels an heir keeps. The oldest go first.
-	wardBytes = Budget / 4
 	// neglect is how many times [env.shortWait] a door that is up has to mend an entry. It may have lost its disk.
 	neglect = 10
-	// heirTries is how often an heir packs an order. It cannot know whether any other operator has passed it.
-	heirTries = 12
+	// A lying door can leave any number of entries short. So each review looks at mostReviewed of
+	// one door's wards, and mostTried bytes of their requests are in memory.
+	mostReviewed = 4096
+	mostTried    = Budget / 16
 )
 
-// An heir keeps the ACME orders whose entries are not yet complete, and gives this operator's door those
-// that their own does not mend. An ACME client, unlike a native one, cannot send its request to another door.
+// Inherit is the [Task] by which a core reaches the wards on its operator's disk. Its parts are done in this order.
+type Inherit struct {
+	task
+	// Ended are the orders whose requests need no longer be kept.
+	Ended []mtc.Hash
+	// If List is set, Wards is a result: all that are kept.
+	List  bool
+	Wards []seal.Ward
+	Items []Inheriting
+}
+
+// Inheriting is one ward that an [Inherit] looks up.
+type Inheriting struct {
+	seal.Ward
+	Entries []Entry // a result
+	// If Load is set, so is Request, unless it cannot be read.
+	Load    bool
+	Request *request.Request
+}
+
+// An heir owes a certificate to each ACME order that this operator has said yes to. It enters again those that their
+// own door leaves short, since an ACME client, unlike a native one, cannot send its request to another door. It never
+// packs an order that has no entry: operators that have not seen the stamp would take any.
 type heir struct {
 	*env
 	peers  *peers
+	storer *storer
 	notary *notary
 	door   *door
 
-	estates []*estate // oldest first
+	wards   map[request.ID]*ward
+	estates [policy.MaxOperator + 1]estate
+	listed  int // the door's epoch at the last [Inherit.List], plus one
 	lookAt  time.Time
+	busy    bool // a task is running
+
+	reachable policy.Set
+	hopeAt    time.Time // when a peer last came back, or a batch opened
 }
 
-// An estate is what is left of a settled parcel.
+// An estate has the wards of one door.
 type estate struct {
-	seal.Ref
-	wards     []ward
-	settledAt time.Time
-	doorSeen  time.Time // when its door was last reachable
+	waiting  []*ward // by the time of their next look
+	trying   []*ward
+	doorSeen time.Time // when that was last reachable
 }
 
-// A ward is an order with its proof, which the log does not keep, and the entry that it got.
+// A ward is a ticket without its request. For each try, the door gets a copy with it.
 type ward struct {
-	seal.Item
-	entry Entry
+	seal.Ward
+	ticket ticket
+	// lookUpAt is set if slices that the heir has not seen may have entries of it.
+	lookUpAt time.Time
+	shortAt  time.Time // when it was first found so
+	try      *ticket
+	triedAt  time.Time
+	// The rest after a try doubles with tries. New hope starts that count again, at hopes, since a liar can come and go at will.
+	tries, hopes int
 }
 
-// inherit takes the orders of a slice that has just been decided. Any quorum completes an entry that all have validated.
-func (h *heir) inherit(parcels []*seal.Parcel, result *apply.Result) {
-	p, records := h.newest.At(result.Change.Batch), result.Change.Records
-	for i, parcel := range parcels {
-		var wards []ward
+func (h *heir) keep(kept seal.Ward, lookUpAt time.Time) {
+	if h.wards[kept.ID] == nil {
+		w, e := &ward{Ward: kept, lookUpAt: lookUpAt}, &h.estates[kept.Door]
+		w.ticket = ticket{Item: seal.Item{ID: kept.ID, Stamp: kept.Stamp}, epoch: -1, adopted: true}
+		h.wards[kept.ID], e.waiting = w, append(e.waiting, w)
+	}
+}
+
+// examined takes the wards that a task has put on the disk.
+func (h *heir) examined(t *Examine) {
+	var lookUpAt time.Time
+	if t.Slice != h.storer.stored.Number() {
+		lookUpAt = h.now.Add(h.shortWait()) // Most have ended by then.
+	}
+	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
-			if result.Fates[i][j] != apply.Entered {
-				continue
+			if parcel.Door != h.Self && t.Verdicts[i][j].Yes() && it.MakesWard() {
+				h.keep(it.Ward(it.Request.OrderID(h.newest), parcel.Door), lookUpAt)
 			}
-			if r := records[0]; it.IsOrder() && !it.Held && (r.Validators != p.Members() || it.Related.Count() > 0) {
-				wards = append(wards, ward{it, Entry{Batch: parcel.Batch, Index: r.Index, Validators: r.Validators}})
-			}
-			records = records[1:]
 		}
-		// Otherwise a door seals only once every passer has answered, and none is spare.
-		if len(wards) > 0 && p.Instant {
-			h.estates = append(h.estates, &estate{parcel.Ref, wards, h.now, h.now})
+	}
+}
+
+func (h *heir) appended(t *Append) {
+	for _, step := range t.Steps {
+		for _, r := range step.Change.Records {
+			if w := h.wards[r.ID]; w != nil {
+				w.ticket.note(h.newest, entryOf(step, r))
+			}
 		}
 	}
 }
 
 // review runs twice in a tick.
 func (h *heir) review() {
-	if len(h.estates) == 0 || !h.due(h.lookAt) {
+	list := h.listed <= h.door.epoch
+	if list || h.door.reachable&^h.reachable != 0 {
+		h.hopeAt = h.now
+	}
+	if h.reachable = h.door.reachable; h.busy || !h.peers.recovered || !list && (len(h.wards) == 0 || !h.due(h.lookAt)) {
 		return
 	}
-	h.lookAt = h.now.Add(h.tick / 2)
+	h.listed, h.lookAt = h.door.epoch+1, h.now.Add(h.tick/2)
 	h.due(h.lookAt)
-	var kept [policy.MaxOperator + 1]int
-	mended, reachable := map[request.ID]bool{}, h.peers.reachable()
-	for _, e := range slices.Backward(h.estates) {
-		e.wards = slices.DeleteFunc(e.wards, func(w ward) bool {
-			_, missing := h.notary.synced.best(h.newest, w.entry)
-			complete := isComplete(h.newest, w.entry, missing)
-			if complete && w.Related.Count() > 0 {
-				mended[w.ID] = true
-			}
-			return complete || mended[w.ID] || !w.CountsIn(h.newest, h.state.Batch())
-		})
-		if len(e.wards) == 0 {
-			continue
+	task := &Inherit{List: list}
+	for door := range h.estates {
+		if h.reachable.Has(door) {
+			h.estates[door].doorSeen = h.now
 		}
-		if reachable.Has(e.Door) {
-			e.doorSeen = h.now
-		}
-		if kept[e.Door] += cost(e.Ref); kept[e.Door] > wardBytes || h.isNext(e, reachable) && h.door.adopt(e) {
-			e.wards = nil
-		}
+		h.reviewEstate(&h.estates[door], task)
 	}
-	h.estates = slices.DeleteFunc(h.estates, func(e *estate) bool { return len(e.wards) == 0 })
+	if h.busy = task.List || len(task.Ended)+len(task.Items) > 0; h.busy {
+		h.start(task)
+	}
 }
 
-// isNext reports whether it is this operator's turn. The turns go round from the parcel's door.
-func (h *heir) isNext(e *estate, reachable policy.Set) bool {
-	distance := func(operator int) int { return (operator - e.Door + policy.MaxOperator) % (policy.MaxOperator + 1) }
+func (h *heir) reviewEstate(e *estate, task *Inherit) {
+	room := mostTried
+	e.trying = slices.DeleteFunc(e.trying, func(w *ward) bool {
+		if w.try != nil && !w.try.ended {
+			room -= w.Size
+			return false
+		}
+		w.try, e.waiting = nil, append(e.waiting, w)
+		return true
+	})
+	for range min(len(e.waiting), mostReviewed) {
+		w := e.waiting[0]
+		switch e.waiting[0], e.waiting = nil, e.waiting[1:]; {
+		case h.isOver(w):
+			delete(h.wards, w.ID)
+			task.Ended = append(task.Ended, w.Order)
+		case h.isDue(w, e) && room > 0:
+			w.begin(h.now, h.hopeAt)
+			room, e.trying, task.Items = room-w.Size, append(e.trying, w), append(task.Items, Inheriting{Ward: w.Ward, Load: true})
+		case !w.lookUpAt.IsZero() && !h.now.Before(w.lookUpAt):
+			e.waiting, task.Items = append(e.waiting, w), append(task.Items, Inheriting{Ward: w.Ward})
+		default:
+			e.waiting = append(e.waiting, w)
+		}
+	}
+}
+
+// isOver reports whether an order needs no other entry, or can get none. Any quorum completes one that all have validated.
+func (h *heir) isOver(w *ward) bool {
+	return h.state.Batch() > w.Stamp+1 || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
+		_, missing := h.notary.synced.best(h.newest, e)
+		return e.Revoked || isComplete(h.newest, e, missing) || e.Validators == h.newest.At(e.Batch).Members()
+	})
+}
+
+// isDue reports whether all of an order's entries are short, those who are reachable might do better, and it is time to try.
+func (h *heir) isDue(w *ward, e *estate) bool {
+	t := &w.ticket
+	if len(t.entries) == 0 || len(h.notary.synced) == 0 || !h.peers.acts() || h.door.measure(t) != nil {
+		return false
+	}
+	w.shortAt, t.passers = cmp.Or(w.shortAt, h.now), h.reachable // Only a try shows who has passed it.
+	rested := h.now.Sub(w.triedAt)
+	return (rested >= h.rest(w.tries) || h.hopeAt.After(w.triedAt) && rested >= h.rest(w.hopes)) &&
+		h.isNext(w, e) && h.door.isPackable(t, h.reachable)
+}
+
+func (h *heir) rest(tries int) time.Duration { return min(h.tick<<min(tries, 16), h.newest.Period/4) }
+
+func (w *ward) begin(now, hopeAt time.Time) {
+	if w.tries > 0 && hopeAt.After(w.triedAt) {
+		w.tries, w.hopes = w.hopes, w.hopes+1
+	}
+	w.tries, w.triedAt = w.tries+1, now
+}
+
+// isNext reports whether it is this operator's turn. The turns go round from the order's door.
+func (h *heir) isNext(w *ward, e *estate) bool {
+	distance := func(operator int) int { return (operator - w.Door + policy.MaxOperator) % (policy.MaxOperator + 1) }
 	wait := h.tick
-	for operator := range reachable.All() {
+	for operator := range (h.reachable & w.ticket.entries[0].Validators).All() {
 		if distance(operator) < distance(h.Self) {
 			wait += h.shortWait()
 		}
 	}
-	return h.now.Sub(e.doorSeen) >= wait || h.now.Sub(e.settledAt) >= wait+neglect*h.shortWait()
+	short := h.now.Sub(w.shortAt)
+	return min(short, h.now.Sub(e.doorSeen)) >= wait || short >= wait+neglect*h.shortWait()
 }
 
-// adopt takes another door's orders, unless it has too many of those already. Nobody is told how they end.
-func (d *door) adopt(e *estate) bool {
-	if d.adopted > wardBytes {
-		return false
+func (h *heir) inherited(task *Inherit) {
+	h.busy = false
+	for _, kept := range task.Wards {
+		h.keep(kept, h.now)
 	}
-	for _, w := range e.wards {
-		if d.tickets[w.ID] == nil {
-			w.Request, _ = request.Parse(w.Request.Append(nil)) // The copy lets the parcel go.
-			t := &ticket{Item: w.Item, passers: d.newest.Everyone(), epoch: -1, adopted: true}
-			d.tickets[w.ID], d.adopted = t, d.adopted+w.Request.Size()
-			d.release(t)
+	for _, found := range task.Items {
+		w := h.wards[found.ID]
+		for _, e := range found.Entries {
+			w.ticket.note(h.newest, e)
+		}
+		slices.SortFunc(w.ticket.entries, func(a, b Entry) int { return cmp.Compare(a.Index, b.Index) })
+		if w.lookUpAt = (time.Time{}); found.Request != nil && h.door.tickets[w.ID] == nil {
+			w.try = new(w.ticket)
+			w.try.Request, w.try.entries, w.try.packs = found.Request, slices.Clone(w.ticket.entries), w.tries-1
+			h.door.adopt(w.try)
 		}
 	}
-	return true
 }
 
-// disown makes a ticket an ordinary one, or one that has ended.
-func (d *door) disown(t *ticket) {
-	if t.adopted {
-		t.adopted, t.told, d.adopted = false, 0, d.adopted-t.Request.Size()
-		d.stir()
-	}
+// adopt takes another door's order for one parcel. Nobody is told how that ends.
+func (d *door) adopt(t *ticket) {
+	d.tickets[t.ID], d.idle, d.fresh = t, append(d.idle, t), d.fresh+1
 }

@@ -1,16 +1,38 @@
 package slicer
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
+func (a *actor) inherit(t *Inherit) {
+	maps.DeleteFunc(a.wards, func(w seal.Ward, _ *request.Request) bool { return slices.Contains(t.Ended, w.Order) })
+	if t.List {
+		t.Wards = slices.SortedFunc(maps.Keys(a.wards), func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	}
+	for i := range t.Items {
+		it := &t.Items[i]
+		if it.Entries, _ = a.find(it.ID); it.Load {
+			it.Request = a.wards[it.Ward]
+		}
+	}
+}
+
 // orphan gives door 1 an order that operators 1 to 5 validate. Of those, 1 and 2 never sign.
 func orphan(t *testing.T) (*cast, *request.Request, request.ID) {
-	c := newCast(t, policy.Policy{Instant: true, Period: 2 * time.Minute}, 7)
+	return orphanUnder(t, policy.Policy{Instant: true, Period: 2 * time.Minute})
+}
+
+func orphanUnder(t *testing.T, template policy.Policy) (*cast, *request.Request, request.ID) {
+	c := newCast(t, template, 7)
 	c.op(1).stalls, c.op(2).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], is[*Sign], notYet("not yet"), notYet("not yet")
 	order := c.order()
 	id := c.op(1).submit(order)
@@ -36,7 +58,7 @@ func TestTheNextOperatorMendsTheOrderOfADeadDoor(t *testing.T) {
 	c.expectEntries(id, 3*time.Second, 1, 3)
 	c.expectEntries(id, time.Minute, 1, 3)
 	for _, a := range c.actors[2:] {
-		if len(c.answers) > 0 || len(a.core.heir.estates)+len(a.core.door.tickets)+a.core.door.adopted > 0 {
+		if len(c.answers) > 0 || len(a.core.heir.wards)+len(a.core.door.tickets)+len(a.wards) > 0 {
 			t.Errorf("operator %d holds %+v, and the answers are %v", a.number, a.summary().Held, c.answers)
 		}
 	}
@@ -73,25 +95,88 @@ func TestAnHeirKeepsTheStampAcrossAClose(t *testing.T) {
 	}
 }
 
-func TestHeirsGiveUpAnOrderThatNoOtherHasPassed(t *testing.T) {
-	c, _, id := orphan(t)
-	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+func TestHeirsTryEverMoreRarelyAndAtOnceWhenAPeerReturns(t *testing.T) {
+	c, _, id := orphanUnder(t, policy.Policy{Instant: true, Period: time.Hour})
+	c.op(6).refuses = request.Refusal(request.Unauthorized, 0, "404")
 	c.op(1).crash()
 	c.op(2).crash()
-	c.expectEntries(id, 80*time.Second, 1)
-	for _, a := range c.actors[2:] {
-		if held := a.summary().Held; held.Requests > 0 {
-			t.Errorf("operator %d holds %+v", a.number, held)
+	parcels := 0
+	c.lose = func(from, to int, m *message.Message) bool {
+		if from == 3 && to == 4 && m.Kind == message.SliceParcel {
+			parcels++
 		}
+		return false
 	}
+	if c.expectEntries(id, 80*time.Second, 1); parcels < 4 || parcels > 7 {
+		t.Errorf("an heir has packed it %d times", parcels)
+	}
+	c.op(6).crash()
+	c.op(6).refuses = request.Verdict{}
+	c.op(6).boot()
+	c.expectEntries(id, 5*time.Second, 1, 3)
+}
+
+func TestHeirsOutlastARestart(t *testing.T) {
+	c, _, id := orphan(t)
+	for _, a := range c.actors {
+		a.crash()
+	}
+	for _, a := range c.actors[2:] {
+		a.boot()
+	}
+	c.expectEntries(id, 6*time.Second, 1, 3)
+}
+
+func TestWithoutInstantHeirsMendWhatTheCloseShowsToBeShort(t *testing.T) {
+	c, order, id := orphanUnder(t, policy.Policy{Period: 20 * time.Second})
+	c.op(1).crash()
+	c.op(2).crash()
+	c.passClose()
+	c.expectEntries(id, 0, 1)
+	c.expectEntries(id, 5*time.Second, 1, 3)
+	c.passClose()
+	c.expectEntries(id, time.Second, 1, 3)
+	c.expect(c.op(4).submit(order), time.Second, Complete)
+}
+
+func TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose(t *testing.T) {
+	for name, dies := range map[string]struct{ operator, mender int }{"by its door": {3, 1}, "by an heir": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+			order := c.order()
+			c.op(1).stamps[order.ID(c.founding)] = order.Batch
+			c.passClose()
+			c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+			id := c.op(1).submit(order)
+			c.expectEntries(id, 3*time.Second, 1)
+			c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}
+			c.expectEntries(id, 5*time.Second, 1)
+			c.op(dies.operator).crash()
+			c.passClose()
+			c.expectEntries(id, time.Second, 1, dies.mender)
+			c.expect(c.op(4).submit(order), time.Second, Complete)
+		})
+	}
+}
+
+func TestAHopelessRequestGetsNoEntryFromTheParcelOfOneThatGains(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(2).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	hopeless, good := c.order(), c.order()
+	c.op(1).event(func(core *Core) {
+		core.Submit(hopeless, c.founding.Members())
+		core.Submit(good, c.founding.Members())
+	})
+	c.expect(good.ID(c.founding), time.Second, Included)
+	c.op(6).refusesOnly, c.op(7).refusesOnly = hopeless.ID(c.founding), hopeless.ID(c.founding)
+	c.expect(good.ID(c.founding), 10*time.Second, Complete)
+	c.expectEntries(hopeless.ID(c.founding), 0, 1)
 }
 
 func TestOrphansLeaveADoorHalfItsRoom(t *testing.T) {
 	c := newCast(t, instant, 7)
 	d, order := c.op(1).core.door, c.order()
-	var w ward
-	w.Request, w.ID = order, order.ID(c.founding)
-	d.adopt(&estate{wards: []ward{w}})
+	d.adopt(&ticket{Item: seal.Item{Request: order, ID: order.ID(c.founding)}, epoch: -1, adopted: true})
 	if d.prepare(Budget / 4); d.busy {
 		t.Error("the door packs another's order")
 	}

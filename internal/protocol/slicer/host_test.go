@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -21,6 +23,7 @@ type disk struct {
 	openings  map[uint64][]byte // by the batch that closed
 	windows   map[uint64]*window.Signed
 	stamps    map[request.ID]uint64
+	wards     map[seal.Ward]*request.Request
 	leaps     int
 	tiles     map[uint64][]apply.Record // only where a test puts them, each the first of its batch
 	gap       apply.Gap                 // likewise
@@ -29,11 +32,11 @@ type disk struct {
 }
 
 func newDisk() *disk {
-	return &disk{steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}}
+	return &disk{steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}, wards: map[seal.Ward]*request.Request{}}
 }
 
 func (d *disk) backup() *disk {
-	return &disk{wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps)}
+	return &disk{wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps), wards: maps.Clone(d.wards)}
 }
 
 func (d *disk) Head(slice uint64) (*window.Slice, error) {
@@ -91,6 +94,8 @@ func (a *actor) perform(task Task) {
 		a.prepare(t)
 	case *Examine:
 		a.examine(t)
+	case *Inherit:
+		a.inherit(t)
 	case *Append:
 		a.append(t)
 	case *Sign:
@@ -142,10 +147,13 @@ func (a *actor) examine(t *Examine) {
 		for j, it := range parcel.Items {
 			entries, granted := a.find(it.ID)
 			facts := verdict.Facts{Now: t.Clock, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
-			if !a.refuses.Yes() {
+			if !a.refuses.Yes() && cmp.Or(a.refusesOnly, it.ID) == it.ID {
 				facts.Pass = verdict.Of(a.refuses)
 			}
 			t.Verdicts[i][j] = verdict.Decide(t.Policy, parcel.Ref, it, facts)
+			if t.Verdicts[i][j].Yes() && parcel.Door != a.number && it.MakesWard() {
+				a.wards[it.Ward(it.Request.OrderID(t.Policy), parcel.Door)] = it.Request
+			}
 		}
 	}
 }

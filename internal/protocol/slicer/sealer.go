@@ -70,6 +70,11 @@ func (t *ticket) class() class {
 	return firsts
 }
 
+// byParcel is zero for two requests that can share one.
+func byParcel(a, b *ticket) int {
+	return cmp.Or(cmp.Compare(a.class(), b.class()), cmp.Compare(a.missing, b.missing))
+}
+
 // A pack is one of this door's parcels.
 type pack struct {
 	seal.Ref
@@ -98,11 +103,11 @@ func (s *sealer) room() int {
 }
 
 func (s *sealer) pack(tickets []*ticket) {
-	slices.SortStableFunc(tickets, func(a, b *ticket) int { return int(a.class() - b.class()) })
+	slices.SortStableFunc(tickets, byParcel)
 	for len(tickets) > 0 {
 		var items []seal.Item
 		for _, t := range tickets[:min(len(tickets), seal.MaxItems)] {
-			if t.class() == tickets[0].class() {
+			if byParcel(t, tickets[0]) == 0 {
 				items = append(items, t.Item)
 			}
 		}
@@ -253,6 +258,7 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 		return false // Those who are slow would be as slow with the next parcel.
 	}
 	s.noteReneging(k)
+	s.spareTheHopeless(k)
 	if len(k.endorsements) < s.newest.Quorum || gained == 0 && k.tickets[0].class() == repeats || !s.peers.acts() {
 		return true
 	}
@@ -269,6 +275,15 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 		}
 	}
 	return false
+}
+
+// spareTheHopeless leaves out the yeses of those that have left a parcel's entries short, if they would get some request another such entry.
+func (s *sealer) spareTheHopeless(k *pack) {
+	for item, t := range k.tickets {
+		if yeses := seal.Yeses(k.endorsements, item); yeses.Len() >= s.newest.Quorum && !t.gains(s.newest, yeses) {
+			k.endorsements = slices.DeleteFunc(k.endorsements, func(e *seal.Endorsement) bool { return (k.needless & t.missing).Has(e.Operator) })
+		}
+	}
 }
 
 // mayChangeTheirMinds reports whether those that have answered could get a request its entry in another parcel.

@@ -23,7 +23,7 @@ func (task) isTask() {}
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
 	switch t := t.(type) {
-	case *Prepare, *Examine, *Append, *Publish, *Recall, *Compare, *Backfill:
+	case *Prepare, *Examine, *Inherit, *Append, *Publish, *Recall, *Compare, *Backfill:
 		return true
 	case *Sign:
 		return t.recorded

@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,9 +77,36 @@ func (t *ticket) gains(p *policy.Policy, validators policy.Set) bool {
 	return (validators &^ t.missing).Len() >= p.Quorum
 }
 
+// measure takes a request with no complete entry, and returns one that is still to be signed. If there is none, it notes that all are short.
+func (d *door) measure(t *ticket) (awaited *Entry) {
+	last := d.notary.synced[len(d.notary.synced)-1]
+	t.missing = 0
+	for i, e := range t.entries {
+		switch signed, missing := d.notary.synced.best(d.newest, e); {
+		case signed != nil:
+			t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
+		case d.awaitsClose(e) && t.isLastChance(e) && !t.gains(d.newest, e.Validators&d.reachable):
+			t.missing |= e.Validators &^ d.reachable // The close would show that too late.
+		case e.Door != d.Self && !t.adopted && t.passers&^e.Validators != 0:
+			// A lying door could have the request wait for each close in vain.
+		default:
+			t.shortAt = time.Time{}
+			return &t.entries[i]
+		}
+	}
+	t.shortAt = cmp.Or(t.shortAt, d.now)
+	return nil
+}
+
+// awaitsClose reports whether only the open batch's window can complete an entry.
+func (d *door) awaitsClose(e Entry) bool { return e.Batch == d.state.Batch() && !d.inForce().Instant }
+
+// isLastChance reports whether an entry is in the last batch that can take its order. Any other request is stamped anew in each.
+func (t *ticket) isLastChance(e Entry) bool { return !t.Held && e.Batch > t.Stamp }
+
 // isPackable reports whether a parcel could get the request an entry that it needs.
 func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
-	if t.granted || t.Request.Batch > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
+	if t.granted || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
 		return false
 	}
 	own := 0

@@ -20,8 +20,6 @@ type voter struct {
 	notary  *notary
 	pool    *pool
 	amender *amender
-	// concluded hears of each slice that is decided by votes, with its parcels.
-	concluded func([]*seal.Parcel, *apply.Result)
 
 	last agree.Votes     // the precommits that decided the last slice, if they did
 	past *agree.Instance // the one before this ballot's, for evidence
@@ -42,7 +40,6 @@ type ballot struct {
 type candidate struct {
 	body    *apply.Proposal // nil while it is being fetched
 	parcels []*held
-	opened  []*seal.Parcel // the same, unfolded, once all are here
 	result  *apply.Result
 	head    mtc.Hash
 	err     error
@@ -168,7 +165,6 @@ func (v *voter) conclusion() (*apply.State, *message.Outcome) {
 	}
 	// A liar may have shown its precommit to only some, and the others would wait for a pulse.
 	v.relay(v.others(), frame(message.SliceVotes, proof))
-	v.concluded(c.opened, c.result)
 	return c.result.State, outcome
 }
 
@@ -208,7 +204,7 @@ func (v *voter) evaluate(c *candidate) bool {
 		parcels[i] = parcel.Unfolded(v.newest)
 	}
 	if c.result, c.err = apply.Slice(v.state, c.body, parcels, v.Keys); c.err == nil {
-		c.head, c.opened = c.result.State.Head().Hash(), parcels
+		c.head = c.result.State.Head().Hash()
 	}
 	return true
 }

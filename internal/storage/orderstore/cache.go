@@ -15,6 +15,7 @@ const (
 	generationTime = 10 * time.Second
 	maxGeneration  = 1 << 19
 	usualName      = 48 // bytes
+	usualRequest   = 2048
 )
 
 // A cache has the orders that were lately read or written, and those found absent. It is safe for concurrent use.
@@ -80,18 +81,20 @@ func (c *cache) put(id mtc.Hash, o cached) {
 	delete(c.older, id)
 	if was, ok := c.recent[id]; o.Order != nil && was.Order == nil {
 		c.names += weight(o.Order)
+	} else if o.Order != nil {
+		c.names += max(len(o.Unsent)/usualRequest-len(was.Unsent)/usualRequest, 0)
 	} else if !ok {
 		c.names++
 	}
 	c.recent[id] = o
 }
 
-// weight counts an order's names, and a long one as several, since clients choose them.
+// weight counts an order's names, and a long one as several, since clients choose them. So does a long request.
 func weight(o *order.Order) (names int) {
 	for _, name := range o.Names {
 		names += 1 + len(name)/usualName
 	}
-	return names
+	return names + len(o.Unsent)/usualRequest
 }
 
 func (c *cache) beginCommit(before map[mtc.Hash]*order.Order) {

@@ -41,6 +41,8 @@ type Options struct {
 	HasEntry func(batch uint64, id, key mtc.Hash) bool
 	// Spared, which may be nil, returns a batch before which no order is pruned for now.
 	Spared func() uint64
+	// Resume, which may be nil, is shown each order with an unsent request, and says whether Open is to return it.
+	Resume func(*order.Order) bool
 	Logger *slog.Logger
 }
 
@@ -77,6 +79,7 @@ func Open(o Options) (*Store, []*order.Order, error) {
 		s.Close()
 		return nil, nil, fmt.Errorf("ACME orders in %s: %w", o.Dir, err)
 	}
+	s.Resume = nil // Damage has the store opened again, while its orders are in use.
 	return s, unsent, nil
 }
 
@@ -104,7 +107,7 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	}
 	ids, err := s.scan(unsentKind, nil, 0, -1)
 	for _, id := range ids {
-		if o, err := s.Order(id); err == nil {
+		if o, err := s.Order(id); err == nil && (s.Resume == nil || s.Resume(o)) {
 			unsent = append(unsent, o)
 		}
 	}

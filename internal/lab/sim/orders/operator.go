@@ -99,8 +99,7 @@ func (o *operator) start() {
 		asked: map[string]bool{}, pursued: map[request.ID]bool{},
 	}
 	for _, id := range store.ids {
-		if open := store.Orders[id]; len(open.Unsent) > 0 {
-			o.orders.Resume(open)
+		if open := store.Orders[id]; len(open.Unsent) > 0 && o.orders.Resume(open) {
 			o.pursue(o.requests[open.RequestID(o.policy)])
 		}
 	}

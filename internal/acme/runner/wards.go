@@ -1,0 +1,27 @@
+package runner
+
+import (
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// The methods in this file make Orders a slicedriver.Guardian.
+
+// Wards is [order.Machine.Wards].
+func (s *Orders) Wards() (wards []seal.Ward) {
+	s.enter(func(m *order.Machine) { wards = m.Wards() })
+	return wards
+}
+
+// Request returns that of a ward, or nil.
+func (s *Orders) Request(id mtc.Hash) (r *request.Request) {
+	if o := s.warm(id); o != nil {
+		r, _ = request.Parse(o.Unsent) // It may have been released.
+	}
+	return r
+}
+
+// Release is [order.Machine.Release]. It never blocks.
+func (s *Orders) Release(id mtc.Hash) { s.post(id, func(m *order.Machine) { m.Release(id) }) }

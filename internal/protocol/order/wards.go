@@ -1,0 +1,69 @@
+package order
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// wards are the other doors' orders that have an [Order.Unsent] here.
+type wards struct {
+	byOrder map[mtc.Hash]seal.Ward
+	bytes   [policy.MaxOperator + 1]uint64 // by door
+}
+
+var errManyWards = errors.New("too many of the front door's orders wait for their certificates")
+
+// mostWardBytes lets a whole batch of usual requests from one door wait for its close.
+func mostWardBytes(p *policy.Policy) uint64 { return max(min(p.Capacity, mostRequests)*2<<10, 64<<20) }
+
+// Resume takes up an order that has an unsent request on the disk, after a start. It reports whether
+// this operator is its front door, and so must give that to the core.
+func (m *Machine) Resume(o *Order) (isDoor bool) {
+	if isDoor = o.MayPack(m.Self); isDoor {
+		m.enlist(o)
+	} else {
+		m.wards.add(seal.Ward{ID: o.RequestID(m.Policy), Order: o.ID, Door: o.door(), Stamp: o.Stamp, Size: len(o.Unsent)})
+	}
+	return isDoor
+}
+
+func (ws *wards) add(w seal.Ward) {
+	ws.remove(w.Order)
+	ws.byOrder[w.Order] = w
+	ws.bytes[w.Door] += uint64(w.Size)
+}
+
+func (ws *wards) remove(order mtc.Hash) (had bool) {
+	w, had := ws.byOrder[order]
+	delete(ws.byOrder, order)
+	ws.bytes[w.Door] -= uint64(w.Size)
+	return had
+}
+
+// guard keeps the request of an order that is about to get a yes.
+func (m *Machine) guard(o *Order, door int, it seal.Item) error {
+	switch {
+	case door == m.Self || !it.MakesWard() || len(o.Unsent) > 0:
+	case m.wards.bytes[door] >= mostWardBytes(m.Policy):
+		return errManyWards
+	default:
+		m.edit(o).Unsent = it.Request.Append(nil)
+		m.wards.add(it.Ward(o.ID, door))
+	}
+	return nil
+}
+
+// Wards returns the orders whose requests are kept for other front doors, in no order.
+func (m *Machine) Wards() []seal.Ward { return slices.Collect(maps.Values(m.wards.byOrder)) }
+
+// Release lets the request of such an order go.
+func (m *Machine) Release(id mtc.Hash) {
+	if o, err := m.order(id); m.wards.remove(id) && err == nil {
+		m.edit(o).Unsent = nil
+	}
+}

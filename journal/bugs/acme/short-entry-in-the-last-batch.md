@@ -1,0 +1,13 @@
+# With `instant = false`, an order finalized just before a close was lost if one validator stopped
+
+**Found by** a model-run test of leads from reading. Three of three orders had their first entry in the batch after their stamp, with five validators, and no certificate three closes later.
+
+**Cause.** Only the close shows that an entry is short, and no later batch may take the order.
+
+**Fix.** In that batch an entry counts as short once under five of its validators are up, and its door or an heir enters it again before the close. Letting later batches take it would change `apply`, so that operators of two releases diverged.
+
+A validator that stops in the last seconds before that close, or stays up and does not sign, still leaves such an order waiting for its signature.
+
+**Tests.** `TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose`.
+
+**Cost.** A validator that only restarts may cause a second entry that was not needed.
