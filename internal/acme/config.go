@@ -110,7 +110,7 @@ func (c Config) CheckDomains(suffixList string) error {
 		}
 		suffixes, err := load()
 		if err != nil {
-			return fmt.Errorf("validation.public_suffix_list: %w", err)
+			return nil //nolint:nilerr // The validator reports that, and a list that is being replaced must hold up no other setting.
 		}
 		if registered := suffixes.Domain(o.Domain); registered != o.Domain {
 			return fmt.Errorf("acme.overrides, entry %d: limits are kept by registered domain: write %q for %q", i+1, registered, o.Domain)
