@@ -12,4 +12,4 @@
 
 The twin is never synced. Its mark is written after the file's sync, so it is true whenever it reaches the disk. A twin is made only once its file's name is durable, and durably removed before that file is, so no power failure looks like damage. That costs two syncs of the folder for each 16 MiB.
 
-A store of an earlier release has no twins, and gains them at its first opening. A copy of a running store may have a twin that is newer than its file. That is reported as damage, and mended from the twin.
+A store of an earlier release has no twins, and gains them at its first opening. Twins that are older than the newest manifest are [what such a release has left](../bugs/storage/going-back-looked-like-damage.md), and are dropped. A copy of a running store may have a twin that is newer than its file. That is reported as damage, and mended from the twin.

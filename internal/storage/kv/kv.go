@@ -76,7 +76,7 @@ func Open(d disk.Disk, dir string) (*DB, error) {
 func (db *DB) open(failure error) {
 	db.fs = newGuard(db.disk, failure)
 	names, err := db.fs.List(db.dir)
-	if err == nil && db.salvaging {
+	if names = db.fs.dropStaleTwins(db.dir, names); err == nil && db.salvaging {
 		err = db.fs.mend(db.dir, names)
 	} else if err == nil {
 		err = checkTwins(db.dir, names, nil)

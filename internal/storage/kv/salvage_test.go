@@ -114,3 +114,17 @@ func TestKnownBugALostTableLosesItsKeys(t *testing.T) {
 	}
 	knownbug.Shows(t, loss)
 }
+
+func TestAReleaseThatKeepsNoTwinsDoesNoDamage(t *testing.T) {
+	dir := t.TempDir()
+	for i := range 3 {
+		db, err := kv.Open(nil, dir)
+		must(t, err)
+		wantPairs(t, db, i)
+		if must(t, errors.Join(commit(db, i), db.Close())); i == 0 {
+			earlier, err := pebble.Open(dir, &pebble.Options{})
+			must(t, err)
+			must(t, errors.Join(earlier.Close(), kv.Check(dir)))
+		}
+	}
+}

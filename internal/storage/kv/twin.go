@@ -2,11 +2,13 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -74,6 +76,34 @@ func (t *twin) append(p []byte) error {
 func (t *twin) markSynced() error {
 	_, err := t.WriteAt(bytes.Repeat(mark.Encode(t.size<<32|int64(t.checksum)), 2), 0)
 	return err
+}
+
+// dropStaleTwins returns the names in a directory, less any twins that a release which keeps none has left behind.
+// Each opening makes a manifest, so the newest then has no twin.
+func (g *guard) dropStaleTwins(dir string, names []string) []string {
+	var newest, newestTwin string
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestPrefix) {
+			newest = later(newest, twinPrefix+name)
+		} else if strings.HasPrefix(name, twinPrefix+manifestPrefix) {
+			newestTwin = later(newestTwin, name)
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		stale := strings.HasPrefix(name, twinPrefix) && later(newest, newestTwin) != newestTwin
+		if stale {
+			g.change(func() error { return errors.Join(os.Remove(filepath.Join(dir, name)), g.disk.SyncDir(dir)) })
+		}
+		return stale
+	})
+}
+
+// later returns whichever of two names ends in the greater number.
+func later(a, b string) string {
+	if cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) > 0 {
+		return a
+	}
+	return b
 }
 
 // checkTwins gives [wal.ErrDamaged] if a file in dir does not begin with what its twin says was synced.

@@ -144,7 +144,7 @@ func sizeOf(t testing.TB, dir string) (size int) {
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
 		info, err := f.Info()
-		if errors.Is(err, os.ErrNotExist) || strings.HasPrefix(f.Name(), "twin-") { // It has been compacted, or is counted once.
+		if errors.Is(err, os.ErrNotExist) { // It has been compacted.
 			continue
 		}
 		must(t, err)
@@ -183,7 +183,7 @@ func TestLongOrderIsWrittenOnceAndReadWhole(t *testing.T) {
 	if got, err := s.uncached(o.ID); err != nil || !bytes.Equal(got.Append(nil, nil), o.Append(nil, nil)) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	if whole := len(o.Append(nil, nil)); sizeOf(t, dir) > 2*whole {
+	if whole := len(o.Append(nil, nil)); sizeOf(t, dir) > 2*2*whole { // for the log, and for its twin
 		t.Errorf("an order of %d bytes took %d", whole, sizeOf(t, dir))
 	}
 }
