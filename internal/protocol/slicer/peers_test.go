@@ -1,8 +1,11 @@
 package slicer
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 func TestAPeerIsUpOnlyIfTheLinksWorkBothWays(t *testing.T) {
@@ -25,4 +28,19 @@ func TestNobodyWaitsForAPeerThatHearsNothing(t *testing.T) {
 	for range 7 { // Each has its turn to lead.
 		c.expect(c.op(1).submit(c.request()), 1500*time.Millisecond, Complete)
 	}
+}
+
+func TestKnownBugAnIdleLogLeavesARebuiltOperatorForgetfulForAThirdClose(t *testing.T) {
+	c := newCast(t, instant, 4)
+	c.op(1).issue()
+	c.op(4).restart(newDisk())
+	for range 2 {
+		c.passClose()
+		c.wait(2 * time.Second)
+	}
+	var failure error
+	if c.op(4).summary().Forgetful {
+		failure = errors.New("it is forgetful after two closes")
+	}
+	knownbug.Shows(t, failure)
 }
