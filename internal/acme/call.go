@@ -64,14 +64,18 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
 	}
 	if !fresh {
-		// acme.sh tries again only if it finds the first words.
-		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
+		return nil, badNonce()
 	}
 	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// badNonce begins with the words that acme.sh must find, to try again.
+func badNonce() *problem {
+	return badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 }
 
 func isJOSE(contentType string) bool {

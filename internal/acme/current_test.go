@@ -108,9 +108,10 @@ func TestAPollWaitsForARestartedDoorWhateverTheRoom(t *testing.T) {
 		w.stop(1)
 		w.lost.Store(new(""))
 		w.start(1)
-		w.room.Store(new(serve.Tight - 1))
+		poll := must(w.at(1, a).Sign(w.ctx, o.URL, nil))
+		w.room.Store(new(serve.Full))
 		time.AfterFunc(3*time.Second+time.Millisecond, func() { w.lost.Store(nil) })
-		w.ok(a.Poll(w.ctx, o))
+		w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.URL, poll)))
 	})
 }
 

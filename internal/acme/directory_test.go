@@ -8,7 +8,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -97,26 +96,27 @@ func TestAnAccountsURLTakesAnotherDoorsNonceOnce(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		time.Sleep(5 * time.Second)
-		foreign := func() string {
-			return must(a.Send(w.ctx, http.MethodHead, doorURL(2)+pathNewNonce, nil)).Header.Get("Replay-Nonce")
+		sign := func(a *acmeclient.Account, url string) func() error {
+			signed := must(w.at(2, a).Sign(w.ctx, url, nil))
+			return func() error { return errorOf(a.Send(w.ctx, http.MethodPost, url, signed)) }
 		}
-		redeem := func(url, nonce string) bool {
-			return w.operator(1).server.redeem(new(http.Request), &jws.Message{URL: url, Nonce: nonce})
+		flooder, forger := w.owner(), &acmeclient.Account{Client: a.Client, Key: newKey(), URL: a.URL}
+		for range 20 {
+			_, _ = sign(flooder, flooder.URL)(), sign(forger, a.URL)()
 		}
-		used, kept := foreign(), foreign()
-		if redeem(a.Directory.NewOrder, used) || redeem(urlAt(2, a.URL), used) || !redeem(a.URL, used) || redeem(a.URL, used) {
-			t.Error("it is not good exactly once, at the account's URL")
-		}
+		w.refused(sign(a, a.Directory.NewOrder)(), 400, typeBadNonce)
+		used, kept := sign(a, a.URL), sign(a, a.URL)
+		w.ok(used())
+		w.refused(used(), 400, typeBadNonce)
 		w.stop(1)
 		w.start(1)
-		if redeem(a.URL, used) {
-			t.Error("it is good again after a restart")
-		}
+		w.refused(used(), 400, typeBadNonce)
+
 		time.Sleep(5 * time.Second)
-		used = foreign()
-		redeem(a.URL, used)
-		if time.Sleep(5 * time.Minute); redeem(a.URL, kept) || redeem(a.URL, used) {
-			t.Error("an old one is good")
-		}
+		used = sign(a, a.URL)
+		w.ok(used())
+		time.Sleep(5 * time.Minute)
+		w.refused(used(), 400, typeBadNonce)
+		w.refused(kept(), 400, typeBadNonce)
 	})
 }

@@ -37,22 +37,35 @@ func RelayOf(ctx context.Context) Relay {
 	return relay
 }
 
-// redeem reports whether a call's nonce lets it be served.
+// redeem reports whether a call's nonce lets it be served. A guest's is redeemed once its signer is known.
 func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
-	own, door, _ := nonce.Split(m.Nonce)
-	guest := door != 0 && door != s.Self
-	redeem := func() bool {
-		if guest { // A client keeps its account's URL, and takes its nonces from whichever door the consortium's name leads to.
-			return strings.HasPrefix(m.URL, s.base()+pathAccount) && s.guests.Redeem(m.Nonce, s.Now())
-		}
-		return s.nonces.Redeem(own)
-	}
-	relay := RelayOf(r.Context())
-	if relay == nil {
-		return redeem()
-	}
+	own, _, _ := nonce.Split(m.Nonce)
 	// Calls that were saved at a stop are good only with that stop's nonces, which no copy of the disk has.
-	return relay.Spend(redeem) || (guest || s.nonces.Knows(own)) && relay.Repeats()
+	return s.isGuest(r, m) || spend(r, func() bool { return s.nonces.Redeem(own) }) || s.nonces.Knows(own) && repeats(r)
+}
+
+// isGuest reports whether a call on an account's URL has another door's nonce. A client keeps that
+// URL, and takes its nonces from whichever door the consortium's name leads to.
+func (s *Server) isGuest(r *http.Request, m *jws.Message) bool {
+	_, door, _ := nonce.Split(m.Nonce)
+	return door != 0 && door != s.Self && strings.HasPrefix(r.Pattern, pathAccount) && strings.HasPrefix(m.URL, s.base()+pathAccount)
+}
+
+// redeemGuest is redeem for a guest that its account has signed.
+func (s *Server) redeemGuest(c *call) bool {
+	return spend(c.Request, func() bool { return s.guests.Redeem(c.account.ID, c.message.Nonce, s.Now()) }) || repeats(c.Request)
+}
+
+func spend(r *http.Request, redeem func() bool) bool {
+	if relay := RelayOf(r.Context()); relay != nil {
+		return relay.Spend(redeem)
+	}
+	return redeem()
+}
+
+func repeats(r *http.Request) bool {
+	relay := RelayOf(r.Context())
+	return relay != nil && relay.Repeats()
 }
 
 // leastHold is what a call has, however late it comes.

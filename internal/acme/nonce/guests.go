@@ -3,7 +3,7 @@ package nonce
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +17,8 @@ const (
 
 	guestLife  = time.Minute
 	clockSlack = 2 * time.Second
-	mostGuests = 1 << 14
+	// mostGuests is for each account, so that none can use up another's.
+	mostGuests = 8
 )
 
 // Label returns a nonce that also says which front door issued it, and when.
@@ -42,28 +43,39 @@ func Split(labelled string) (nonce string, door int, issued time.Time) {
 // need not: a client has signed its date, so remembering the recent ones stops every replay. It is safe for concurrent use.
 type Guests struct {
 	mu   sync.Mutex
-	used map[string]time.Time
+	used map[string][]string // by account
 	// Those that were issued up to floor may have been used and forgotten.
 	floor time.Time
 }
 
 // NewGuests returns those of a process that starts now.
 func NewGuests(now time.Time) *Guests {
-	return &Guests{used: map[string]time.Time{}, floor: now.Add(clockSlack)}
+	return &Guests{used: map[string][]string{}, floor: now.Add(clockSlack)}
 }
 
-// Redeem reports whether a labelled nonce is recent, and is used here for the first time.
-func (g *Guests) Redeem(labelled string, now time.Time) bool {
-	_, _, issued := Split(labelled)
+// Redeem reports whether a labelled nonce is recent, and is used here for the first time by an account that has signed it.
+func (g *Guests) Redeem(account, labelled string, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if now.Sub(g.floor) > 2*guestLife {
 		g.floor = now.Add(-guestLife)
-		maps.DeleteFunc(g.used, func(_ string, issued time.Time) bool { return !issued.After(g.floor) })
+		for account, used := range g.used {
+			if g.used[account] = slices.DeleteFunc(used, g.isOld); len(g.used[account]) == 0 {
+				delete(g.used, account)
+			}
+		}
 	}
-	if _, used := g.used[labelled]; used || !issued.After(g.floor) || issued.After(now.Add(clockSlack)) || len(g.used) == mostGuests {
+	_, _, issued := Split(labelled)
+	used := g.used[account]
+	if slices.Contains(used, labelled) || g.isOld(labelled) || issued.After(now.Add(clockSlack)) || len(used) == mostGuests {
 		return false
 	}
-	g.used[strings.Clone(labelled)] = issued
+	g.used[strings.Clone(account)] = append(used, strings.Clone(labelled))
 	return true
+}
+
+// isOld needs mu.
+func (g *Guests) isOld(labelled string) bool {
+	_, _, issued := Split(labelled)
+	return !issued.After(g.floor)
 }

@@ -6,6 +6,8 @@
 
 **Fix.** A nonce begins with its door and its date. At an account's URL, a door takes another's once, if it is recent and later than its own start. The client's signature covers the date and the URL, so the call cannot be replayed here or elsewhere. Asking the other door would have needed a new message.
 
+**What failed.** One table for all callers, filled before the signature was checked. A model-run test filled it with 16,400 unsigned calls, and owners got `badNonce` again.
+
 **Tests.** `TestAnAccountsURLTakesAnotherDoorsNonceOnce`.
 
-**Cost.** Eight more characters, and up to 16,384 nonces in memory. A flood that fills those brings `badNonce` back for two minutes.
+**Cost.** Eight more characters. Up to eight nonces for each account are kept for two minutes, and a ninth gets `badNonce`.

@@ -8,6 +8,6 @@
 
 **What failed.** Demanding a quorum's word in every case lost all 500 owners of `TestBurstAtADoorThatHardlyReadsLosesNoOwner`. Sparing only a door with a backlog of questions lost 50. So a door whose core is confirmed by a quorum, and whose question has gone unanswered for 5 s, still goes by its own copy. A former key can bind an order there, and gets no certificate.
 
-**Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`.
+**Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`. The script that found it also counted reads of the finalized order and its certificate. Those are public, and are still served, so it was rerun without them.
 
 **Cost.** With no quorum for over 20 s, reading an order that is not under way, or starting a challenge, gets 503.

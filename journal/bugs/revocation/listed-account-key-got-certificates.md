@@ -8,6 +8,6 @@
 
 **What failed.** Refusing the challenge at the door too. It protects nothing that the endorsers do not, so it was taken out.
 
-**Tests.** `TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed`, `TestWhatAYesNeeds`.
+**Tests.** `TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed`, `TestWhatAYesNeeds`. A door that lacks the list answers the finalize with 503. That case's script was changed to take this, and to check that the log has no entry.
 
 **Cost.** Two more look-ups in memory for each endorsement. An owner whose key was listed must order again after changing it.
