@@ -79,25 +79,41 @@ func TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff(t *testing.T) {
 }
 
 func TestRenewalIsPutOffOnlyByADoorThatHasEveryRevocation(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*world)
+		want  string
+	}{
+		"has all":          {func(*world) {}, "later"},
+		"lacks a batch":    {func(w *world) { w.skew.Store(int64(w.policy.Period)) }, "soon"},
+		"lacks a notice":   {func(w *world) { w.revoker.unsure = errors.New("not yet") }, "soon"},
+		"lacks the entry":  {func(w *world) { w.revoker.unsure = &api.RetryError{} }, "503"},
+		"lacks its quorum": {func(w *world) { w.desk.set(func() { w.desk.closed = &api.RetryError{} }) }, "503"},
+		"is catching up":   {func(w *world) { w.fallBehind() }, "503"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a := w.owner()
+				o := w.finalized(a, "a.test")
+				w.nextBatch()
+				o.RetryAfter = 0
+				url := a.Directory.RenewalInfo + "/" + certificateID(must(a.Collect(w.ctx, o))[0])
+				c.fault(w)
+				if resp, err := a.Send(w.ctx, http.MethodGet, url, nil); c.want == "503" {
+					w.refused(err, 503, typeServerInternal)
+				} else if again := must(resp, err).RetryAfter(); again <= 30*time.Minute != (c.want == "soon") {
+					t.Errorf("it asks the client back in %v", again)
+				}
+				w.revoker.renewAt, w.revoker.unsure = time.Now().Add(-time.Hour), nil
+				w.ok(errorOf(a.Send(w.ctx, http.MethodGet, url, nil)))
+			})
+		})
+	}
+}
+
+func TestANewOwnerIsHeldWhileTheDoorCatchesUp(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		o.RetryAfter = 0
-		id := certificateID(must(a.Collect(w.ctx, o))[0])
-		ask := func() (*acmeclient.Response, error) {
-			return a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+id, nil)
-		}
-		if w.revoker.unsure = errors.New("it may have missed a notice"); must(ask()).RetryAfter() > 30*time.Minute {
-			t.Error("the client is not asked back soon")
-		}
-		w.revoker.unsure = &api.RetryError{Reason: "it lacks the entry"}
-		w.refused(errorOf(ask()), 503, typeServerInternal, "lacks the entry")
-		w.revoker.unsure = nil
-		w.fallBehind()
-		w.refused(errorOf(ask()), 503, typeServerInternal, "behind")
-		w.revoker.renewAt = time.Now().Add(-time.Hour)
-		w.ok(errorOf(ask()))
+		w.catchUpFor(holdPoll - time.Second + time.Millisecond)
+		w.finalized(w.owner(), "a.test")
 	})
 }
 

@@ -41,7 +41,7 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // in one batch spreads wider at each renewal. The window of a revoked certificate
 // is in the past, and that of one in the operators' notice is short. It comes
 // sooner once a key that may have signed its slice is retired. The client
-// is asked back soon by an operator that may have missed a notice.
+// is asked back soon by an operator that may have missed a notice, or lacks a batch that is due.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	index, err := s.indexIn(r.PathValue("certificate"))
 	if err != nil {
@@ -77,7 +77,7 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	info.SuggestedWindow.Start = timestamp(start)
 	info.SuggestedWindow.End = timestamp(start.Add(length))
 	again := min(6*s.Policy.Period, 6*time.Hour)
-	if unsure != nil {
+	if unsure != nil || s.published() < s.Policy.OpenBatch(s.Now()) {
 		again = jitter(min(s.Policy.Period, time.Hour) / 4)
 	}
 	return response{body: info, retryAfter: again}, nil
