@@ -27,6 +27,7 @@ const (
 	second = "e9294e5f3e4244c7002ca660bcc5452523d2ebe5"
 	third  = "0c3b93cb3a8829db709d624472bf498b27ca07da"
 	fourth = "7b43e8ed374999570e636150fa2e958fd0c8d5b3"
+	fifth  = "3e43c57d99b0acab257310c60035e80d139b4469" // the first with slices
 )
 
 const (
@@ -39,7 +40,7 @@ const (
 func TestUpgrade(t *testing.T) {
 	dir, slots := t.TempDir(), make(chan struct{}, atOnce)
 	current := filepath.Join(dir, "current")
-	for _, commit := range []string{first, second, third, fourth} {
+	for _, commit := range []string{first, second, third, fourth, fifth} {
 		buildRelease(t, commit, filepath.Join(dir, commit))
 	}
 	for _, command := range []string{"lantern", "lantern-lab"} {
@@ -56,6 +57,8 @@ func TestUpgrade(t *testing.T) {
 		{"one is late", third, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
 		{"one is late", second, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
 		{"one is late", first, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
+		{"one by one", fifth, builds.roll},
+		{"a short entry", fifth, builds.mendAShortOrder},
 		{"a long pause", fourth, builds.outlastAPause},
 		{"a stuck handover", second, builds.endAStuckHandover},
 		{"a close that is locked", fourth, builds.goBackForAClose},
@@ -94,7 +97,9 @@ type consortium struct {
 func (b builds) found(t *testing.T, text string) consortium {
 	s, err := scenario.Parse([]byte(text))
 	check(t, err)
-	s.Consortium.Instant = new(false)
+	if b.commit != fifth {
+		s.Consortium.Instant = new(false)
+	}
 	dir := t.TempDir()
 	bin := filepath.Join(dir, "bin")
 	check(t, os.Symlink(b.release, bin))

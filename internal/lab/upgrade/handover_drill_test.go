@@ -43,15 +43,24 @@ func keyOf(n *cluster.Node) string { return filepath.Join(filepath.Dir(n.Config)
 
 // evict returns the policy without some operators, as soon as a window has recorded it.
 func (c consortium) evict(numbers ...string) *policy.Policy {
-	file := filepath.Join(c.TempDir(), "evict.amendment")
-	c.run(c.release, "", "amend", "draft", "--policy", c.PolicyPath, "--remove", strings.Join(numbers, ","), "--out", file)
-	for _, n := range c.Operators[:c.Policy.Quorum] {
-		c.run(c.release, "", "amend", "sign", "--policy", c.PolicyPath, "--key", keyOf(n), file)
-	}
-	c.run(c.release, "", "amend", "submit", "--policy", c.PolicyPath, file)
+	c.amend("--remove", strings.Join(numbers, ","))
+	return c.newestPolicy()
+}
+
+func (c consortium) newestPolicy() *policy.Policy {
 	text, err := exec.CommandContext(c.Context(), c.Lantern, "amend", "fetch", "--policy", c.PolicyPath).Output()
 	check(c.T, err)
 	next, err := policy.Parse(text)
 	check(c.T, err)
 	return next
+}
+
+// amend returns once a window has recorded a change, which the release's commands make.
+func (c consortium) amend(change ...string) {
+	file := filepath.Join(c.TempDir(), "amendment")
+	c.run(c.release, "", append([]string{"amend", "draft", "--policy", c.PolicyPath, "--out", file}, change...)...)
+	for _, n := range c.Operators[:c.Policy.Quorum] {
+		c.run(c.release, "", "amend", "sign", "--policy", c.PolicyPath, "--key", keyOf(n), file)
+	}
+	c.run(c.release, "", "amend", "submit", "--policy", c.PolicyPath, file)
 }
