@@ -3,6 +3,7 @@ package mtctls
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -152,6 +153,9 @@ func (f *folder) update() (below []string, _ error) {
 	}
 	if names == nil {
 		choices := f.read(l, earlier)
+		if i := slices.IndexFunc(choices, func(c *choice) bool { return c.placeholder }); i >= 0 && len(choices) > 1 && l.stamp != f.stamp {
+			f.watcher.tell(fmt.Errorf("%s is self-signed or a staging CA's, so it is passed over: to serve it, name it ordinary.pem", choices[i].file))
+		}
 		if names = claimsOf(choices); keep {
 			loaded.Add(f, choices)
 		}
@@ -209,10 +213,14 @@ func (f *folder) setFault(err error) {
 	}
 	w.selector.faulty.Add(1)
 	if f.fault = err.Error(); f.fault != before {
-		w.reporting.Lock()
-		defer w.reporting.Unlock()
-		w.report(err)
+		w.tell(err)
 	}
+}
+
+func (w *watcher) tell(err error) {
+	w.reporting.Lock()
+	defer w.reporting.Unlock()
+	w.report(err)
 }
 
 func (f *folder) remove() {

@@ -13,6 +13,7 @@ type holders struct {
 	added   []*choice
 	folders []*folder
 	spares  []spare // those that last longest first
+	settled int64   // when the handshakes from before the last change were over, in Unix seconds
 }
 
 // A spare is a folder that has only ordinary certificates for a name.

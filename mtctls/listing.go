@@ -13,6 +13,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,9 @@ const (
 
 // copies are the files that lantern makes from those in a site's folder certs.
 var copies = []string{"cert.pem", "standalone.pem", "previous.pem", "server.pem"}
+
+// keptName matches the files that lantern writes in a site's folder certs.
+var keptName = regexp.MustCompile(`\d{8}T\d{6}Z-\d+\.[a-z.]+$`)
 
 var stampSeed = maphash.MakeSeed()
 
@@ -57,8 +61,16 @@ func listSite(dir string) *listing {
 		}
 		return l
 	}
+	isSite := slices.ContainsFunc(slices.Concat(l.files, l.marks), keptName.MatchString)
 	l.list(dir, copies)
-	l.below = without(l.below, func(path string) bool { return filepath.Base(path) == "certs" || filepath.Base(path) == "keys" })
+	// A site's own folders may be backups, in which nothing marks what is revoked. Those with settings are renewed.
+	l.below = without(l.below, func(path string) bool {
+		if !isSite {
+			return filepath.Base(path) == "certs"
+		}
+		_, err := os.Stat(filepath.Join(path, settingsFile))
+		return err != nil
+	})
 	return l
 }
 
@@ -184,7 +196,7 @@ func (l *listing) read() (choices []*choice, _ error) {
 			c, err := siteChoice(chain)
 			if c != nil {
 				c.file, c.arrived, c.lastResort = path, userfile.Arrival(data), strings.HasSuffix(path, asideSuffix)
-				c.placeholder = c.placeholder && !slices.Contains(l.named, path)
+				c.placeholder = c.placeholder && !slices.Contains(l.named, path) && !strings.HasPrefix(filepath.Base(path), "ordinary")
 				c.leaving = slices.Contains(l.marks, strings.TrimSuffix(strings.TrimSuffix(path, standaloneSuffix), ".pem")+leavingSuffix)
 				choices = append(choices, c)
 			} else if len(chain) > 0 && err == nil {

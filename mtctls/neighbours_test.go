@@ -36,15 +36,20 @@ func certify(t *testing.T, by *tls.Certificate, subject string, days int, names 
 }
 
 // wantServed checks what a server that starts on dir gives to a stock client.
-func wantServed(t *testing.T, dir, name string, want ...*tls.Certificate) {
+func wantServed(t *testing.T, dir, name string, want ...*tls.Certificate) (passedOver bool) {
 	t.Helper()
 	s := new(mtctls.Selector)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	check(t, s.Watch(ctx, func(err error) { t.Error(err) }, dir))
+	check(t, s.Watch(ctx, func(err error) {
+		if passedOver = strings.Contains(err.Error(), "passed over"); !passedOver {
+			t.Error(err)
+		}
+	}, dir))
 	if !slices.EqualFunc(chainFor(s, name), want, func(der []byte, c *tls.Certificate) bool { return bytes.Equal(der, c.Certificate[0]) }) {
 		t.Errorf("%s gets another chain", name)
 	}
+	return passedOver
 }
 
 func TestStaleCopiesOfAWildcardHideNoOther(t *testing.T) {
@@ -76,6 +81,15 @@ func TestAFolderNamedCertsHidesNoSite(t *testing.T) {
 	})
 }
 
+func TestABackupInASiteIsNotServed(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
+		dir, ours := t.TempDir(), issue(t, ca, site)
+		sitetest.Write(t, dir+"/certs/20000101T000000Z-256.pem", ours)
+		sitetest.Write(t, dir+"/old/ordinary.pem", sitetest.NewCA(t).Issue(t, site))
+		wantServed(t, dir, site, &ours)
+	})
+}
+
 func TestAChainIsPutTogether(t *testing.T) {
 	inBubble(t, func(t *testing.T, _ *policytest.CA, _ *mirrors) {
 		root := certify(t, nil, "Root", 80)
@@ -104,7 +118,12 @@ func TestAPlaceholderIsNoOrdinaryCertificate(t *testing.T) {
 			sitetest.Write(t, dir+"/placeholder.pem", *placeholder)
 			wantServed(t, dir, site, placeholder)
 			sitetest.Write(t, dir+"/certs/1.pem", ours)
-			wantServed(t, dir, site, &ours)
+			if !wantServed(t, dir, site, &ours) {
+				t.Error("nothing says that it is passed over")
+			}
+			sitetest.Write(t, dir+"/ordinary.pem", *placeholder)
+			wantServed(t, dir, site, placeholder)
+			check(t, os.Remove(dir+"/ordinary.pem"))
 			check(t, os.WriteFile(dir+"/renewal.toml", []byte(`ordinary = ["placeholder.pem"]`), 0o600))
 			wantServed(t, dir, site, placeholder)
 		}

@@ -42,8 +42,8 @@ func parseAll(chain [][]byte) (all []*x509.Certificate) {
 
 func isSelfIssued(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, c.RawIssuer) }
 
-// stagingIssuer matches the names that public CAs give their test hierarchies.
-var stagingIssuer = regexp.MustCompile(`(?i)\b(staging|fake)\b`)
+// stagingIssuer matches the names that Let's Encrypt gives its test hierarchies.
+var stagingIssuer = regexp.MustCompile(`^(\(STAGING\)|Fake LE) `)
 
 // isPlaceholder reports whether another CA's certificate is one that no stock client takes.
 func isPlaceholder(c *x509.Certificate) bool {

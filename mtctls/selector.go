@@ -85,7 +85,11 @@ func (s *Selector) index(f *folder, from, to []claim) {
 		s.change(c.name, func(h *holders) { h.remove(f, c) })
 	}
 	for _, c := range to {
-		s.change(c.name, func(h *holders) { h.add(f, c) })
+		s.change(c.name, func(h *holders) {
+			if h.add(f, c); len(from) > 0 { // The name may have gone for a moment.
+				h.settled = s.now().Add(longHandshake).Unix()
+			}
+		})
 	}
 }
 
@@ -93,7 +97,10 @@ func (s *Selector) change(name string, edit func(*holders)) {
 	if s.byName == nil {
 		s.byName = make(map[string]holders)
 	}
-	h := s.byName[name]
+	h, known := s.byName[name]
+	if known {
+		h.settled = s.now().Add(longHandshake).Unix()
+	}
 	edit(&h)
 	if s.byName[name] = h; h.empty() {
 		delete(s.byName, name)

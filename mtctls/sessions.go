@@ -5,27 +5,31 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"strconv"
+	"time"
 )
+
+// longHandshake is how long after a change a ticket may still be of a certificate from before it.
+const longHandshake = 10 * time.Second
 
 // TLSConfig returns a server's configuration that takes its certificates from s. It resumes a session
 // only while the site's certificates are as they were, since a client may check the old one again.
+// Its clones use its ticket keys.
 func (s *Selector) TLSConfig() *tls.Config {
 	config := &tls.Config{GetCertificate: s.GetCertificate}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		// This comes before the certificate is chosen, or a ticket could vouch for one that has gone since.
-		own, stock := config.Clone(), s.stock(hello.ServerName)
-		own.WrapSession = func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-			session.Extra = [][]byte{stock}
-			return config.EncryptTicket(conn, session)
+	config.WrapSession = func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		session.Extra = [][]byte{s.stock(conn.ServerName), strconv.AppendInt(nil, s.now().Unix(), 10)}
+		return config.EncryptTicket(conn, session)
+	}
+	config.UnwrapSession = func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
+		session, err := config.DecryptTicket(ticket, conn)
+		if session == nil || len(session.Extra) != 2 || !bytes.Equal(session.Extra[0], s.stock(conn.ServerName)) {
+			return nil, err
 		}
-		own.UnwrapSession = func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
-			session, err := config.DecryptTicket(ticket, conn)
-			if session == nil || len(session.Extra) != 1 || !bytes.Equal(session.Extra[0], stock) {
-				return nil, err
-			}
-			return session, nil
+		made, err := strconv.ParseInt(string(session.Extra[1]), 10, 64)
+		if _, both := s.holdersOf(conn.ServerName); made <= max(both[0].settled, both[1].settled) {
+			return nil, err
 		}
-		return own, nil
+		return session, nil
 	}
 	return config
 }

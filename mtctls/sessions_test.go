@@ -5,19 +5,24 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/sitetest"
 	"github.com/lantern-trust/lantern/mtctls"
 )
 
 func TestAChangeDuringAHandshakeEndsItsSession(t *testing.T) {
-	ca, s := sitetest.NewCA(t), new(mtctls.Selector)
+	var passed atomic.Int64
+	ca, s := sitetest.NewCA(t), &mtctls.Selector{Now: func() time.Time { return time.Now().Add(time.Duration(passed.Load())) }}
 	check(t, s.Add(ca.Issue(t, site)))
-	next, config := ca.Issue(t, site), s.TLSConfig()
+	next, config := ca.Issue(t, site), s.TLSConfig().Clone()
+	change := sync.OnceValue(func() error { return s.Add(next) })
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		c, err := s.GetCertificate(hello)
-		return c, errors.Join(err, s.Add(next))
+		return c, errors.Join(err, change())
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -29,6 +34,7 @@ func TestAChangeDuringAHandshakeEndsItsSession(t *testing.T) {
 		ForceAttemptHTTP2: true, DisableKeepAlives: true,
 	}}
 	for i, resumed := range []bool{false, false, true} {
+		passed.Add(int64(time.Minute))
 		resp, err := client.Get("https://" + listener.Addr().String())
 		check(t, err)
 		if resp.Body.Close(); resp.TLS.DidResume != resumed || resp.ProtoMajor != 2 {

@@ -4,6 +4,6 @@
 
 **Cause.** A directory with files in `certs/` passed for one site, whose other folders were ignored.
 
-**Fix.** Only `certs` and `keys` are left out, as in `renew`.
+**Fix.** It is a site only if `lantern` has named a file there. Even then, a folder with its own `renewal.toml` is read. A first version read all folders, and a model-run test showed that a site's `certs.bak` then put a revoked certificate into service.
 
-**Tests.** `TestAFolderNamedCertsHidesNoSite`.
+**Tests.** `TestAFolderNamedCertsHidesNoSite`, `TestABackupInASiteIsNotServed`.

@@ -4,7 +4,7 @@
 
 **Cause.** Every other CA's certificate ranked alike. The proxy also ignored a misspelt `ordinary`.
 
-**Fix.** One that is self-issued, or whose issuer's name says staging or fake, comes after all others that are in date, unless `ordinary` lists it. Any unknown list in `renewal.toml` is a fault.
+**Fix.** One that is self-issued, or from Let's Encrypt's staging, comes after all others that are in date, with a line in the log, unless it is in `ordinary.pem` or `ordinary` lists it. A first version passed over `ordinary.pem` too, and any issuer with "staging" in its name. A model-run test showed that to take working sites down. Any unknown list in `renewal.toml` is a fault.
 
 **Tests.** `TestAPlaceholderIsNoOrdinaryCertificate`, `TestAMisspeltListOfFilesIsReported`.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Each change to a site's certificates costs its visitors one full handshake.
 
-**First try.** The digest was taken as the ticket was made. A change in the middle of a handshake then gave the old session a new digest, and the test failed 2 runs of 8 under the race detector. It is now taken at the hello: `TestAChangeDuringAHandshakeEndsItsSession`.
+**First try.** The digest was taken as the ticket was made. A change in the middle of a handshake then gave the old session a new digest, and the test failed 2 runs of 8 under the race detector. **Second try.** It was taken in `GetConfigForClient`. A model-run test showed that `ClientAuth` on a clone of the config was then ignored. Now a ticket from within ten seconds of a change is declined too: `TestAChangeDuringAHandshakeEndsItsSession`.
