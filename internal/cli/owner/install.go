@@ -73,7 +73,7 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 	if err := errors.Join(unkept, s.tidy(ctx, all)); err != nil {
 		return "", s.reloadDespite(ctx, err)
 	}
-	if err := s.reloadAlone(ctx); err != nil {
+	if err := s.finishAlone(ctx); err != nil {
 		return "", err
 	}
 	return s.path(serverFile), s.checkRenewed(all[0], s.now())

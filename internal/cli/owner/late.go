@@ -2,6 +2,8 @@ package owner
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -34,13 +36,31 @@ func (r *renewer) takeLate(ctx context.Context) (dirs []string) {
 		return nil
 	}
 	r.session.printf("%d sites need a compact form before the timer's next run.", len(dirs))
-	limited, cancel := context.WithTimeout(ctx, last.Add(api.Deadline).Sub(r.session.now()))
-	defer cancel()
-	if err := r.session.awaitWindow(limited, r.Policy.OpenBatch(last)-1); err == nil {
+	if r.session.awaitClose(ctx, last) == nil {
 		return dirs
 	}
 	for _, v := range r.late { // The alarm says how they stand.
 		r.leave(ctx, v)
 	}
 	return nil
+}
+
+// awaitClose waits for the window of a close, until that is overdue.
+func (s *session) awaitClose(ctx context.Context, at time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, at.Add(api.Deadline).Sub(s.now()))
+	defer cancel()
+	return s.awaitWindow(ctx, s.Policy.OpenBatch(at)-1)
+}
+
+// finishAlone reloads a run's one site, and waits for the close if it needs that.
+func (s *site) finishAlone(ctx context.Context) error {
+	if err := s.reloadAlone(ctx); err != nil || s.needsClose.IsZero() {
+		return err
+	}
+	s.printf("%s needs the compact form before the timer's next run.", s.path(serverFile))
+	if err := s.awaitClose(ctx, s.needsClose); err != nil {
+		return fmt.Errorf("%s is nearly over, so run lantern renew after the close: %w", serverFile, err)
+	}
+	all, err := s.certificates(ctx)
+	return errors.Join(err, s.tidy(ctx, all), s.reloadAlone(ctx))
 }

@@ -35,6 +35,10 @@ func TestALateRenewalLocksNoBrowserOut(t *testing.T) {
 		}
 		w.wantForm(serverFile, certificateIn(w.Dir, certificateFile), false)
 	})
+	simulateInstant(t, "by a request in its last hours", func(w *world) {
+		time.Sleep(time.Until(w.compactSite().NotAfter) - day/8)
+		w.wantForm(serverFile, certificateIn(must(Run(w.Context(), w.Job))), false)
+	})
 	simulateInstant(t, "just before a planned revocation", func(w *world) {
 		old := w.compactSite()
 		w.renew(Renewal{Force: true}, w.Dir)

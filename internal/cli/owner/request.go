@@ -59,7 +59,7 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 	if err := s.obtain(ctx, solver, !job.New); err != nil {
 		return "", s.reloadDespite(ctx, err)
 	}
-	if err := s.reloadAlone(ctx); err != nil {
+	if err := s.finishAlone(ctx); err != nil {
 		return "", fmt.Errorf("the certificate is in %s, but %w", s.dir, err)
 	}
 	return s.path(certificateFile), nil

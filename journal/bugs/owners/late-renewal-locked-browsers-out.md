@@ -4,7 +4,7 @@
 
 **Cause.** `toServe` passed over whatever had under 25 hours left, however few could check the successor.
 
-**Fix.** What is served stays while its successor has no compact form, and until eight hours before its end while that is under a day old. A stolen key still goes at once. If the end is nearer than that, `renew` waits for the close and looks again, since the timer might come too late.
+**Fix.** What is served stays while its successor has no compact form, and until eight hours before its end while that is under a day old. A stolen key still goes at once. If the end is nearer than that, `renew` waits for the close and looks again, since the timer might come too late. A model-run test of that change found that `request` and `install` did not, and they now do.
 
 **Tests.** `TestALateRenewalLocksNoBrowserOut`.
 
