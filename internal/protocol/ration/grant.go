@@ -2,6 +2,7 @@ package ration
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -23,6 +24,9 @@ func (l *Ledger) Grant(door, madeAt int, it seal.Item) bool {
 	if l == nil {
 		return true
 	}
+	if madeAt >= len(l.share) { // It comes from the order's salt.
+		return false
+	}
 	r, e, madeAt := it.Request, entry{id: it.ID}, cmp.Or(madeAt, door)
 	c := Of(r)
 	if c.Bytes -= OfChecks(r).Bytes; c.Issues {
@@ -39,9 +43,11 @@ func (l *Ledger) Grant(door, madeAt int, it seal.Item) bool {
 	case own: // Each yes to an order writes evidence, which may draw on the reserve.
 		return l.spend(door, Cost{Bytes: EvidenceSize}, false)
 	default:
-		return l.mend(door, madeAt, EvidenceSize)
+		return l.mend(door, madeAt, EvidenceSize, math.MaxInt)
 	}
-	if paid := own && l.enter(door, c) || e.before > 0 && l.mend(door, madeAt, max(c.Bytes, 1<<10)); !paid {
+	// An order's own door pays for its mending, once an entry can be known to be short. Until then a liar could repeat them all.
+	paid := own && l.enter(door, c) || !own && (l.instant || it.Stamp < l.book.Open) && l.enter(madeAt, c)
+	if !paid && (e.before == 0 || !l.mend(door, madeAt, max(c.Bytes, 1<<10), l.quota<<10/mendingParts)) {
 		return false
 	}
 	if l.granted[0] == nil || len(l.granted[0]) == remembered {
@@ -70,12 +76,12 @@ func (l *Ledger) enter(door int, c Cost) bool {
 }
 
 // mend charges the room that each door has beside those, for more entries of each door's requests.
-func (l *Ledger) mend(door, madeAt, bytes int) bool {
+func (l *Ledger) mend(door, madeAt, bytes, room int) bool {
 	if l.book.Mended == nil {
 		l.book.Mended = map[int]*line.ByDoor{}
 	}
 	spent := cmp.Or(l.book.Mended[door], new(line.ByDoor))
-	if madeAt >= len(spent) || spent[madeAt]+bytes > min(l.quota<<10/mendingParts, 1<<20+2*l.steady/mendingParts) {
+	if spent[madeAt]+bytes > min(room, 1<<20+2*l.steady/mendingParts) {
 		return false
 	}
 	spent[madeAt] += bytes

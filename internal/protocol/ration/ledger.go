@@ -41,11 +41,12 @@ const (
 //
 // It is safe for concurrent use. A nil Ledger has room for everything.
 type Ledger struct {
-	mu     sync.Mutex
-	book   book
-	steady int // in each batch
-	share  line.ByDoor
-	quota  int // of entries, for each door in a batch
+	mu      sync.Mutex
+	book    book
+	steady  int // in each batch
+	share   line.ByDoor
+	quota   int // of entries, for each door in a batch
+	instant bool
 	// granted has the entries that have lately been paid for: the newest, and then those before.
 	granted [2]map[entry]struct{}
 }
@@ -92,6 +93,7 @@ func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.instant = p.Instant
 	l.quota = int(max(p.Capacity/uint64(QuotaParts(p)), leastQuota))
 	if l.steady = whole / 3 * 2 / window; open != l.book.Open {
 		l.book.Slowed[l.book.Open] = most/3*2/window - l.steady

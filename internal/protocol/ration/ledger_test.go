@@ -273,3 +273,23 @@ func TestADoorThatHasSpentItsShareCanMendAnEntry(t *testing.T) {
 		t.Error("it gets a first entry, or no second")
 	}
 }
+
+func TestADeadDoorsOwnQuotaPaysForItsMending(t *testing.T) {
+	for _, instant := range []bool{true, false} {
+		l, r := Open(nil), &request.Request{Method: request.ACME}
+		p, _ := policytest.New(policy.Policy{Capacity: 4000, Instant: instant}, 7)
+		l.Turn(p, 0, 100*gb)
+		short := map[bool]int{true: 500, false: 1000}[instant]
+		for n := range short {
+			l.Grant(1, 1, item(n, r, 0))
+		}
+		if !instant { // Only the close shows them short.
+			l.Turn(p, 1, 100*gb)
+		}
+		for yes := range 2 * short { // Each takes two tries.
+			if n := yes / 2; !l.Grant(2, 1, item(n, r, 1)) || l.Spent(2) != 0 {
+				t.Fatalf("with instant %t, operator 2 mends %d orders, and pays %d", instant, n, l.Spent(2))
+			}
+		}
+	}
+}

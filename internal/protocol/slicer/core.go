@@ -56,8 +56,9 @@ type Config struct {
 	Boot uint64
 	Log  *slog.Logger
 	// StandIn says that the core only fetches the past, for an operator whose write-ahead log it has not read.
-	// It takes no part, and answers no pulse: where it stands says nothing of what its operator has signed.
+	// It takes no part. Decided is the last slice of that log.
 	StandIn bool
+	Decided uint64
 }
 
 // Keys signs with the operator's peer key. The key that signs heads is out of the core's reach: see [Sign].

@@ -41,7 +41,7 @@ func (e *endorser) receive(from int, c *seal.Parcel) {
 	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && !e.peers.isFarBehind() && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
 	if offered {
 		debt := e.waste.ofParcel(c)
-		if from != e.Self && debt.isTooLarge(e.now) {
+		if from != e.Self && debt.bars(c, e.now) {
 			e.putOff(c, "too many of this front door's requests have got no entry")
 			return
 		}

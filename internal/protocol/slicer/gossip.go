@@ -72,6 +72,8 @@ func (g *gossip) pulse() message.Pulse {
 func (g *gossip) sendPulse(p *remote, s message.Pulse, full, announces bool) {
 	if !g.StandIn {
 		s.Echo = p.pulse.Stamp
+	} else if p.pulse.Next > g.Decided+1 { // It can speak for its operator only to a peer that is past all of that one's votes.
+		s.Echo, s.Next = p.pulse.Stamp, max(s.Next, g.Decided+1)
 	}
 	s.Lag, s.Load = p.lag, g.peers.load.For[p.number]
 	if p.pulse.Recovering || full && g.peers.isUp(p) {

@@ -133,6 +133,9 @@ func TestADoorCannotHaveJunkWrittenWithoutEnd(t *testing.T) {
 			t.Fatal("it has written 100 MB for one request")
 		}
 	}
+	if got := c.op(4).issue().Entry.Validators; !got.Has(1) { // Others can leave an honest door large orders that get no entry.
+		t.Errorf("the same door's small parcel is validated by %v", got)
+	}
 	if got := c.op(2).issue().Entry.Validators; !got.Has(1) {
 		t.Errorf("another door's request is validated by %v", got)
 	}

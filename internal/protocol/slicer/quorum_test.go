@@ -45,10 +45,11 @@ func (a *actor) loseIndex() {
 }
 
 func (a *actor) standIn() {
+	decided := a.summary().Applied
 	a.crash()
 	a.disk = newDisk()
 	a.boot()
-	a.core.StandIn = true
+	a.core.StandIn, a.core.Decided = true, decided
 }
 
 func TestABareQuorumGoesOnAfterOneLosesItsIndex(t *testing.T) {
@@ -123,4 +124,17 @@ func TestKnownBugALockedSliceIsIssuedOnOldChecks(t *testing.T) {
 		failure = errors.New("an entry is first signed 9 hours after its CAA checks")
 	}
 	knownbug.Shows(t, failure)
+}
+
+// Peers of an earlier release serve no log until they have recovered, and it needs the log for its leap.
+func TestAStandInAnswersPeersThatAreAheadOfItsOperator(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.op(3).standIn()
+	c.op(1).issue()
+	c.op(4).crash()
+	c.op(1).crash()
+	c.op(1).boot()
+	if c.wait(3 * time.Second); c.op(1).summary().Recovering {
+		t.Error("operator 1 has not recovered")
+	}
 }

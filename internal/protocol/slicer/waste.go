@@ -15,6 +15,8 @@ const (
 	maxWaste = 64 << 20
 	// wastePerSecond is how fast it is forgiven.
 	wastePerSecond = 128 << 10
+	// headroom is how many times a parcel must fit. Large ones that keep failing so leave room for small ones, whose entries pay.
+	headroom = 8
 )
 
 // waste has the bytes of parcels that each door has had written here, and that no entry has paid for. One yes has a
@@ -53,9 +55,9 @@ func (w *waste) entered(c *apply.Change) {
 
 func (d *debt) add(bytes int) { d.bytes = max(d.bytes+bytes, 0) }
 
-// isTooLarge first forgives what is due.
-func (d *debt) isTooLarge(now time.Time) bool {
+// bars reports whether a parcel must wait. It first forgives what is due.
+func (d *debt) bars(c *seal.Parcel, now time.Time) bool {
 	d.add(-int(min(now.Sub(d.at), time.Hour).Seconds() * wastePerSecond))
 	d.at = now
-	return d.bytes >= maxWaste
+	return d.bytes+headroom*c.Size > maxWaste
 }

@@ -8,4 +8,4 @@
 
 **Tests.** `TestALiarsProofCostsOnlyTheLiar`. `TestALiarTakesOnlyItsOwnBudget` filled the budget with proofs. It now uses long names, and adds up what is really kept.
 
-**Cost.** One more copy and parse of each request at each checker.
+**Cost.** One more copy and parse of each request at each checker: `BenchmarkAskAndDrop` takes 1.0 µs, and took 0.35 µs at `3e43c57d`.

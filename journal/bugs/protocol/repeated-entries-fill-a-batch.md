@@ -6,9 +6,10 @@
 
 **Fix.** A yes is charged once for each request and number of earlier entries, which is once for each entry that it can lead to.
 Charging every repeat to its packer would let a liar spend honest doors' quotas, since they mend its orders. Charging the order's own door would let a liar spend them by repeating honest orders.
-So mending another door's order draws on a room for that pair of doors, a 128th of a quota. A door whose quota is spent has the same room for its own. A liar can empty only rooms that have its number.
+The first fix therefore gave each pair of doors a room for mending, a 128th of a quota. A new test broke that: at a `capacity` of 4,000, six operators mended only 42 of a dead door's 99 orders.
+So the order's own door does pay, but only once an entry can be known to be short, which with `instant = false` is after the close. The rooms serve before that, and when its quota is spent.
 
-**Tests.** `TestRepeatedEntriesCannotFillABatch`, `TestADoorThatHasSpentItsShareCanMendAnEntry`.
+**Tests.** `TestRepeatedEntriesCannotFillABatch`, `TestADoorThatHasSpentItsShareCanMendAnEntry`, `TestADeadDoorsOwnQuotaPaysForItsMending`.
 
 **Cost.** Two liars can fill 90% of a batch, where 83% was believed. An honest door's repeats count against its quota.
-At the least default capacity, a million, each door can mend about 1,900 of a dead door's orders in a batch.
+So do a liar's repeats of its orders: one if the liar outruns the signatures, and up to three for an entry that stays short.

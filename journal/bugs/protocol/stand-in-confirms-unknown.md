@@ -5,8 +5,10 @@
 **Cause.** The stand-in that fetches the index starts from slice 0, and its pulses echoed the peers'. Barriers took that as an honest word that no later slice was signed.
 The same echo ended a peer's recovery without giving back that peer's votes.
 
-**Fix.** A stand-in echoes nobody. It needs no recovered peer to fetch from, so this adds no cycle of waits. A new field in the pulse would have made older operators refuse it.
+**Fix.** A stand-in echoes only a peer that is past every slice and vote of its operator's, and tells it where that operator stands.
+At first it echoed nobody. A new test then deadlocked it with four restarted peers of `3e43c57d`, which serve no log until they have recovered. A new field in the pulse would have made older operators refuse it.
 
-**Tests.** `TestAStandInEndsNoRecoveryAndPassesNoBarrier`.
+**Tests.** `TestAStandInEndsNoRecoveryAndPassesNoBarrier`, `TestAStandInAnswersPeersThatAreAheadOfItsOperator`.
 
 **Cost.** With only five up, answers that need a barrier wait until the index is back.
+By reading, a fifth operator that is not behind, and has lost `log/` too, still waits for four such peers until one of them is upgraded.
