@@ -45,6 +45,8 @@ type Status struct {
 	// missing signature can still make its certificate usable.
 	LastChancePassed bool   `json:"last_chance_passed,omitempty"`
 	Detail           string `json:"detail,omitempty"`
+	// Bar is BadPublicKey or AlreadyRevoked, if a revocation has come before the certificate. It is not sent.
+	Bar request.Problem `json:"-"`
 	// RetryAfter is how many seconds the owner of a pending request should let pass before its next call.
 	RetryAfter float64 `json:"retry_after,omitempty"`
 }

@@ -87,7 +87,15 @@ func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	if err := s.checkStillAllowed(c); err != nil {
 		return err
 	}
-	return s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) })
+	err := s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) })
+	if err != nil {
+		return err
+	}
+	confirmed, err := s.Orders.ConfirmDeactivation(id, c.pause)
+	if err == nil && !confirmed {
+		return tryLater(time.Second, "five operators have yet to store the deactivation; repeat the call")
+	}
+	return err
 }
 
 // challenge reads a challenge, or has the operators try it (section 7.5.1).

@@ -58,11 +58,14 @@ func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer
 			return
 		}
 		if c.statusOf(it.ID) == nil && !it.CountsIn(c.policy, batch) {
-			news(slicer.Answer{Stage: slicer.Rejected, Reasons: reasons})
+			news(slicer.Answer{Stage: slicer.Rejected, Stamp: it.Stamp, Reasons: reasons})
 			return
 		}
 		if c.statusOf(it.ID) == nil && (policy.Set(c.passersOf(it.ID).Load())&c.desk.Up()).Len() >= c.policy.Quorum {
 			reasons = c.pack(seal.Ref{Door: c.door, Batch: batch}, it, news)
+			if len(slices.DeleteFunc(slices.Clone(reasons), func(no slicer.Reason) bool { return !no.Final })) > c.policy.Faults() {
+				news(slicer.Answer{Stage: slicer.Opposed, Reasons: reasons})
+			}
 		}
 		if status := c.statusOf(it.ID); status != nil && status.Certificate != nil {
 			news(slicer.Answer{Stage: slicer.Complete})

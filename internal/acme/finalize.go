@@ -30,17 +30,25 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if o.IsFinalized() && o.KeyHash != finalized.KeyHash {
 		return response{}, order.ErrOtherKey
 	}
-	var u *submission
+	var (
+		u    *submission
+		paid bill
+	)
 	if !o.IsFinalized() || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
-		if u, err = s.pack(c, o, r); err != nil {
+		if u, err = s.pack(c, o, r, &paid); err != nil {
+			paid.refund()
 			return response{}, err
 		}
 	}
-	return s.awaitEntry(c, &finalized, u)
+	out, err := s.awaitEntry(c, &finalized, u)
+	if cameTooLate(s.newest(), &finalized) {
+		paid.refund()
+	}
+	return out, err
 }
 
 // pack gives the core an order's request, if its account may have that.
-func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission, error) {
+func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (*submission, error) {
 	if s.hasLeft() {
 		return nil, errLeft()
 	}
@@ -53,10 +61,10 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission,
 		if err := s.checkNotListed(order.AccountKeys(s.Policy, r)...); err != nil { // The door may have been catching up when it took the order.
 			return nil, err
 		}
-		if err := s.payForKey(c, r.Key); err != nil {
+		if err := paid.add(s.payForKey(c, r.Key)); err != nil {
 			return nil, err
 		}
-		if err := s.limits.finalize(c.account.ID, o.Names); err != nil {
+		if err := paid.add(s.limits.finalize(c.account.ID, o.Names)); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +72,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request) (*submission,
 		return nil, err
 	}
 	u := s.submit(o, r, c.account.Key)
-	if stage, news := u.progress(); stage < slicer.Sealed { // Until then the gate keeps a change of key from overtaking it.
+	if stage, news := u.progress(); stage < slicer.Sealed && u.objections() == nil { // Until then the gate keeps a change of key from overtaking it.
 		c.await(news, nil)
 	}
 	return u, nil
@@ -87,9 +95,11 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case u == nil, stage.Final(), stage == slicer.Included && !instant, !inTime, leaving:
 			known = s.outcome(c.Context(), o)
 		}
-		switch {
+		switch refusal := s.opposition(u); {
+		case refusal != nil:
+			return response{}, refusal
 		case stage == slicer.Rejected && !known.acknowledged:
-			o.Refusals = u.reasons
+			o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true
 			return response{}, whyUnendorsed(s.newest(), o)
 		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()

@@ -118,7 +118,7 @@ func (l *limits) found(r *http.Request) { l.table.Refund(l.bySource(limit.Seeks,
 
 // newOrder charges for an order. It also refuses one that has failed too often,
 // or that could not be finalized. Each name counts scarcity times against its source.
-func (l *limits) newOrder(r *http.Request, account string, names []string, scarcity int) error {
+func (l *limits) newOrder(r *http.Request, account string, names []string, scarcity int) (refund func(), _ error) {
 	ahead := l.byDomain(account, names)
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
@@ -135,15 +135,15 @@ func (l *limits) newOrder(r *http.Request, account string, names []string, scarc
 		if all[i].Cost > len(names) {
 			p.Detail += fmt.Sprintf("; this front door is nearly full, and counts each name %d times", scarcity)
 		}
-		return p
+		return nil, p
 	}
-	return l.take(charges...)
+	return l.borrow(charges...)
 }
 
 // finalize charges the registered domains. Only here has the account shown that
 // it controls the names, so nobody can use up a stranger's allowance.
-func (l *limits) finalize(account string, names []string) error {
-	return l.take(l.byDomain(account, names)...)
+func (l *limits) finalize(account string, names []string) (refund func(), _ error) {
+	return l.borrow(l.byDomain(account, names)...)
 }
 
 // failed counts a failed challenge.
@@ -156,6 +156,15 @@ func (l *limits) take(charges ...limit.Charge) error {
 		return overLimit(charges[i], wait)
 	}
 	return nil
+}
+
+// borrow is take for a call that may yet fail by no fault of its client's.
+func (l *limits) borrow(charges ...limit.Charge) (refund func(), _ error) {
+	return func() {
+		for _, c := range charges {
+			l.table.Refund(c)
+		}
+	}, l.take(charges...)
 }
 
 func overLimit(c limit.Charge, wait time.Duration) *problem {

@@ -3,14 +3,18 @@ package acme
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base64"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -64,16 +68,20 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		random   order.Random
 		o        *order.Order
 		scarcity int
+		paid     bill
 	)
 	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, wishes, random), m.Scarcity() })
-	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
+	if err := paid.add(s.limits.newOrder(r, c.account.ID, names, scarcity)); err != nil {
 		return response{}, err
 	}
-	if err := s.payForOrder(c, names); err != nil {
+	if err := paid.add(s.payForOrder(c, names)); err != nil {
+		paid.refund()
 		return response{}, err
 	}
-	err = s.Orders.Place(c.Context(), o)
+	if err = s.Orders.Place(c.Context(), o); errors.Is(err, runner.ErrFailing) {
+		paid.refund()
+	}
 	out := s.showOrder(c.Context(), c.base, o)
 	out.status = http.StatusCreated
 	return c.paced(out), err
@@ -132,8 +140,20 @@ func (s *Server) readOrder(c *call) (names []string, wishes order.Wishes, err er
 		}
 		names = append(names, id.Value)
 	}
-	names = order.CanonicalNames(names)
+	if names = order.CanonicalNames(names); c.finalizeSize(names) > jws.MaxSize {
+		return nil, wishes, malformed("these names are too long together: the call to finalize the order would be over its limit of %d bytes; order fewer at a time", jws.MaxSize)
+	}
 	return names, order.Wishes{Compact: in.Profile == compactProfile, Replaces: in.Replaces}, s.checkNames(names)
+}
+
+// finalizeSize returns how long this client's call to finalize an order would be, with a usual subject key. Its CSR is in base64 twice.
+func (c *call) finalizeSize(names []string) int {
+	const signature, commonName, framing = 512, 64, 128
+	csr, encoded := usualKeySize+signature+commonName+framing, base64.RawURLEncoding.EncodedLen
+	for _, name := range names {
+		csr += 3 + len(name)
+	}
+	return len(c.signed) - encoded(len(c.payload)) + encoded(encoded(csr))
 }
 
 // checkNames reports every name that no operator would pass (section 6.7.1).
@@ -196,6 +216,9 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 			out.retryAfter, out.untilClose = s.untilTurn(s.room.turn(s.published(), o.ID)), true
 		default:
 			out.retryAfter = pollAgain
+			if p := s.opposition(s.submissions.find(o.RequestID(s.Policy))); p != nil {
+				object.failure = p
+			}
 		}
 	}
 	if o.IsFinalized() {

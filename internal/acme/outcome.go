@@ -49,13 +49,35 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{failure: explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)}
 	case status.Certificate != nil && (!o.Wishes().Compact || isCompact(status.Certificate)):
 		return outcome{issued: status, acknowledged: true}
-	case status.MissingSigners != 0 && o.Batch < s.Orders.OldestLive(): // A signature can come at any time, so only expiry ends the wait for it.
+	case status.Bar != 0:
+		return s.abandon(ctx, o, status.Bar)
+	case status.MissingSigners != 0 && !s.isHeld(o) && o.Batch < s.Orders.OldestLive(): // A signature can come at any time, so only expiry ends the wait for it.
 		return outcome{failure: abandoned(fmt.Sprintf("the order has expired: its certificate is in the log, but does not verify until %s signs it",
 			nameOperators(p, status.MissingSigners)))}
 	default:
 		closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < next })
 		return outcome{acknowledged: true, untilClose: len(status.Entries) > 0 && !closed && (o.Wishes().Compact || !p.At(next).Instant)}
 	}
+}
+
+// The reasons for which a revocation ends an order. They are stored.
+const (
+	keyListed    = "its key was revoked as compromised before its certificate was complete"
+	entryRevoked = "its entry was revoked before its certificate was complete"
+)
+
+// abandon fails an order that a revocation has overtaken. It says so only once that is on disk, or a late signature would take it back.
+func (s *Server) abandon(ctx context.Context, o *order.Order, bar request.Problem) outcome {
+	reason := entryRevoked
+	if bar == request.BadPublicKey {
+		reason = keyListed
+	}
+	ctx, cancel := context.WithTimeout(ctx, overtime)
+	defer cancel()
+	if s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Abandon(o, reason) }) != nil {
+		return outcome{acknowledged: true}
+	}
+	return outcome{failure: abandoned(reason), acknowledged: true}
 }
 
 func isCompact(der []byte) bool {
@@ -65,17 +87,50 @@ func isCompact(der []byte) bool {
 
 // whyUnendorsed returns the problem of an order that has ended with no entry. Only its front door knows the reasons.
 func whyUnendorsed(p *policy.Policy, o *order.Order) *problem {
-	parts := []string{"the order expired before five operators took its request"}
-	findings, _, _ := findingsOf(verdictsOf(o.Refusals, o.Names))
-	for _, f := range findings {
-		if f.verdict.Problem == request.BadPublicKey.String() && f.operators.Len() > p.Faults() {
-			return badRequest(typeBadPublicKey, "%s", f.verdict.Detail)
-		}
-		parts = append(parts, f.describe(p))
+	if cameTooLate(p, o) {
+		return newProblem(http.StatusForbidden, typeOrderNotReady, "the order expired as it was being finalized; make a new one")
 	}
-	return abandoned(strings.Join(parts, ". "))
+	return explainNoes(p, "the order expired before five operators took its request", verdictsOf(o.Refusals, o.Names))
+}
+
+// cameTooLate reports whether an order's last batch closed before its front door could pack it.
+func cameTooLate(p *policy.Policy, o *order.Order) bool { return o.Stamped && o.Expired(p, o.Stamp) }
+
+// explainNoes returns a problem with the endorsers' noes. It has their type if an honest one has given that.
+func explainNoes(p *policy.Policy, summary string, noes []api.Verdict) *problem {
+	parts, kind, giving := []string{summary}, "", map[string]int{}
+	findings, _, _ := findingsOf(noes)
+	for _, f := range findings {
+		parts = append(parts, f.describe(p))
+		if giving[f.verdict.Problem] += f.operators.Len(); giving[f.verdict.Problem] > p.Faults() && f.verdict.Problem != typeServerInternal {
+			kind, _ = diagnose(p, findings, 0)
+		}
+	}
+	if kind == "" {
+		return abandoned(strings.Join(parts, ". "))
+	}
+	return badRequest(kind, "%s", strings.Join(parts, ". "))
+}
+
+// opposition returns the problem of an order that is still open, but has too many final noes for an entry, or else nil. u may be nil.
+func (s *Server) opposition(u *submission) *problem {
+	if noes := u.objections(); noes != nil {
+		return explainNoes(s.newest(), "too many operators refuse the order for it to get a certificate", noes)
+	}
+	return nil
 }
 
 func abandoned(reason string) *problem {
+	switch reason {
+	case keyListed:
+		return badRequest(typeBadPublicKey, "%s; make a new key", reason)
+	case entryRevoked:
+		return unauthorized("%s; make a new order", reason)
+	}
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "%s; make a new order", reason)
+}
+
+// isHeld reports whether an upgrade still owes an order its outcome, and so keeps it from expiring.
+func (s *Server) isHeld(o *order.Order) bool {
+	return o.Batch < s.Orders.HeldBefore() && s.Orders.Held.Owes(o.RequestID(s.Policy))
 }

@@ -15,23 +15,39 @@ import (
 // usualKeySize is the subject key that an order pays for when it is made: RSA's of 4096 bits.
 const usualKeySize = 600
 
+// A bill has the refunds for what a call has been charged, in case it then fails.
+type bill []func()
+
+// add takes the results of a charge.
+func (b *bill) add(refund func(), err error) error {
+	if err == nil {
+		*b = append(*b, refund)
+	}
+	return err
+}
+
+func (b *bill) refund() {
+	for _, undo := range *b {
+		undo()
+	}
+}
+
 // payForOrder charges for all that an order will leave on the disk.
-func (s *Server) payForOrder(c *call, names []string) error {
+func (s *Server) payForOrder(c *call, names []string) (refund func(), _ error) {
 	cost := ration.Of(&request.Request{Method: request.ACME, Account: c.account.Key, Names: names})
 	for _, name := range names {
 		cost = cost.Plus(ration.OfChallenge(name))
 	}
 	cost.Bytes += usualKeySize
-	_, err := s.pay(c, ration.Claim{Cost: cost})
-	return err
+	return s.pay(c, ration.Claim{Cost: cost})
 }
 
 // payForKey charges for what payForOrder did not expect.
-func (s *Server) payForKey(c *call, key []byte) (err error) {
+func (s *Server) payForKey(c *call, key []byte) (refund func(), _ error) {
 	if len(key) > usualKeySize {
-		_, err = s.pay(c, ration.Claim{Cost: ration.Cost{Bytes: len(key) - usualKeySize, Issues: true}, Owed: true})
+		return s.pay(c, ration.Claim{Cost: ration.Cost{Bytes: len(key) - usualKeySize, Issues: true}, Owed: true})
 	}
-	return err
+	return func() {}, nil
 }
 
 // pay charges the call's source, or its account if that has a limit of its own. A limit on names

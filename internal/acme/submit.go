@@ -35,6 +35,7 @@ type submission struct {
 
 	mu      sync.Mutex
 	stage   slicer.Stage
+	stamp   uint64
 	reasons []order.OperatorResult
 	news    chan struct{}
 	// standalone says that the core has what makes that form. It does not change once the stage is final.
@@ -51,6 +52,25 @@ func (u *submission) progress() (slicer.Stage, <-chan struct{}) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.stage, u.news
+}
+
+// objections returns the noes to a request that is [slicer.Opposed], or nil.
+func (u *submission) objections() []api.Verdict {
+	if stage, _ := u.progress(); stage != slicer.Opposed {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return verdictsOf(u.reasons, u.names)
+}
+
+// forgetObjections gives a new copy of the request a new start.
+func (u *submission) forgetObjections() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stage == slicer.Opposed {
+		u.reasons = nil
+	}
 }
 
 // submissions has those that are under way, and those that were rejected. It is safe for concurrent use.
@@ -116,6 +136,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		return u
 	default:
 		u.withdraw()
+		u.forgetObjections()
 	}
 	var passers policy.Set
 	u.signer, u.withdraw = signer, s.Issuer.Issue(r, 0, func(a slicer.Answer) { s.hear(u, a) })
@@ -128,7 +149,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 func (s *Server) hear(u *submission, a slicer.Answer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if a.Stage <= u.stage || u.stage.Final() { // A core that was opened again begins again.
+	if a.Stage <= u.stage && u.stage != slicer.Opposed || u.stage.Final() { // A core that was opened again begins again.
 		return
 	}
 	if u.stage == 0 {
@@ -136,6 +157,7 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 			s.Orders.Line.Lag(-len(u.names))
 		}
 	}
+	u.reasons, u.stamp = nil, a.Stamp
 	for _, no := range a.Reasons {
 		u.reasons = append(u.reasons, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})
 	}
@@ -161,7 +183,7 @@ func (s *Server) Status(id request.ID) *api.Status {
 	if u.stage == slicer.Rejected {
 		return &api.Status{ID: id, State: api.Rejected, Verdicts: verdictsOf(u.reasons, u.names), Detail: "The order ended before five operators had endorsed it."}
 	}
-	return &api.Status{ID: id, State: api.Pending, Detail: "The order is finalized, and waits for five operators to endorse it."}
+	return &api.Status{ID: id, State: api.Pending, Verdicts: verdictsOf(u.reasons, u.names), Detail: "The order is finalized, and waits for five operators to endorse it."}
 }
 
 // hasLeft reports whether this operator's seat is gone. Its clock counts too, since nothing final follows.

@@ -36,7 +36,7 @@ type Orders struct {
 	complaints rate.Sometimes
 	retention  retention
 	pruned     uint64 // belongs to the loop
-	out        packer // likewise
+	out, apart packer // likewise
 	life       uint64
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
@@ -57,7 +57,8 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	s = &Orders{
 		Options: o, loop: loop{wake: make(chan struct{}, 1)}, accounts: accounts, life: rand.Uint64(),
 		Concluded: func(order.Conclusion) {}, Passed: func(request.ID, policy.Set) {},
-		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
+		out: packer{kind: forOrders, send: o.Send}, apart: packer{kind: forOrders, send: o.Send},
+		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
 		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
 		seeks: map[uint64]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
 	}
@@ -187,6 +188,16 @@ func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 		return m.Finalize(o.ID, r)
 	})
 	return err
+}
+
+// ConfirmDeactivation is [order.Machine.ConfirmDeactivation], repeated for as long as pause returns true.
+func (s *Orders) ConfirmDeactivation(id order.AuthzID, pause func() bool) (confirmed bool, err error) {
+	defer s.with(func(m *order.Machine) { m.LeaveDeactivation(id) })
+	for {
+		if s.with(func(m *order.Machine) { confirmed, err = m.ConfirmDeactivation(id) }); confirmed || err != nil || !pause() {
+			return confirmed, err
+		}
+	}
 }
 
 // Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
@@ -336,9 +347,14 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		return order.Ready{}
 	}
 	for _, m := range ready.Send {
-		s.out.add(m.To, m.Message)
+		if _, apart := m.Message.(order.Renounce); apart {
+			s.apart.add(m.To, m.Message)
+		} else {
+			s.out.add(m.To, m.Message)
+		}
 	}
 	s.out.flush()
+	s.apart.flush()
 	for _, conclusion := range ready.Concluded {
 		s.Concluded(conclusion)
 	}
@@ -387,9 +403,25 @@ func (s *Orders) check(c order.Check) {
 			}
 			done(v)
 		}
-		s.posted.add(func() { s.Validator.SubmitChallenge(look) }) // The validator holds a lock here.
+		s.posted.add(func() { s.try(look, c.Former) }) // The validator holds a lock here.
 	}
-	s.Validator.SubmitChallenge(challenge)
+	s.try(challenge, c.Former)
+}
+
+// try submits a challenge, and again for each of the account's former keys while the response is not the one expected.
+func (s *Orders) try(c validate.Challenge, former []string) {
+	if len(former) > 0 {
+		again := c
+		c.Done = func(v request.Verdict) {
+			if v.Problem != request.IncorrectResponse {
+				again.Done(v)
+				return
+			}
+			again.Thumbprint, again.Deadline = former[0], time.Now().Add(order.ChallengeTime(s.Validator.Timeout()))
+			s.posted.add(func() { s.try(again, former[1:]) }) // as in check
+		}
+	}
+	s.Validator.SubmitChallenge(c)
 }
 
 // prune clears the orders that are past use.

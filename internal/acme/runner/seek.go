@@ -32,7 +32,7 @@ func (s *Orders) loggedIn(id mtc.Hash, from, to uint64) (*order.Order, error) {
 // The log outranks the store, which may be old.
 func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
 	o, err := s.Store.Order(id)
-	if err == nil && (o.Shrunk || o.Life == s.life) {
+	if err == nil && (o.Shrunk || o.Life == s.life || o.Abandoned != "") {
 		return o, nil
 	}
 	if entered, _ := s.logged(id); entered != nil && (o == nil || o.KeyHash != entered.KeyHash) {

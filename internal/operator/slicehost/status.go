@@ -158,9 +158,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	for i := 0; i < len(entries) && s.Certificate == nil && err == nil; i++ {
 		err = r.prove(s, entries[(preferred+i)%len(entries)], record.Request.Key)
 	}
-	var bar string
 	if s.Certificate == nil && s.MissingSigners != 0 && err == nil {
-		bar, err = r.bar(entries, record.Request.Key)
+		s.Bar, err = r.bar(entries, record.Request.Key)
 	}
 	switch {
 	case errors.Is(err, logstore.ErrPruned):
@@ -174,8 +173,10 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		return nil, &api.RetryError{Reason: "this operator has restarted, and too few others have since said that they store the entry's signatures", After: time.Second}
 	case s.MissingSigners == 0:
 		s.Detail = "Waiting for the other operators to store the entry's signatures."
-	case bar != "":
-		s.LastChancePassed, s.Detail = true, "Too few of the entry's validators have signed it, and "+bar
+	case s.Bar == request.BadPublicKey:
+		s.LastChancePassed, s.Detail = true, "Too few of the entry's validators have signed it, and its key has since been revoked as compromised. Make a new key."
+	case s.Bar == request.AlreadyRevoked:
+		s.LastChancePassed, s.Detail = true, "Too few of the entry's validators have signed it, and the entry has been revoked. Send a new request."
 	case s.LastChancePassed:
 		s.Detail = "Too few of the entry's validators have signed it. Send a new request."
 	case !r.isClosed(entries[0].Batch) && !r.view.Policy.At(entries[0].Batch).Instant:
@@ -186,8 +187,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	return s, nil
 }
 
-// bar says which revocation keeps a request from another entry, or returns "".
-func (r Reading) bar(entries []origins.Entry, spki []byte) (_ string, err error) {
+// bar says which revocation keeps a request from another entry, if any.
+func (r Reading) bar(entries []origins.Entry, spki []byte) (_ request.Problem, err error) {
 	for _, form := range [][]byte{spki, revocation.Negated(spki)} {
 		key := mtc.Hash(sha256.Sum256(form))
 		listed := r.origins.Listed(key)
@@ -195,13 +196,13 @@ func (r Reading) bar(entries []origins.Entry, spki []byte) (_ string, err error)
 			listed, err = r.store.KeyListed(key, r.latest.Number)
 		}
 		if listed && form != nil || err != nil {
-			return "its key has since been revoked as compromised. Make a new key.", err
+			return request.BadPublicKey, err
 		}
 	}
 	if slices.ContainsFunc(entries, func(e origins.Entry) bool { return e.Revoked }) {
-		return "the entry has been revoked. Send a new request.", nil
+		return request.AlreadyRevoked, nil
 	}
-	return "", nil
+	return 0, nil
 }
 
 func shown(e origins.Entry) api.Entry {

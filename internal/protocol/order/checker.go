@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -28,7 +29,17 @@ type Check struct {
 	Method request.Method
 	// Account is the account's ID, and Thumbprint that of its present key.
 	Account, Thumbprint string
-	Door                int // that asked first
+	// Former are thumbprints that it has had since the order was made. The response may have been put up under any.
+	Former []string
+	Door   int // that asked first
+}
+
+// formerKeys returns [Check.Former]. Each may cost a visit, so they are only the order's own and the last before the present one.
+func formerKeys(owner *account.Account, ordering string) []string {
+	if owner.Thumbprint == ordering || !owner.Had(ordering) {
+		return nil
+	}
+	return slices.Compact([]string{owner.Former[len(owner.Former)-1].ID, ordering})
 }
 
 // checker is the state of an operator's own checks. It tries each challenge once.
@@ -89,7 +100,7 @@ func (m *Machine) consider(door int, ask Ask) {
 		}
 		c.spent[door].spend(m.Policy, m.now, cost)
 		c.begin(t, door, &ask)
-		m.out.Checks = append(m.out.Checks, Check{id, ask.Terms.Batch, ask.Terms.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
+		m.out.Checks = append(m.out.Checks, Check{id, ask.Terms.Batch, ask.Terms.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, formerKeys(&owner, ask.Thumbprint), door})
 	}
 }
 
@@ -164,7 +175,9 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	t.byName[id.Name] = attempt{}
 	m.checker.inFlight[tried.payer]--
 	var result Result
-	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && verdict.Problem != request.ServerInternal {
+	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isRenounced(o.Results[id.Name]) {
+		result = o.Results[id.Name]
+	} else if err == nil && verdict.Problem != request.ServerInternal {
 		result = Result{Tried: true, Verdict: verdict}
 		if verdict.Yes() {
 			result.Method = tried.method

@@ -46,7 +46,7 @@ func (m *Machine) Facts(c *Case, stamp uint64) (f verdict.Facts) {
 	f.Account, f.Pass = m.accountFact(o, c), m.passFact(o, c.passes)
 	// From now on it is a witness, and can answer the order's polls. A door can make up any number of unknown orders.
 	if f.Account.Holds() && (known || f.Pass.Holds()) && m.finalize(o, c.keyHash) == nil && len(o.Passes) == 0 {
-		m.edit(o).Passes = slices.Clone(c.passes)
+		m.edit(o).Passes = c.passes.trimmed(m.Policy)
 	}
 	return f
 }
@@ -77,7 +77,10 @@ func (m *Machine) accountFact(o *Order, c *Case) verdict.Fact {
 // passFact is a yes as old as its oldest check. If only this operator's pass is left of one, it dates from the
 // opening of the order's batch. A failure is final, since the client has taken its responses down by now.
 func (m *Machine) passFact(o *Order, passes Passes) verdict.Fact {
-	// The pass beats a failure, which can only be a second try after a lost disk.
+	if name := slices.IndexFunc(o.Results, isRenounced); name >= 0 {
+		return verdict.Of(o.Results[name].Verdict)
+	}
+	// The pass beats any other failure, which can only be a second try after a lost disk.
 	lacking := slices.IndexFunc(o.Results, func(r Result) bool { return !r.Passed() })
 	if lacking >= 0 && !m.gave(passes.of(m.Policy, m.Self), o.ID, len(o.Names)) {
 		switch name := slices.IndexFunc(o.Results, Result.Failed); {

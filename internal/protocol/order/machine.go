@@ -133,7 +133,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
-		door:    door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
+		door:    door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}, renunciations: map[AuthzID]renunciation{}},
 		wards:   wards{byOrder: map[mtc.Hash]seal.Ward{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
@@ -187,6 +187,8 @@ func (m *Machine) Receive(from int, message Message) {
 		m.consider(from, message)
 	case Answer:
 		m.hear(from, message)
+	case Renounce:
+		m.renounce(from, message)
 	case Mark:
 		m.send(from, Marked(message))
 	case Marked:

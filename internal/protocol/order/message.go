@@ -50,6 +50,13 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
+// A Renounce says that a client has deactivated an authorization, and gets an [Answer]. It shares no packet with
+// other kinds, since an operator that does not know its kind drops that.
+type Renounce struct {
+	Terms Terms
+	Name  int
+}
+
 // A Mark asks for a [Marked] with its number, behind the answers that its receiver has sent so far.
 type Mark struct{ Number uint64 }
 
@@ -90,6 +97,7 @@ const (
 	kindSeek
 	kindFound
 	kindBriefAsk
+	kindRenounce
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -111,6 +119,12 @@ func (a Answer) Write(w *wire.Writer) {
 	w.Bool(a.Tried)
 	writeVerdict(w, a.Verdict)
 	w.Raw(a.Pass[:])
+}
+
+func (r Renounce) Write(w *wire.Writer) {
+	w.U8(kindRenounce)
+	r.Terms.write(w)
+	w.U8(r.Name)
 }
 
 func (m Mark) Write(w *wire.Writer) {
@@ -172,6 +186,12 @@ func readMessage(r *wire.Reader) Message {
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
+	case kindRenounce:
+		m := Renounce{readTerms(r), r.U8()}
+		if m.Name >= len(m.Terms.Names) {
+			r.Fail("no such authorization")
+		}
+		return m
 	case kindMark:
 		return Mark{r.U64()}
 	case kindMarked:

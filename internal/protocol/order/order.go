@@ -96,8 +96,8 @@ type Order struct {
 	Unsent []byte
 	// Refusals has each operator's last no to a request that got no entry.
 	Refusals []OperatorResult
-	// Abandoned says why an order that was processing has no certificate. Only earlier releases
-	// stored it, and at any operator.
+	// Abandoned says why an order that was processing has no certificate, where the log alone
+	// might later give it one. Any operator may store it.
 	Abandoned string
 }
 

@@ -91,3 +91,14 @@ func (s Passes) with(p *policy.Policy, more Passes) Passes {
 	}
 	return sum
 }
+
+// trimmed returns a copy with one pass at most for each operator that the policy has had. A front door can add any number.
+func (s Passes) trimmed(p *policy.Policy) Passes {
+	kept := slices.Clone(s[:min(len(s), passesSize(p))])
+	for operator := range (p.Everyone() &^ p.Founding().Members()).All() {
+		if pass := s.of(p, operator); pass != nil {
+			kept = kept.add(p, operator, Pass(pass))
+		}
+	}
+	return kept
+}

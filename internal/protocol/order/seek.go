@@ -42,11 +42,12 @@ type Sought struct {
 }
 
 type seek struct {
-	number uint64
-	order  mtc.Hash
-	began  time.Duration
-	denied policy.Set
-	claims map[int]Found // by peer
+	number    uint64
+	order     mtc.Hash
+	began     time.Duration
+	denied    policy.Set
+	claims    map[int]Found      // by peer
+	renounced map[int]policy.Set // by name
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -80,7 +81,11 @@ func (m *Machine) askPeers(s *seek) {
 
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
-	switch o, err := m.order(s.Order); {
+	o, err := m.order(s.Order)
+	if err == nil {
+		m.remindOfRenunciation(from, o)
+	}
+	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
 		m.send(from, s.Entered.found(s.Number, true))
 	case err == nil && o.IsFinalized():

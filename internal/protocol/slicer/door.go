@@ -1,7 +1,6 @@
 package slicer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -252,8 +251,14 @@ func (d *door) reject(t *ticket) {
 	if len(t.reasons) == 0 {
 		t.hear(d.Self, request.Refusal(request.ServerInternal, 0, "too few operators endorsed the request before it expired"))
 	}
-	slices.SortFunc(t.reasons, func(a, b Reason) int { return cmp.Compare(a.Operator, b.Operator) })
-	d.tell(t, Answer{Stage: Rejected, Reasons: t.reasons})
+	d.tell(t, Answer{Stage: Rejected, Reasons: t.noes()})
+}
+
+// warn gives the noes to an order as soon as they leave too few operators for its first entry.
+func (d *door) warn(t *ticket) {
+	if p := d.inForce(); t.isOrder() && !t.Held && !t.isLogged() && (p.Members()&^t.objectors()).Len() < p.Quorum {
+		d.tell(t, Answer{Stage: Opposed, Reasons: t.noes()})
+	}
 }
 
 func (d *door) watch(t *ticket) {

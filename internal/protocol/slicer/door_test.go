@@ -126,7 +126,7 @@ func TestAnOrderEndsExactlyWhenTheBatchAfterItsStampCloses(t *testing.T) {
 	if answer := c.expect(native, time.Second, Rejected); len(answer.Reasons) != 3 || answer.Reasons[0] != (Reason{5, c.op(5).refuses}) {
 		t.Errorf("the reasons are %+v", answer.Reasons)
 	}
-	c.expect(order, c.founding.Close(1).Sub(c.clock)-time.Millisecond, 0)
+	c.expect(order, c.founding.Close(1).Sub(c.clock)-time.Millisecond, Opposed)
 	if answer := c.expect(order, c.op(1).core.packEvery()+time.Millisecond, Rejected); len(answer.Reasons) != 3 || answer.Stamp != 0 {
 		t.Errorf("got %+v", answer)
 	}
@@ -295,5 +295,15 @@ func TestADoorThatCannotPackForgetsWhatIsWithdrawn(t *testing.T) {
 	id := c.op(1).submit(c.request())
 	if c.op(1).event(func(core *Core) { core.Withdraw(id) }); len(c.op(1).core.door.idle) > 0 {
 		t.Error("the request is still listed")
+	}
+}
+
+func TestThreeFinalNoesToAnOrderAreToldAtOnce(t *testing.T) {
+	c := newCast(t, instant, 7)
+	for _, a := range c.actors[4:] {
+		a.refuses = request.Refusal(request.RejectedIdentifier, 0, "a court has said so")
+	}
+	if a := c.expect(c.op(1).submit(c.order()), time.Second, Opposed); len(a.Reasons) != 3 {
+		t.Errorf("the reasons are %v", a.Reasons)
 	}
 }

@@ -57,7 +57,8 @@ type Stage uint8
 
 // A request's answers come in this order, and end with one that is final. Any before that may be left out.
 const (
-	Sealed    Stage = 1 + iota // a seal has a quorum's yeses for it
+	Opposed   Stage = 1 + iota // it is an order with too many final noes for a seal, and ends only by its stamp
+	Sealed                     // a seal has a quorum's yeses for it
 	Included                   // a quorum has signed a head that has its entry: the acknowledgement
 	Complete                   // a quorum of an entry's validators have signed, and peers have their signatures
 	Granted                    // it is a revocation, and a quorum has signed a head that has it
@@ -70,7 +71,7 @@ const (
 func (s Stage) Final() bool { return s >= Complete }
 
 func (s Stage) String() string {
-	return [...]string{"submitted", "sealed", "included", "complete", "granted", "rejected", "stranded", "forgotten"}[s]
+	return [...]string{"submitted", "opposed", "sealed", "included", "complete", "granted", "rejected", "stranded", "forgotten"}[s]
 }
 
 // An Answer is news of a request that was given to [Core.Submit].
@@ -85,7 +86,7 @@ type Answer struct {
 	Signed *window.SignedSlice
 	// Missing are the validators of a Stranded entry that have not signed.
 	Missing policy.Set
-	// Reasons has each operator's last no to a request that is Rejected.
+	// Reasons has each operator's last no to a request that is Opposed or Rejected.
 	Reasons []Reason
 }
 

@@ -318,6 +318,7 @@ func (s *sealer) release(k *pack, which func(item int) bool) {
 			if k.tickets[item] = nil; uint64(len(t.entries)) <= t.Related.Count() {
 				t.notBefore = s.now.Add(s.doubled(s.tick/16, t.packs))
 			}
+			s.door.warn(t)
 			s.door.release(t)
 		}
 	}

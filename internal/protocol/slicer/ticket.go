@@ -61,6 +61,11 @@ func (t *ticket) hear(operator int, v request.Verdict) {
 	}
 }
 
+// noes returns a copy of the reasons, by operator.
+func (t *ticket) noes() []Reason {
+	return slices.SortedFunc(slices.Values(t.reasons), func(a, b Reason) int { return cmp.Compare(a.Operator, b.Operator) })
+}
+
 // objectors returns those that have said a final no.
 func (t *ticket) objectors() (set policy.Set) {
 	for _, r := range t.reasons {

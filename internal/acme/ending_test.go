@@ -1,0 +1,171 @@
+package acme
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestAnOrderThatIsRevokedWhileShortFailsForGood(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(7)
+		o := w.finalized(a, "a.test")
+		w.start(7)
+		w.nextBatch()
+		time.Sleep(time.Minute)
+		signed := w.statusOf(o.Request)
+		short := &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5, 6), Bar: request.BadPublicKey}
+		for _, status := range []*api.Status{short, signed} {
+			w.locked(func() { w.statuses[o.Request] = status })
+			for _, n := range []int{1, 2, 7} {
+				there := &acmeclient.Order{URL: urlAt(n, o.URL)}
+				w.ok(w.at(n, a).Poll(w.ctx, there))
+				w.refused(there.Err(), 400, typeBadPublicKey, "make a new key")
+				w.restartFrom(n, w.dirs[n])
+			}
+		}
+	})
+}
+
+func TestAFinalizeThatMeetsTheExpiryIsToldSoAndCostsNothing(t *testing.T) {
+	inWorld(t, oneCertificate, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.shop.test")
+		w.nextBatch()
+		time.Sleep(w.policy.Period - time.Second)
+		w.refuse(5)
+		go w.nextBatch()
+		w.refused(a.Finalize(w.ctx, o, key), 403, typeOrderNotReady, "expired as it was being finalized")
+		w.finalized(a, "b.shop.test")
+	})
+}
+
+var oneCertificate = Config{Overrides: []Override{{Domain: "shop.test", PerHour: 1}}}
+
+func TestAFinalizeThatTheDiskRefusesCostsTheDomainNothing(t *testing.T) {
+	inWorld(t, oneCertificate, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.shop.test")
+		w.full.Store(true)
+		w.refused(errorOf(a.NewOrder(w.ctx, "other.test")), 503, typeServerInternal)
+		w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal)
+		w.full.Store(false)
+		time.Sleep(5 * time.Second)
+		w.ok(a.Finalize(w.ctx, o, key))
+	})
+}
+
+func TestAnOrderIsTakenOnlyIfItsFinalizeWouldFit(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, label := w.owner(), "."+strings.Repeat("x", 60)
+		var names []string
+		for i := range 75 {
+			names = append(names, fmt.Sprintf("n%03d%s.test", i, strings.Repeat(label, 4)))
+		}
+		w.refused(errorOf(a.NewOrder(w.ctx, names...)), 400, typeMalformed, "order fewer")
+		for errorOf(a.NewOrder(w.ctx, names...)) != nil {
+			names = names[1:]
+		}
+		if w.finalized(a, names...); len(names) < 60 {
+			t.Errorf("only %d names are taken", len(names))
+		}
+	})
+}
+
+func TestAResponseThatWasPutUpBeforeAKeyChangeCounts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, next := w.owner(), newKey()
+		before := must(a.NewOrder(w.ctx, "a.test"))
+		w.site = func(_ int, c validate.Challenge) (request.Verdict, time.Duration) {
+			if c.Thumbprint != path.Base(a.URL) {
+				return request.Refusal(request.IncorrectResponse, 0, "another key's"), 0
+			}
+			return request.Verdict{}, 0
+		}
+		w.ok(w.changeKey(a, next))
+		a.Key = next
+		w.ok(a.Validate(w.ctx, before, request.DNS01))
+		w.ok(a.Finalize(w.ctx, before, newKey()))
+		w.refused(a.Validate(w.ctx, must(a.NewOrder(w.ctx, "a.test")), request.DNS01), 400, "incorrectResponse")
+	})
+}
+
+func TestADeactivationOutlastsItsDoorsDisk(t *testing.T) {
+	for _, reminded := range []bool{true, false} {
+		onFakeTime(t, Config{}, func(w *world) {
+			a, key, backup := w.owner(), newKey(), t.TempDir()
+			o := w.ready(a, "a.test")
+			w.stop(1)
+			w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
+			w.start(1)
+			time.Sleep(5 * time.Second)
+			deactivate := func() error {
+				return errorOf(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+			}
+			answers := new("has deactivated")
+			w.lost.Store(answers)
+			w.refused(deactivate(), 503, typeServerInternal, "yet to store")
+			w.lost.Store(nil)
+			w.ok(deactivate())
+			w.restartFrom(2, w.dirs[2])
+			if w.restartFrom(1, backup); reminded {
+				w.refused(a.Finalize(w.ctx, o, key), 403, typeOrderNotReady, statusInvalid)
+				return
+			}
+			w.lost.Store(answers)
+			w.operator(1).Orders.Look(func(m *order.Machine) { m.Reassure(idOf(o)) })
+			must(a.NewOrder(w.ctx, "b.test")) // That is now on disk.
+			began := time.Now()
+			for range 2 {
+				w.refused(a.Finalize(w.ctx, o, key), 400, typeUnauthorized, "refuse the order", "has deactivated")
+			}
+			took := time.Since(began)
+			if body := string(must(a.Post(w.ctx, o.URL, nil, nil)).Body); took > 5*time.Second || !strings.Contains(body, "has deactivated") {
+				w.t.Errorf("the refusals took %v, and a poll says %s", took, body)
+			}
+		})
+	}
+}
+
+func TestADoorCannotPadThePassesThatItsPeersStore(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		o, r := w.finalizedWithout(w.owner(), 6)
+		proof := order.ParseProof(w.policy, r.Proof)
+		honest, padded := slices.Clone(proof.Passes), *r
+		proof.Passes = append(slices.Clone(honest), bytes.Repeat([]byte{9}, 17*1000)...)
+		padded.Proof = proof.Marshal(w.policy)
+		w.verdictOf(6, &padded)
+		time.Sleep(time.Second)
+		if kept := must(w.operator(6).Orders.Store.Order(idOf(o))).Passes; !bytes.Equal(kept, honest) {
+			t.Errorf("it keeps %d bytes of passes", len(kept))
+		}
+	})
+}
+
+func TestAShortOrderDoesNotExpireWhileAnUpgradeHoldsIt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.held = upgraded(true)
+		w.restartFrom(1, w.dirs[1])
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		for range 4 * w.policy.Lifetime {
+			w.nextBatch()
+		}
+		w.locked(func() { w.statuses[o.Request] = &api.Status{State: api.Included, MissingSigners: operators(7)} })
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing {
+			t.Errorf("it is %s", o.Status)
+		}
+	})
+}
