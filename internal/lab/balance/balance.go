@@ -118,12 +118,13 @@ type transport struct {
 }
 
 func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
+	// Also for a door with no workers: a Go proxy that is still reading a call when its answer begins cuts that short.
+	if r, err = repeatable(r); err != nil {
+		return nil, err
+	}
 	workers := t.doors[r.URL.Host]
 	if len(workers) == 0 {
 		return t.next.RoundTrip(r)
-	}
-	if r, err = repeatable(r); err != nil {
-		return nil, err
 	}
 	err = errNoneTried
 	body, turns := r.Body, rand.Perm(len(workers))

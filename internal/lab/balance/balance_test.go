@@ -66,3 +66,14 @@ func TestACallThatCameThroughAProxyGoesToAnotherWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestACallIsReadWholeBeforeItGoesToADoorWithNoWorkers(t *testing.T) {
+	body := strings.NewReader("order")
+	resp, err := New(nil, nil).Before(roundTripper(func(*http.Request) (*http.Response, error) {
+		return &http.Response{Body: http.NoBody}, nil
+	})).RoundTrip(httptest.NewRequest(http.MethodPost, "/", io.NopCloser(body)))
+	if err != nil || body.Len() > 0 {
+		t.Fatalf("%d bytes are unread: %v", body.Len(), err)
+	}
+	resp.Body.Close()
+}
