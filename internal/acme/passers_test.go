@@ -106,6 +106,7 @@ func TestLatePassersBecomeSpares(t *testing.T) {
 		w.sitesShow(operators(6, 7), request.Verdict{}, 50*time.Second)
 		a := w.owner()
 		o := w.ready(a, "a.test", "b.test")
+		w.desk.set(func() { w.desk.busy = true }) // so that the door does not ask them again
 		time.Sleep(time.Minute)
 		stored := must(w.operator(1).Orders.Store.Order(idOf(o)))
 		if lost := stored.Failed | stored.Missed; lost != 0 {
