@@ -155,7 +155,7 @@ func (r *recovery) note(s *site) error {
 	var elsewhere [][]byte
 	keys, err := s.lootOf(func(spki []byte) bool {
 		elsewhere = append(elsewhere, spki)
-		return !resumes || s.isStolen(spki)
+		return !resumes || !s.isCleared(spki)
 	})
 	var notes []string
 	if resumes {
@@ -204,7 +204,7 @@ func (r *recovery) summarize(results []Result) (served int, err error) {
 		}
 		f := &folder{dir: result.Dir}
 		f.loadTheft()
-		if k := f.certificateIn(serverFile); k != nil && !f.isStolen(k.PublicKey) && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
+		if k := f.pairIn(serverFile); k != nil && (len(k.key) > 0 || f.isCleared(k.PublicKey)) && r.bySite[result.Dir] != nil && r.keys[string(k.PublicKey)] == nil {
 			if served++; k.compact == nil {
 				batch, _ := r.Policy.BatchOfValidity(k.NotBefore, k.NotAfter)
 				r.uncompacted = new(max(batch, *cmp.Or(r.uncompacted, &batch)))

@@ -81,6 +81,21 @@ func TestARecoveryThatResumes(t *testing.T) {
 			w.Errorf("%v, after: %s", err, said)
 		}
 	})
+	for name, before := range map[string]func(*world){
+		"whose certificate has expired": func(*world) { time.Sleep(15 * day) },
+		"that an earlier release has not noted": func(w *world) {
+			put(fmt.Sprintf(`{"noted":%q}`, time.Now().Format(time.RFC3339)), w.Dir, theftFile)
+		},
+	} {
+		simulateInstant(t, "knows a stolen CSR "+name, func(w *world) {
+			w.CSR = w.file(csr(x509.CertificateRequest{}))
+			w.compactSite()
+			before(w)
+			if said, err := w.recoverFor(2*day, w.Dir); err == nil || !strings.Contains(said, "0 of 1 sites") {
+				w.Errorf("%v, after: %s", err, said)
+			}
+		})
+	}
 	simulateInstant(t, "still names an account that a link had shared", func(w *world) {
 		shared := w.file([]byte(newKeyText()))
 		link := filepath.Join(w.site(), accountFile)

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"os"
@@ -26,6 +27,8 @@ const (
 type theftNote struct {
 	Noted time.Time `json:"noted"`
 	Keys  []string  `json:"keys"` // as savedKeyFile names them
+	// Whole says that Keys has those that the site keeps elsewhere too. An earlier release's note lacks them.
+	Whole bool `json:"whole,omitempty"`
 	// Shared is where accountFile led, if it was a link.
 	Shared string `json:"shared,omitempty"`
 }
@@ -45,6 +48,11 @@ func (f *folder) loadTheft() {
 
 func (f *folder) isStolen(spki []byte) bool {
 	return f.theft != nil && slices.Contains(f.theft.Keys, savedKeyFile(spki))
+}
+
+// isCleared reports whether the note shows that a key which is kept elsewhere is a new one.
+func (f *folder) isCleared(spki []byte) bool {
+	return f.theft != nil && f.theft.Whole && !f.isStolen(spki)
 }
 
 // retireAccount puts the directory's account key away if it is stolen, since it could revoke the next certificate.
@@ -72,11 +80,15 @@ func (s *site) addNextKeys(keys loot) {
 
 // noteTheft notes some keys as stolen, with the site's account, and the public halves of those that it keeps elsewhere.
 func (s *site) noteTheft(keys loot, elsewhere [][]byte) error {
-	note := &theftNote{Noted: time.Now().UTC().Truncate(time.Second)}
+	note := &theftNote{Noted: time.Now().UTC().Truncate(time.Second), Whole: true}
 	if _, err := os.Readlink(s.path(accountFile)); err == nil {
 		note.Shared, _ = realPath(s.path(accountFile)) // A link to nothing has no key.
 	}
 	s.theft = note
+	if s.recorded != nil && s.recorded.PublicKey != "" {
+		spki, _ := base64.StdEncoding.DecodeString(s.recorded.PublicKey) // parseSettings has checked it.
+		elsewhere = append(elsewhere, spki)
+	}
 	for _, spki := range elsewhere {
 		note.Keys = append(note.Keys, savedKeyFile(spki))
 	}

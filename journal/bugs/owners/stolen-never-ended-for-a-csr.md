@@ -7,3 +7,5 @@
 **Fix.** It also has the public keys of the other live certificates. A run that resumes names only those, and a CSR for a new key is taken at once.
 
 **Tests.** `TestARecoveryThatResumes`.
+
+**A mistake in the first fix.** A model-run test showed the stolen key passing for a new one, if its certificate had expired or an earlier release had written the note. The note now has the recorded CSR's key too, and an older note clears no key.
