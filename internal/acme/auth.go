@@ -119,7 +119,7 @@ func (s *Server) checkOwnCopy(c *call) error {
 }
 
 // checkMayBegin lets a new order queue while the others do not answer. It shows nothing of the
-// account and binds nothing, and each later step asks again.
+// account and binds nothing, and its finalize asks again.
 func (s *Server) checkMayBegin(c *call) error {
 	if err := s.checkBriefly(c); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
 		return err
@@ -141,12 +141,14 @@ func (s *Server) checkMayOrder(c *call) error {
 	}
 }
 
-// checkMayUse is checkMayOrder for a call about an order. A client that only waits for the operators is spared
-// it: a 503 in an outage would lose the order, and what it learns of a finalized one is public.
+// checkMayUse is checkMayOrder for a call about an order. A 503 in an outage would lose the order, so its challenges may
+// queue as it did, and a client that only waits for the operators is spared. What that learns of a finalized order is public.
 func (s *Server) checkMayUse(c *call, o *order.Order) error {
-	underWay := slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing })
-	if s.statusBeforeOutcome(o) == statusProcessing || underWay && len(c.payload) == 0 {
+	switch status := s.statusBeforeOutcome(o); {
+	case status == statusProcessing, o.Has(order.Processing) && len(c.payload) == 0:
 		return nil
+	case status == statusPending:
+		return s.checkMayBegin(c)
 	}
 	return s.checkMayOrder(c)
 }

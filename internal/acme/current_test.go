@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -117,6 +118,36 @@ func TestANewOwnerIsHeldWhileTheDoorCatchesUp(t *testing.T) {
 	})
 }
 
+func TestAnOrderOutlastsACutBeforeItsChallenge(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
+		w.lost.Store(new(""))
+		w.catchUpFor(time.Minute + time.Millisecond)
+		time.AfterFunc(time.Minute+2*time.Millisecond, func() { w.lost.Store(nil) })
+		time.Sleep(5 * time.Second)
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+func TestKnownBugAFormerKeyStartsAChallengeAtADoorThatIsCutOff(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		challenge := must(a.Challenge(w.ctx, must(a.NewOrder(w.ctx, "a.test")).Authorizations[0], request.DNS01))
+		w.without(1, func() {
+			w.ok(w.changeKey(w.at(2, a), newKey()))
+			w.lost.Store(new(""))
+		})
+		w.fallBehind()
+		var failure error
+		if _, err := a.Post(w.ctx, challenge.URL, struct{}{}, nil); err == nil {
+			failure = errors.New("the authorization has had its one try")
+		}
+		knownbug.Shows(t, failure)
+	})
+}
+
 func TestAPollWaitsForARestartedDoorWhateverTheRoom(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
@@ -139,8 +170,7 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		w.nextBatch()
 		issued.RetryAfter = 0
 		der := must(a.Collect(w.ctx, issued))[0]
-		ready, fresh := w.ready(a, "b.test"), must(a.NewOrder(w.ctx, "c.test"))
-		challenge := must(a.Challenge(w.ctx, fresh.Authorizations[0], request.DNS01))
+		ready := w.ready(a, "b.test")
 		post := func(url string, payload any) func() error {
 			return func() error { return errorOf(a.Post(w.ctx, url, payload, nil)) }
 		}
@@ -155,12 +185,12 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 			`pathRevoke`:                            post(a.Directory.RevokeCert, map[string]string{"certificate": base64.RawURLEncoding.EncodeToString(der)}),
 			`pathOrder+"{order}"`:                   post(ready.URL, nil),
 			`pathAuthz+"{order}/{name}"`:            post(ready.Authorizations[0], nil),
-			`pathChallenge+"{order}/{name}/{type}"`: post(challenge.URL, struct{}{}),
 			`pathFinalize+"{order}"`:                func() error { return a.Finalize(w.ctx, ready, newKey()) },
 		}
 		open := map[string]string{
 			`PathDirectory`: "it reads no state", `PathConsortium`: "it names another door", `pathNewNonce`: "it reads no state", `Prefix`: "it reads no state",
-			`pathNewOrder`:                             "it only queues, and each later step is gated",
+			`pathNewOrder`:                             "it only queues, and its finalize is gated",
+			`pathChallenge+"{order}/{name}/{type}"`:    "it only queues, and its finalize is gated",
 			`pathCertificate+"{order}"`:                "it is signed",
 			`pathCertificate+"{order}"+pathStandalone`: "it is signed",
 			`pathCertificate+"{order}"+pathCompact`:    "it has its proof",

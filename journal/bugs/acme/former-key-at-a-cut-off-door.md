@@ -7,7 +7,9 @@
 **Fix.** They need the lease or a quorum's word, and are held until their deadline. A client that only waits, for a challenge under way or a finalized order, is still answered.
 
 **What failed.** Demanding a quorum's word in every case lost all 500 owners of `TestBurstAtADoorThatHardlyReadsLosesNoOwner`. Sparing only a door with a backlog of questions lost 50. So a door whose core is confirmed by a quorum, and whose question has gone unanswered for 5 s, still goes by its own copy. A former key can bind an order there, and gets no certificate.
+Gating the start of a challenge lost real certbot in a cut of 45 s, which `3e43c57d` had served. So a pending order is spared after 5 s: `TestAnOrderOutlastsACutBeforeItsChallenge`.
+That leaves a part open. At a door that is cut off, a former key can read a pending order and spend its challenge, and the owner then orders again: `TestKnownBugAFormerKeyStartsAChallengeAtADoorThatIsCutOff`.
 
 **Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`. The script that found it also counted reads of the finalized order and its certificate. Those are public, and are still served, so it was rerun without them.
 
-**Cost.** With no quorum for over 20 s, reading an order that is not under way, or starting a challenge, gets 503.
+**Cost.** With no quorum for over 20 s, reading an order that is ready or has failed gets 503.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed`, `TestWhatAYesNeeds`. A door that lacks the list answers the finalize with 503. That case's script was changed to take this, and to check that the log has no entry.
 
-**Cost.** Two more look-ups in memory for each endorsement. An owner whose key was listed must order again after changing it.
+**Cost.** Two more look-ups in memory for each endorsement. Examining one request, with stand-ins for the stores, took 1.1 µs on a busy machine, and 0.56 at `3e43c57d`. An owner whose key was listed must order again after changing it.
