@@ -47,6 +47,7 @@ func (r *renewer) takeLate(ctx context.Context) (dirs []string) {
 
 // awaitClose waits for the window of a close, until that is overdue.
 func (s *session) awaitClose(ctx context.Context, at time.Time) error {
+	_ = s.server.Close() // No order is left, and a web server may want the port.
 	ctx, cancel := context.WithTimeout(ctx, at.Add(api.Deadline).Sub(s.now()))
 	defer cancel()
 	return s.awaitWindow(ctx, s.Policy.OpenBatch(at)-1)

@@ -59,10 +59,11 @@ func (c *challengeServer) open(address *net.TCPAddr, connections int) error {
 		c.listeners = make(map[*net.TCPAddr]net.Listener)
 	}
 	c.listeners[address] = listener
-	go func() { _ = c.http.Serve(listener) }() // until it is closed
+	go func(server *http.Server) { _ = server.Serve(listener) }(c.http) // until it is closed
 	return nil
 }
 
+// Close frees its addresses. It can listen again afterwards.
 func (c *challengeServer) Close() error {
 	if c.http == nil {
 		return nil
@@ -71,5 +72,6 @@ func (c *challengeServer) Close() error {
 	for _, listener := range c.listeners {
 		_ = listener.Close() // in case it was not yet being served
 	}
+	c.http, c.listeners = nil, nil
 	return err
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -17,7 +18,7 @@ func TestSpellingsOfAnAddressShareItsServer(t *testing.T) {
 	defer ports.Close()
 	address := must(ports.Reserve())
 	host, port, _ := net.SplitHostPort(address)
-	s := must(newSession(t.Context(), Options{Policy: policytest.NewCA(policy.Policy{}).Policy}))
+	s := must(newSession(t.Context(), Options{Policy: policytest.NewCA(policy.Policy{}).Policy, Progress: io.Discard}))
 	defer s.Close()
 	for _, typed := range []string{address, host + ":0" + port, "[::ffff:" + host + "]:" + port} {
 		solver, err := s.solver(Challenge{Standalone: typed})
@@ -30,6 +31,13 @@ func TestSpellingsOfAnAddressShareItsServer(t *testing.T) {
 		if got := must(io.ReadAll(answer.Body)); answer.Body.Close() != nil || string(got) != typed {
 			t.Errorf("%s: got %q", typed, got)
 		}
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	_ = s.awaitClose(stopped, s.Policy.Close(0))
+	if conn, err := net.Dial("tcp", address); err == nil {
+		conn.Close()
+		t.Error("the port is held during the wait for a close")
 	}
 	for _, wide := range []string{":80", "0.0.0.0:80", "[::]:80"} {
 		all, one := must(net.ResolveTCPAddr("tcp", wide)), &net.TCPAddr{IP: net.IPv6loopback, Port: 80}

@@ -9,3 +9,5 @@
 **Tests.** `TestALateRenewalLocksNoBrowserOut`.
 
 **Cost.** Such a run takes up to a period longer. `renew` exits with 3 until `server.pem` has moved on, since what is served has under a day left.
+
+The same test found a `--standalone` port held during that wait. It is now freed first: `TestSpellingsOfAnAddressShareItsServer`.
