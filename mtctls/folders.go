@@ -38,7 +38,7 @@ func lookPause(took time.Duration) time.Duration {
 // be revoked comes before those and expired ones, and after the rest.
 //
 // The 1,000 folders that were used last stay in memory, and any other is read when a client wants it.
-// A folder's fault is passed to report once, by one call at a time. Its certificates that
+// A folder's fault is passed to report once, by one call at a time, until ctx ends. Its certificates that
 // are in memory stay in use while the fault lasts.
 func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string) error {
 	for _, dir := range dirs {
@@ -46,7 +46,12 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 			return err
 		}
 	}
-	w := &watcher{selector: s, dirs: slices.Clone(dirs), report: report, folders: make(map[string]*folder)}
+	w := &watcher{selector: s, dirs: slices.Clone(dirs), folders: make(map[string]*folder)}
+	w.report = func(err error) {
+		if ctx.Err() == nil { // A look may outlast it, and the caller may be removing the folders by then.
+			report(err)
+		}
+	}
 	w.loaded, _ = lru.New[*folder, []*choice](maxLoaded) // The size is positive.
 	first := &start{watcher: w, ended: make(chan struct{})}
 	s.mu.Lock()

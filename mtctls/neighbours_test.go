@@ -140,3 +140,16 @@ func TestAMisspeltListOfFilesIsReported(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsReportedOnceAWatchHasEnded(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ *policytest.CA, _ *mirrors) {
+		dir, reports := t.TempDir(), 0
+		sitetest.Write(t, dir+"/a/empty.pem", tls.Certificate{})
+		sitetest.Write(t, dir+"/b/empty.pem", tls.Certificate{})
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		if check(t, new(mtctls.Selector).Watch(ctx, func(error) { reports++; stop() }, dir)); reports != 1 {
+			t.Errorf("%d reports", reports)
+		}
+	})
+}
