@@ -149,6 +149,10 @@ func (s *Server) checkMayUse(c *call, o *order.Order) error {
 		return nil
 	case status == statusPending:
 		return s.checkMayBegin(c)
+	case strings.HasPrefix(c.Pattern, pathFinalize) && (!s.Accounts.IsCurrent() || s.Issuer.Closed() != nil):
+		if err := s.awaitCurrent(c); err != nil { // It may have been cut off, and would bind the order to a key that was listed meanwhile.
+			return err
+		}
 	}
 	return s.checkMayOrder(c)
 }

@@ -148,6 +148,19 @@ func TestKnownBugAFormerKeyStartsAChallengeAtADoorThatIsCutOff(t *testing.T) {
 	})
 }
 
+func TestADoorThatWasCutOffScreensAFinalizeOnlyOnceItHasCaughtUp(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		catchUp := w.fallBehind()
+		time.AfterFunc(5*time.Second+time.Millisecond, func() {
+			w.revoker.listed = spki(a.Key)
+			catchUp()
+		})
+		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeBadPublicKey, "compromised")
+	})
+}
+
 func TestAPollWaitsForARestartedDoorWhateverTheRoom(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()

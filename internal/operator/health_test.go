@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -62,5 +63,20 @@ func TestOnlyALastingFaultOfTheAccountsIsTold(t *testing.T) {
 				t.Errorf("look %d is wrong", i+1)
 			}
 		}
+	})
+}
+
+func TestAPeerThatCanEndorseNothingIsNoSpare(t *testing.T) {
+	o := cutOffOperator(t)
+	serial := uint64(1)
+	logtest.Eventually(t, "it counts those that have room or have yet to say, and not the third", func() bool {
+		serial++
+		o.host.Load().Ask(t.Context(), func(c *slicer.Core) {
+			for from, load := range map[int]message.Load{2: {Room: 1, Disk: 1}, 3: {}, 4: {Disk: 1, Unable: true}} {
+				c.Receive(from, &message.Message{Body: &message.Pulse{Next: 1, Echo: message.Stamp{Boot: c.Boot, Serial: serial}, Load: load}})
+			}
+		})
+		h := o.currentHealth()
+		return h.Active().Has(2) && h.Active().Has(3) && h.Peers[2].Up && !h.Active().Has(4)
 	})
 }

@@ -116,3 +116,16 @@ func TestWithinABatchOnlyTheLaterCertificateIsAWarrant(t *testing.T) {
 		w.want(back, "older")
 	})
 }
+
+func TestAnOrderFromAnEarlierBatchIsNoWarrantThoughItIsEnteredLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		kept := w.order("former", "kept", "a.test")
+		w.next()
+		site := w.order("owner", "site", "a.test")
+		index := w.Enter(site)
+		w.Enter(kept)
+		r := w.revocation("former", site, index)
+		r.Revocation.Warrant = kept.ID(w.Policy)
+		w.want(r, "older")
+	})
+}
