@@ -90,10 +90,10 @@ func TestOrders(t *testing.T) {
 	}
 	last := p.Lifetime(0) - 1
 	tryEach(t, []doctoring{
-		{"", "expired with no entry", lapses("expired", last, false)},
+		{"P4/forgotten", "expired with no entry", lapses("expired", last, false)},
 		{"P4/forgotten", "expired a batch early", lapses("expired", last-1, false)},
 		{"P4/forgotten", "expired with an entry", lapses("expired", last, true)},
-		{"", "rejected for its age", lapses("rejected", 1, false)},
+		{"P4/no-reason", "rejected for its age", lapses("rejected", 1, false)},
 		{"P4/no-reason", "rejected for its age a batch early", lapses("rejected", 0, false)},
 		{"P4/no-reason", "rejected for its age with an entry", lapses("rejected", 1, true)},
 		{"", "six passers", func(d *doctor) { passedBy(d, 6) }},

@@ -39,13 +39,13 @@ type answers struct {
 	outsideAfter, unknownAfter uint64
 	unknownTo                  format.Set // after its acknowledgement
 
-	// The operators that called it expired, or rejected it for its age alone. Either says that it has no entry.
-	expiredAt, lapsedAt format.Set
+	// The operators that rejected it for its age alone, and so say that it has no entry.
+	lapsedAt format.Set
 }
 
 // mayHaveLapsed reports whether a request is an ACME order that was promised no entry, and is past a deadline.
 func (s *site) mayHaveLapsed(now, deadline time.Time) bool {
-	return s.isACME() && !s.valid && now.Add(skew).After(deadline)
+	return s.isACME() && !s.valid && !s.acknowledged && now.Add(skew).After(deadline)
 }
 
 // grounds are the operators that a status credits with each kind of verdict.
@@ -70,10 +70,7 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 			s.unknownTo |= format.SetOf(l.Operator)
 		}
 	case l.Error == "expired" && s.acknowledged && l.Time.After(s.acked) && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
-		s.expiredAt |= format.SetOf(l.Operator)
-		if t := s.id.FirstBatch(); !s.mayHaveLapsed(l.Time, c.policy.Close(t+c.policy.Lifetime(t)-1)) {
-			c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
-		}
+		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
 	case status == nil:
 		c.count("statuses that an operator would not give", 1)
 	case status.ID != s.id.String():
@@ -175,9 +172,6 @@ func (c *checker) checkOutcome(s *site) {
 	}
 	if s.acknowledged && (first > s.due || s.included == nil && !c.mayBeOpen(first)) {
 		c.violate("P4/unsettled", "%v was due by batch %d, and no operator said that it was included by then", s, s.due)
-	}
-	if s.expiredAt != 0 {
-		c.violate("P4/forgotten", "%v is in batch %d, and %v said that it had expired", s, first, s.expiredAt)
 	}
 	if s.lapsedAt != 0 {
 		c.violate("P4/no-reason", "%v is in batch %d, and %v rejected it for its age", s, first, s.lapsedAt)

@@ -101,7 +101,7 @@ func (l *life) poll(u *pursuit) {
 	l.atOrders(func() { l.orderer.Turn(id, "") })
 	switch o := l.orders[id]; {
 	case o == nil || !o.IsOwn() || o.Has(order.Invalid),
-		u.began != 0 && !o.IsReady() && o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()), // on an old disk
+		u.began != 0 && l.forgotAt != 0 && !o.IsReady() && o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()), // on an old disk
 		o.IsReady() && u.life != l && l.finalize(u, o) != nil:
 		r.count("orders that end before any parcel")
 		if u.done, u.answer = true, (&slicer.Answer{Stage: slicer.Rejected}); l.honest() {
