@@ -169,3 +169,17 @@ func TestAShortOrderDoesNotExpireWhileAnUpgradeHoldsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestADoorThatLostItsDiskInAFinalizeGetsThePassesBack(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		w.sitesShow(operators(7), timedOut, 0)
+		o := w.ready(a, "a.test")
+		w.locked(func() { w.withholding = operators(2, 3) })
+		w.unsealed(a.Finalize(w.ctx, o, key))
+		w.restartFrom(1, t.TempDir())
+		w.restartFrom(2, t.TempDir())
+		w.locked(func() { w.withholding = 0 })
+		w.ok(a.Finalize(w.ctx, o, key))
+	})
+}

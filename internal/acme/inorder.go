@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -95,11 +96,20 @@ func (s *Server) findOrder(c *call) (*order.Order, error) {
 	return o, err
 }
 
+// leaversSearch is ample for peers that still answer an operator which has left.
+const leaversSearch = 3 * time.Second
+
 // untilSure repeats a look for an order while this operator or its peers cannot tell, and the client can wait.
 func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.Hash) (*order.Order, error)) (*order.Order, error) {
-	o, err := look(c.Context(), id)
+	first := c.Context()
+	if s.hasLeft() { // Its peers may never answer again.
+		var cancel func()
+		first, cancel = context.WithTimeout(first, leaversSearch)
+		defer cancel()
+	}
+	o, err := look(first, id)
 	if errors.Is(err, order.ErrUnsure) {
-		if s.hasLeft() { // Its peers may never answer again.
+		if s.hasLeft() {
 			return nil, errLeft()
 		}
 		for errors.Is(err, order.ErrUnsure) && c.pause() {

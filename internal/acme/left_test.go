@@ -54,3 +54,21 @@ func TestDoorThatHasLeftSeeksAnOrderOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestDoorThatHasLeftDoesNotWaitLongForSilentPeers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.nextBatch()
+		o := w.ready(a, "a.test")
+		w.loseOrders()
+		w.amend(policytest.Evict(1), policytest.Admit(8))
+		w.skew.Store(int64(2 * w.policy.Period))
+		for n := 2; n <= 7; n++ {
+			w.stop(n)
+		}
+		began := time.Now()
+		if w.refused(a.Finalize(w.ctx, o, newKey()), 503, typeServerInternal, "has left"); time.Since(began) > 4*time.Second {
+			t.Errorf("it kept its client for %v", time.Since(began))
+		}
+	})
+}

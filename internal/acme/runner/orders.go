@@ -347,14 +347,15 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		return order.Ready{}
 	}
 	for _, m := range ready.Send {
-		if _, apart := m.Message.(order.Renounce); apart {
+		switch m.Message.(type) {
+		case order.Renounce, order.Kept:
 			s.apart.add(m.To, m.Message)
-		} else {
+		default:
 			s.out.add(m.To, m.Message)
 		}
 	}
-	s.out.flush()
 	s.apart.flush()
+	s.out.flush()
 	for _, conclusion := range ready.Concluded {
 		s.Concluded(conclusion)
 	}
@@ -378,7 +379,7 @@ func (s *Orders) endWaits(ready *order.Ready) {
 		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
-		s.seeks[sought.Number].claims = sought.Claims
+		s.seeks[sought.Number].claims, s.seeks[sought.Number].passes = sought.Claims, sought.Passes
 		s.seeks[sought.Number].settle(sought.Err)
 		delete(s.seeks, sought.Number)
 	}

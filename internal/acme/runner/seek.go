@@ -47,6 +47,24 @@ func (s *Orders) Doubts(o *order.Order) bool { return o.IsDoubtful(s.life) }
 // Seek asks the other operators for a finalized order. The error may be
 // [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
 func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
+	sought, err := s.askPeers(ctx, id)
+	if sought == nil {
+		return nil, err
+	}
+	if err != nil {
+		if entered, unsure := s.logged(id); !errors.Is(unsure, order.ErrUnknown) {
+			return entered, unsure
+		}
+		err = s.weighClaims(ctx, sought)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Find(id)
+}
+
+// askPeers returns a search that has ended, with its error, or else nil.
+func (s *Orders) askPeers(ctx context.Context, id mtc.Hash) (*search, error) {
 	var sought *search
 	s.with(func(m *order.Machine) {
 		if !s.failing.Load() { // No question leaves while the disk fails.
@@ -63,22 +81,22 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	if ctx.Err() != nil {
 		return nil, order.ErrUnsure
 	}
-	if err != nil {
-		if entered, unsure := s.logged(id); !errors.Is(unsure, order.ErrUnknown) {
-			return entered, unsure
-		}
-		err = s.weighClaims(ctx, sought)
+	return sought, err
+}
+
+// SeekPasses returns the passes that the other operators have of an order which this front door has lost, or nil.
+func (s *Orders) SeekPasses(ctx context.Context, id mtc.Hash) order.Passes {
+	if sought, _ := s.askPeers(ctx, id); sought != nil { // They are of use however it has ended.
+		return sought.passes
 	}
-	if err != nil {
-		return nil, err
-	}
-	return s.Find(id)
+	return nil
 }
 
 // A search is one call's wait for the peers. Its claims are set before it is settled.
 type search struct {
 	*promise
 	claims []order.Found
+	passes order.Passes
 }
 
 // weighClaims adopts the claim whose request is in the log, if there is one. Formats 1 and 2 are not indexed by order.

@@ -197,6 +197,10 @@ func (m *Machine) Receive(from int, message Message) {
 		if m.mayAsk(from) {
 			m.answerSeek(from, message)
 		}
+	case Kept:
+		if i, open := m.findSeek(message.Number); open {
+			m.seeks[i].passes[from] = message.Passes
+		}
 	case Found:
 		m.hearWitness(from, message)
 		m.weigh(from, message)

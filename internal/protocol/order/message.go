@@ -2,6 +2,7 @@ package order
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
@@ -82,6 +83,12 @@ type Found struct {
 	Witnessed bool
 }
 
+// Kept comes before a [Found] to an order's own front door, which may have lost the passes. It travels as a [Renounce] does.
+type Kept struct {
+	Number uint64
+	Passes Passes
+}
+
 // A Binding is what an [Order] has of these names.
 type Binding struct {
 	KeyHash mtc.Hash
@@ -98,6 +105,7 @@ const (
 	kindFound
 	kindBriefAsk
 	kindRenounce
+	kindKept
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -141,6 +149,12 @@ func (s Seek) Write(w *wire.Writer) {
 	w.U8(kindSeek)
 	w.U64(s.Number)
 	w.Hash(s.Order)
+}
+
+func (k Kept) Write(w *wire.Writer) {
+	w.U8(kindKept)
+	w.U64(k.Number)
+	w.Bytes(k.Passes)
 }
 
 func (f Found) Write(w *wire.Writer) {
@@ -198,6 +212,8 @@ func readMessage(r *wire.Reader) Message {
 		return Marked{r.U64()}
 	case kindSeek:
 		return Seek{Number: r.U64(), Order: r.Hash()}
+	case kindKept:
+		return Kept{r.U64(), slices.Clone(r.Raw(r.Count(policy.MaxOperator * namedPassSize)))}
 	case kindFound:
 		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
 	default:

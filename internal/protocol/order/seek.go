@@ -39,6 +39,8 @@ type Sought struct {
 	Err    error
 	// Claims are what too few peers have said. One that the log bears out goes to [Machine.Adopt].
 	Claims []Found
+	// Passes are those that most peers have kept of this front door's own order. A wrong one only fails its maker.
+	Passes Passes
 }
 
 type seek struct {
@@ -47,12 +49,13 @@ type seek struct {
 	began     time.Duration
 	denied    policy.Set
 	claims    map[int]Found      // by peer
+	passes    map[int]Passes     // by peer
 	renounced map[int]policy.Set // by name
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
 func (m *Machine) Seek(id mtc.Hash) uint64 {
-	s := &seek{number: m.nextNumber(), order: id, began: m.now, claims: map[int]Found{}}
+	s := &seek{number: m.nextNumber(), order: id, began: m.now, claims: map[int]Found{}, passes: map[int]Passes{}}
 	m.seeks = append(m.seeks, s)
 	m.askPeers(s)
 	return s.number
@@ -84,6 +87,9 @@ func (m *Machine) answerSeek(from int, s Seek) {
 	o, err := m.order(s.Order)
 	if err == nil {
 		m.remindOfRenunciation(from, o)
+		if o.door() == from && len(o.Passes) > 0 {
+			m.send(from, Kept{s.Number, o.Passes})
+		}
 	}
 	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
@@ -99,8 +105,23 @@ func (o *Order) found(number uint64, witnessed bool) Found {
 	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
 }
 
+func (m *Machine) findSeek(number uint64) (i int, open bool) {
+	return slices.BinarySearchFunc(m.seeks, number, func(s *seek, n uint64) int { return cmp.Compare(int64(s.number-n), 0) })
+}
+
+func (s *seek) commonestPasses() (passes Passes) {
+	count := map[string]int{}
+	for _, peer := range slices.Sorted(maps.Keys(s.passes)) {
+		theirs := s.passes[peer]
+		if count[string(theirs)]++; count[string(theirs)] > count[string(passes)] {
+			passes = theirs
+		}
+	}
+	return passes
+}
+
 func (m *Machine) weigh(from int, f Found) {
-	i, open := slices.BinarySearchFunc(m.seeks, f.Number, func(s *seek, n uint64) int { return cmp.Compare(int64(s.number-n), 0) })
+	i, open := m.findSeek(f.Number)
 	if !open || m.seeks[i].order != f.Order {
 		return
 	}
@@ -149,7 +170,7 @@ func (m *Machine) adopt(f Found) error {
 }
 
 func (m *Machine) endSeek(i int, sought Sought) {
-	sought.Number, sought.Order = m.seeks[i].number, m.seeks[i].order
+	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
 	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }

@@ -2,11 +2,13 @@ package slicer
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -180,4 +182,22 @@ func TestOrphansLeaveADoorHalfItsRoom(t *testing.T) {
 	if d.prepare(Budget / 4); d.busy {
 		t.Error("the door packs another's order")
 	}
+}
+
+func TestKnownBugAValidatorThatStopsAtAnOrdersLastCloseLeavesItShort(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	order := c.order()
+	c.op(1).stamps[order.ID(c.founding)] = order.Batch
+	c.passClose()
+	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(order)
+	c.expect(id, 3*time.Second, Included)
+	c.op(6).refuses, c.op(7).refuses, c.op(3).stalls = request.Verdict{}, request.Verdict{}, is[*Sign]
+	c.passClose()
+	c.passClose()
+	var failure error
+	if c.wait(time.Second); c.last(id).Stage != Complete {
+		failure = errors.New("six passers sign, and the order has no certificate")
+	}
+	knownbug.Shows(t, failure)
 }

@@ -11,4 +11,4 @@ Since ce5dc306 a door repeats that search for as long as the client can wait. Th
 
 **Test.** `TestDoorThatHasLeftSeeksAnOrderOnlyOnce`.
 
-**What is left.** That one search still takes 10 s.
+**The rest of it.** That one search still took 10 s. It now gets three: `TestDoorThatHasLeftDoesNotWaitLongForSilentPeers`.

@@ -1,0 +1,71 @@
+package acme
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+)
+
+// pollAt returns an order's status at an operator.
+func (w *world) pollAt(n int, a *acmeclient.Account, o *acmeclient.Order) (string, error) {
+	there := &acmeclient.Order{URL: urlAt(n, o.URL)}
+	err := w.at(n, a).Poll(w.ctx, there)
+	return there.Status, err
+}
+
+// Only operator 7 has had the first parcel of a door that then lost its stamp.
+func TestKnownBugAnOrderWithTwoStampsIsInvalidAndThenValid(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		r := must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(key), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(key, "a.test")))))
+		w.verdictOf(7, r)
+		w.nextBatch()
+		w.locked(func() { w.withholding = operators(5, 6) })
+		w.unsealed(a.Finalize(w.ctx, o, key))
+		w.nextBatch()
+		before := must(w.pollAt(7, a, o))
+		w.locked(func() { w.withholding = 0 })
+		var failure error
+		if must(w.pollAt(1, a, o)) == statusValid && before == statusInvalid {
+			failure = errors.New("an order that was invalid at operator 7 is valid")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o, _ := w.finalizedWithout(a, 5)
+		for n := range w.policy.Members().All() {
+			w.restartFrom(n, t.TempDir())
+			time.Sleep(time.Minute)
+		}
+		knownbug.Shows(w.t, errorOf(w.pollAt(1, a, o)))
+	})
+}
+
+func TestKnownBugABackupRevivesAnAuthorizationDeactivatedAfterItsFinalize(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, backup := w.owner(), t.TempDir()
+		o := w.finalized(a, "a.test")
+		w.stop(1)
+		w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
+		w.start(1)
+		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.restartFrom(1, backup)
+		var (
+			authz   struct{ Status string }
+			failure error
+		)
+		if must(a.Post(w.ctx, o.Authorizations[0], nil, &authz)); authz.Status == statusValid {
+			failure = errors.New("it is valid again")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
