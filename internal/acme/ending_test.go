@@ -48,6 +48,8 @@ func TestAFinalizeThatMeetsTheExpiryIsToldSoAndCostsNothing(t *testing.T) {
 		w.refuse(5)
 		go w.nextBatch()
 		w.refused(a.Finalize(w.ctx, o, key), 403, typeOrderNotReady, "expired as it was being finalized")
+		w.ok(a.Poll(w.ctx, o))
+		w.refused(o.Err(), 500, typeServerInternal, "expired as it was being finalized")
 		w.finalized(a, "b.shop.test")
 	})
 }
@@ -181,5 +183,19 @@ func TestADoorThatLostItsDiskInAFinalizeGetsThePassesBack(t *testing.T) {
 		w.restartFrom(2, t.TempDir())
 		w.locked(func() { w.withholding = 0 })
 		w.ok(a.Finalize(w.ctx, o, key))
+	})
+}
+
+func TestAFinalizeWhoseEntryIsShortSaysProcessingAndToPollSoon(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.ok(a.Finalize(w.ctx, o, key))
+		w.locked(func() {
+			w.statuses[o.Request] = &api.Status{State: api.Included, Entries: w.statuses[o.Request].Entries, MissingSigners: operators(5, 6, 7)}
+		})
+		if w.ok(a.Finalize(w.ctx, o, key)); o.Status != statusProcessing || o.RetryAfter == 0 || o.RetryAfter > pollAgain {
+			t.Errorf("it is %s, with Retry-After %v", o.Status, o.RetryAfter)
+		}
 	})
 }

@@ -99,7 +99,9 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case refusal != nil:
 			return response{}, refusal
 		case stage == slicer.Rejected && !known.acknowledged:
-			o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true
+			if o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true; cameTooLate(s.newest(), o) {
+				return response{}, newProblem(http.StatusForbidden, typeOrderNotReady, "%s; make a new one", tooLate)
+			}
 			return response{}, whyUnendorsed(s.newest(), o)
 		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()

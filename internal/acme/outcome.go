@@ -88,10 +88,12 @@ func isCompact(der []byte) bool {
 // whyUnendorsed returns the problem of an order that has ended with no entry. Only its front door knows the reasons.
 func whyUnendorsed(p *policy.Policy, o *order.Order) *problem {
 	if cameTooLate(p, o) {
-		return newProblem(http.StatusForbidden, typeOrderNotReady, "the order expired as it was being finalized; make a new one")
+		return abandoned(tooLate) // An outage may have held its finalize up.
 	}
 	return explainNoes(p, "the order expired before five operators took its request", verdictsOf(o.Refusals, o.Names))
 }
+
+const tooLate = "the order expired as it was being finalized"
 
 // cameTooLate reports whether an order's last batch closed before its front door could pack it.
 func cameTooLate(p *policy.Policy, o *order.Order) bool { return o.Stamped && o.Expired(p, o.Stamp) }

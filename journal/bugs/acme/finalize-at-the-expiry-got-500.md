@@ -9,3 +9,5 @@
 **Tests.** `TestAFinalizeThatMeetsTheExpiryIsToldSoAndCostsNothing`.
 
 **Cost.** None.
+
+**A mistake on the way.** At first the order's own `error` was `orderNotReady` too. In `ci/lost-disks` an outage made six good orders late, and their clients took that for a verdict on their sites. It is `serverInternal` again, with the true reason.
