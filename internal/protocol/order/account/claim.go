@@ -89,11 +89,18 @@ func (m *Machine) registersReserved(theirs Record) bool {
 	return ours.isReserved()
 }
 
+// awaitsRival reports whether it is too soon for this operator's own promise to its change to count.
+func (m *Machine) awaitsRival(r Record) bool {
+	next, _ := request.Thumbprint(r.Ends[0].Next) // Its claim has passed.
+	return m.rivals.mustWait(m.now, m.Self, r.ID, next)
+}
+
 func (m *Machine) takePromise(from int, p Promise) {
 	switch r := m.roundOf(p.Ticket); {
 	case r == nil || r.claim == nil:
 	case !p.Given:
 		r.refused = r.refused.With(from)
+	case m.awaitsRival(r.Record): // That peer is asked again.
 	default:
 		if r.kept = r.kept.With(from); m.isQuorum(r.kept) { // The change itself goes to all.
 			r.claim, r.kept, r.refused, r.spared, r.unanswered = nil, policy.Set(0).With(m.Self), 0, 0, 0

@@ -134,3 +134,30 @@ func TestKnownBugAFailedChangeClosesTheAccountAfterAnother(t *testing.T) {
 	}
 	knownbug.Shows(t, n.operators[2].allows(next))
 }
+
+// The two quorums then share only the liars and door 1.
+func TestADoorsOwnChangeWaitsForARivalThatItHasPromised(t *testing.T) {
+	old, next := ordertest.NewKey(0), []*ordertest.Key{ordertest.NewKey(1), ordertest.NewKey(2)}
+	for first := range 2 {
+		n := newNetwork(newOperator().Policy, 0, old)
+		for from := range n.delays {
+			for to := range n.delays {
+				n.delays[from][to] = tick
+			}
+		}
+		n.apart, n.delays[2][4], n.delays[2][5], n.delays[3][2] = policy.Set(0).With(6).With(7), 10*tick, 10*tick, 10*tick
+		for i, door := range []operator{n.operators[2], n.operators[1]} {
+			ticket, err := door.End(old.Thumbprint, old.ChangeTo(old.Thumbprint, next[(first+i)%2]))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for liar := range n.apart.All() {
+				door.Receive(liar, account.Promise{Ticket: ticket, Given: true})
+			}
+			n.run(2 * tick)
+		}
+		if n.run(20 * time.Second); len(n.confirmed) != 1 || n.operators[3].allows(next[0]) != nil && n.operators[3].allows(next[1]) != nil {
+			t.Errorf("%d are confirmed, and the first key gets %v", len(n.confirmed), n.operators[3].allows(next[first]))
+		}
+	}
+}
