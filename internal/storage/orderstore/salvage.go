@@ -28,7 +28,11 @@ func (s *Store) setAside(cause error) (unsent []*order.Order, _ error) {
 			return nil, err
 		}
 		s.Close()
-		if err := errors.Join(os.RemoveAll(s.Dir+damagedSuffix), os.Rename(s.Dir, s.Dir+damagedSuffix)); err != nil {
+		aside := s.Dir + damagedSuffix
+		if _, err := os.Stat(aside); err == nil { // The first stays. To keep them all would let a failing disk fill itself.
+			aside = filepath.Join(aside, "latest")
+		}
+		if err := errors.Join(os.RemoveAll(aside), os.Rename(s.Dir, aside)); err != nil {
 			return nil, err
 		}
 	}

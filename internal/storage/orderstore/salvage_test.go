@@ -101,3 +101,17 @@ func TestKnownBugNoOrderIsStoredDuringASalvage(t *testing.T) {
 	_ = s.db.Load().Scan(nil, nil, func(_, _ []byte) bool { return true })
 	knownbug.Shows(t, s.put(placedIn(2)))
 }
+
+func TestASecondDamageKeepsTheFirstFolder(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "orders")
+	for _, table := range []string{"first", "second", "third"} { // Each has lost its manifest, so nothing is copied from it.
+		must(t, os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "000005.sst"), []byte(table), 0o600))
+		s, _ := open(t, dir)
+		s.Close()
+	}
+	for folder, want := range map[string]string{".": "first", "latest": "third"} {
+		if got, err := os.ReadFile(filepath.Join(dir+damagedSuffix, folder, "000005.sst")); string(got) != want {
+			t.Errorf("in place of the %s is %q: %v", want, got, err)
+		}
+	}
+}
