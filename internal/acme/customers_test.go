@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"bytes"
 	"os"
 	"path"
 	"path/filepath"
@@ -35,5 +36,32 @@ func TestACustomersNewKeyUnbindsWhatItsOldOneBound(t *testing.T) {
 		w.stop(1)
 		w.start(1)
 		expect(renewed, false, false, true)
+		w.ok(CheckCustomers(w.dirs[1]))
+	})
+}
+
+func TestDamageGivesNoAccountItsCustomersNewKey(t *testing.T) {
+	inWorld(t, Config{Overrides: []Override{bighost}}, func(w *world) {
+		thief, good, renewed, file := w.owner(), w.owner(), bighost, filepath.Join(w.dirs[1], "customers")
+		renewed.Key = strings.Repeat("n", 44)
+		renew := func() { w.operator(1).server.SetLimits(Config{Overrides: []Override{renewed}}) }
+		w.ok(w.bind(thief, thief, bighost, ""))
+		renew()
+		w.ok(w.bind(good, good, renewed, ""))
+		w.stop(1)
+		w.ok(os.WriteFile(file, bytes.Replace(must(os.ReadFile(file)), []byte("key "), []byte("key!"), 1), 0o600))
+		w.start(1)
+		renew()
+		for a, want := range map[*acmeclient.Account]bool{thief: false, good: true} {
+			if _, bound := w.operator(1).server.limits.overrideOf(path.Base(a.URL)); bound != want {
+				w.t.Errorf("an account is bound: %v", bound)
+			}
+		}
+		if CheckCustomers(w.dirs[1]) == nil {
+			w.t.Error("the damage is not named")
+		}
+		w.ok(os.Remove(file + ".damaged"))
+		w.ok(w.bind(thief, thief, renewed, ""))
+		w.ok(CheckCustomers(w.dirs[1]))
 	})
 }

@@ -131,7 +131,7 @@ func NewServer(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	bound, err := openBindings(o.Disk, o.Dir)
+	bound, err := openBindings(o.Disk, o.Dir, o.Logger)
 	if err != nil {
 		return nil, err
 	}

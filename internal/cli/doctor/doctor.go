@@ -103,6 +103,11 @@ func (e *exam) files(ctx context.Context, path string) bool {
 		e.note(Fail, "identity", err, "")
 		return false
 	}
+	return e.identity(ctx)
+}
+
+// identity checks the policy and the keys that have been read, and reports whether other checks can follow.
+func (e *exam) identity(ctx context.Context) bool {
 	if err := e.config.Log.Check(e.Policy); err != nil {
 		e.note(Fail, "config", err, "change log.retain_batches")
 	}

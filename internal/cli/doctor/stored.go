@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
@@ -47,6 +48,7 @@ func (e *exam) stored(context.Context) {
 		{in.Requests, e.checkRequests, Fail, refetch},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
+		{in.ACME, acme.CheckCustomers, Warn, "an account that has lost its customer's limits must register again with its binding"},
 		{in.ACME, runner.Check, Fail, "the operator fetches accounts and finalized orders again by itself" + runbook},
 		{in.Observations, observe.Check, Warn, "keep the file: what comes before the damage can still be read"},
 		{filepath.Join(e.config.Data, "evidence"), e.checkEvidence, Warn, "get the proof again from another operator's /v1/evidence"},

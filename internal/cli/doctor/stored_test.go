@@ -69,6 +69,17 @@ func TestAKeyFileThatCannotRecordItsLogFails(t *testing.T) {
 		t.Errorf("one that can: %v", e.findings)
 	}
 	must(t, os.Remove(c.Keys)) // No mode keeps root out.
-	e.keyFiles()
+	e.identity(t.Context())
 	expectFinding(t, e.findings, Fail, "must record which log")
+}
+
+func TestDamagedCustomersAreFound(t *testing.T) {
+	c := install(t, "127.0.0.1:1")
+	id, err := c.Identity()
+	must(t, err)
+	e, dir := &exam{config: c, Identity: id}, datadir.Layout(c.Data).ACME
+	must(t, os.MkdirAll(dir, 0o700))
+	must(t, os.WriteFile(filepath.Join(dir, "customers"), []byte("account bighost\n#00000000\n"), 0o600))
+	e.stored(t.Context())
+	expectFinding(t, e.findings, Warn, "customers is damaged")
 }
