@@ -82,19 +82,44 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 		return err
 	}
 	defer resp.Body.Close()
-	if at := resp.Header.Get("Content-Location"); at != "" && !strings.HasSuffix(at, api.RunQuery(first, end)) {
+	at := resp.Header.Get("Content-Location")
+	if at != "" && !strings.HasSuffix(at, api.RunQuery(first, end)) {
 		resp.Body.Close()
 		return run.fromTiles(first, end)
 	}
+	next, err := run.fromBulk(resp.Body, first, end)
+	if resp.Body.Close(); at == "" && errors.As(err, new(misplaced)) && run.ignoresQuery() {
+		return run.fromTiles(next, end)
+	}
+	return err
+}
+
+// misplaced is a fault that the true answer for another run may have.
+type misplaced struct{ error }
+
+func (m misplaced) Unwrap() error { return m.error }
+
+// fromBulk also returns the first bundle that it has not visited.
+func (r run) fromBulk(body io.Reader, first, end int) (next int, _ error) {
 	for i := first; i < end; i++ {
-		if err := run.take(framed{b}, resp.Body, runPath(b.Number, i, i+1), i); err != nil {
-			return err
+		if err := r.take(framed{r.batch}, body, runPath(r.batch.Number, i, i+1), i); err != nil {
+			return i, err
 		}
 	}
-	if extra, _ := io.CopyN(&r.frame, resp.Body, 1); extra > 0 {
-		return r.wrong(runPath(b.Number, end-1, end), errors.New("the answer goes on after the last bundle"))
+	if extra, _ := io.CopyN(&r.frame, body, 1); extra > 0 {
+		return end, r.wrong(runPath(r.batch.Number, end-1, end), misplaced{errors.New("the answer goes on after the last bundle")})
 	}
-	return nil
+	return end, nil
+}
+
+// ignoresQuery is for an earlier release, which names no run. It asks for one that every release refuses.
+func (r run) ignoresQuery() bool {
+	beyond := bundle.Count(r.batch.Head) + 1
+	resp, err := r.source.open(r.ctx, runPath(r.batch.Number, beyond, beyond+1), "")
+	if err == nil {
+		resp.Body.Close()
+	}
+	return err == nil
 }
 
 func runPath(n uint64, first, end int) string {
@@ -166,7 +191,7 @@ type framed struct{ *Batch }
 func (framed) read(from io.Reader, into *bytes.Buffer) ([]byte, error) {
 	data, err := bundle.ReadFrame(from, into)
 	if errors.Is(err, io.EOF) {
-		err = errors.New("the answer ends before the bundle does")
+		err = misplaced{errors.New("the answer ends before the bundle does")}
 	}
 	return data, err
 }
@@ -174,13 +199,18 @@ func (framed) read(from io.Reader, into *bytes.Buffer) ([]byte, error) {
 // open finds a smaller encoding for data that is oddly large. No hash covers the
 // compression, so a source could otherwise fill a mirror's disk.
 func (b framed) open(t *tools, i int, data []byte) ([]byte, *bundle.Contents, error) {
-	c, err := t.decoder.Open(b.Outline, i, data)
-	if err == nil && len(data) > len(c.Plain)/2 {
+	c, err := t.decoder.Decode(data)
+	if err != nil {
+		return nil, nil, err
+	} else if err := b.Outline.Check(i, c); err != nil {
+		return nil, nil, misplaced{err}
+	}
+	if len(data) > len(c.Plain)/2 {
 		if again := t.builder.Encode(c.Entries).Data; len(again) < len(data) {
 			data = again
 		}
 	}
-	return data, c, err
+	return data, c, nil
 }
 
 type tiled struct{ *Batch }
