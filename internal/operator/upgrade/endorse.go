@@ -152,7 +152,12 @@ func (d endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 		f.Account = verdict.Of(request.Verdict{})
 	}
 	if it.IsOrder() && it.Held && h != nil && unknown == nil && bytes.Equal(h.Proof, it.Request.Proof) {
-		d.yeses.update(it.ID, func(s *stance) { s.unpassed = !f.Pass.Holds() || !h.isRecent(f.Pass.Verdict.Checked) })
+		d.yeses.update(it.ID, func(s *stance) {
+			if !s.unpassed {
+				s.checked = d.published()
+			}
+			s.unpassed = !f.Pass.Holds() || !h.isRecent(f.Pass.Verdict.Checked)
+		})
 	}
 	return f
 }

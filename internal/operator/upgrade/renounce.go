@@ -33,7 +33,7 @@ const (
 // A stance is what this operator has lately answered to a held request.
 type stance struct {
 	batch    uint64          // of its last yes, which counts in no later one
-	checked  uint64          // the batch in which its last check began
+	checked  uint64          // the batch in which its last check began, or since which it is unpassed
 	ended    bool            // it gives no more
 	unpassed bool            // it has no pass, and cannot check it again
 	no       request.Verdict // its last verdict, if that was a final no
@@ -241,10 +241,11 @@ func (r *recorder) renounces(h *hold, out policy.Set) bool {
 	// Those that are silent for so long are faulty, and must not keep a request that another has refused pending for ever.
 	hopeless := (p.Members()&^out).Len() < p.Quorum || out != 0 && r.running > verdict.MaxAge
 	s := r.yeses.update(h.id, func(s *stance) {
-		if pass.Known && !pass.Holds() && (pass.Verdict.Final || s.checked+1 < r.windows) { // A check that began late has its retries.
+		retried := s.checked+1 < r.windows // for a whole batch
+		if pass.Known && !pass.Holds() && (pass.Verdict.Final || retried) {
 			s.no = pass.Verdict
 		}
-		s.ended = hopeless || s.unpassed || !s.no.Yes()
+		s.ended = hopeless || s.unpassed && retried || !s.no.Yes()
 	})
 	switch {
 	case !s.no.Yes() || pass.Holds():
