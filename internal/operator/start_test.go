@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
@@ -49,15 +52,35 @@ func TestACallIsHeldThroughTheStart(t *testing.T) {
 func TestDamagedOrdersWaitForRoomOnTheDisk(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := open(t, configure(t, p))
+	logtest.Must(t, upgradetest.Founded(o.config.Data))
 	orders := filepath.Join(o.dir.ACME, "orders")
 	logtest.Must(t, errors.Join(os.MkdirAll(orders, 0o700), os.WriteFile(filepath.Join(orders, "000005.sst"), nil, 0o600)))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	o.parts.Disk = func(path string, flag int, perm os.FileMode) (disk.File, error) {
-		if strings.HasPrefix(path, orders) && o.currentHealth().Failing != "disk" {
+		if ctx.Err() != nil || o.currentHealth().Failing == "disk" {
+			stop() // so that it ends once it has started
+		} else if strings.HasPrefix(path, orders) {
 			return nil, &os.PathError{Op: "open", Path: path, Err: syscall.ENOSPC}
 		}
 		return disk.Disk(nil).Open(path, flag, perm)
 	}
-	if logtest.Must(t, o.awaitACME(t.Context())); o.acme.Damage() == nil {
+	if err := o.issue(ctx); !o.hasStarted() {
+		t.Fatalf("the operator ends: %v", err)
+	}
+	if o.acme.Damage() == nil {
 		t.Error("the damage is not reported")
+	}
+}
+
+func TestAnOperatorIsForgetfulUntilItHasTheAccounts(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	runAccounts(t, o)
+	var core *slicehost.Host
+	t.Run("its core runs and stops", func(t *testing.T) { core = runCore(t, o) })
+	core.View().Forgetful = false
+	if o.host.Store(core); core.Forgetful() || !o.currentHealth().Forgetful {
+		t.Errorf("its core is forgetful: %t, and it says %+v", core.Forgetful(), o.currentHealth())
 	}
 }

@@ -60,13 +60,22 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 		for n := 0; n < 10*capacity && try(1, c.longOrder(n/shape.asked, shape.names).Terms, n%shape.asked); {
 			n++
 		}
-		var stored int64
+		var stored, logs, twins int64
 		_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-			if !strings.HasPrefix(info.Name(), "twin-") { // Only the last few megabytes have a second copy.
+			switch name := info.Name(); {
+			case strings.HasPrefix(name, "twin-"):
+				twins += info.Size()
+			case filepath.Ext(name) == ".log", strings.HasPrefix(name, "MANIFEST-"):
+				logs += info.Size()
+				fallthrough
+			default:
 				stored += info.Size()
 			}
 			return err
 		})
+		if twins > logs+4<<10 { // Only the last few megabytes have a second copy.
+			t.Errorf("%+v: logs of %d bytes have twins of %d", shape, logs, twins)
+		}
 		if stored < credit/2 || stored > credit*11/10 {
 			t.Errorf("%+v: %d bytes were stored on a credit of %d", shape, stored, credit)
 		}
