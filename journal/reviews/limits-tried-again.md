@@ -1,0 +1,33 @@
+# The documented limits, looked at again
+
+A model went through each for a small, safe cure. Two had one: [a held order's single examination](../bugs/upgrades/one-look-gave-an-order-up.md) and [an old mirror behind a cache](../bugs/log/an-old-mirror-behind-a-cache.md).
+
+## A cure is left to try
+
+None of these was built. [Known issues](../../docs/reference/known-issues.md) names their tests.
+
+| Limit | Why the small change fails | Left to try |
+|---|---|---|
+| A decision that is dated back counts retired keys | Refusing every request from before an amendment also refuses an honest decision that is under way | Have endorsers verify the approvals under their parcel's policy too, except for held requests. The command must then resend with five that are in force |
+| A decision of over 32,768 entries misses repeats until the sweep | Door and endorsers must name the same repeats, so with another bound a mix of releases grants no large decision. Many repeats would also pass the size of a list | Have the command add the repeats as it submits, or change the bound between releases that refuse each other |
+| An entry gained after a decision's draft can outlast it by a batch | The sweep is a request of its own, and a close can come first | The same. A scattered list's look-ups can also leave the door's packing |
+| A rebuilt operator endorses no revocation of an older entry while it copies | A yes without the records can leave a repeated entry valid. If nobody has the batch, the link is lost | Let it endorse the operators' decisions, which are swept. Have `amend retired` wait for the copy. Time a large copy |
+| A listed RSA key with an unusual exponent leaves its usual form free | `apply` makes the list, so a mix of releases would compute two heads | List the usual form there, as the negated point is, at the next change of `apply`. A decision that is given the whole key lists both already |
+| An emptied operator with an old policy file believes three of its members about slice 0 | Operators that learnt it from their logs have no pledges to show. Wanting five words would stop a rebuild with two down | Take words only after a quorum has shown that the log, with its amendments, is current. With three of the file's keys stolen, that only raises the bar |
+| One address spends the saved room for keys | A provider in a breach is one address too, so a cap binds both alike. The room is as large as a list allows | Share the savings by each account's part of the live certificates |
+| Two liars slow an adoption, and their lists take memory | A budget on a peer's total time also drops a distant honest peer, whose yeses a receipt may need. A list cannot go while a silent member may confirm it | Store each request when it first comes, and ask each holder for verdicts on its own. Keep the lists on disk |
+| One door rejects what another issues | At one door, two liars' noes and an honest one look like three honest ones. Wanting five noes would leave a bad request pending when two operators pass it and one is down | Agree on rejections, or have five renounce, as for held requests. Either costs disk for each junk request |
+
+## No fix is possible
+
+| Limit | Argument |
+|---|---|
+| A lying ACME door confirms a revocation and drops it | RFC 8555's answer is an empty 200, and the client speaks to nobody else. No honest party sees the call, so no change to one can matter |
+| A lying door hands out a bad certificate, or has an account closed | Likewise for the first. In the second, honest operators see the same signed bytes as from an owner who means it |
+| A lapsed request of a flooded list that `0c3b93c` archived is `expired` | Every disk is the same whether or not it was made, so `rejected` would be wrong for the other case. `TestAListWithoutMarksDeniesNoLapsedRequest` shows that it cannot tell |
+| An early copy of a key file signs for a second log | It has the same bytes as a key that was never used |
+| A hash in `blocked_keys` bars one exponent | The hash does not give the modulus |
+| Sources that all hide signatures have the Chromium profile mark good sites | The profile sees the same as for an entry that lacks its quorum |
+
+The other three in [the threat model's table](../../docs/design/threat-model.md#limits-that-have-no-cure) are choices. An order that outlives its account, and one that a key change stops, would need changes of accounts ordered in the log.
+The odd sites are refused on purpose. That table names the tests.
