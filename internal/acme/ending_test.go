@@ -199,3 +199,17 @@ func TestAFinalizeWhoseEntryIsShortSaysProcessingAndToPollSoon(t *testing.T) {
 		}
 	})
 }
+
+func TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		signed := w.statusOf(o.Request)
+		short := &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5, 6, 7), Bar: request.AlreadyRevoked}
+		w.locked(func() { w.statuses[o.Request] = short })
+		time.AfterFunc(5*time.Second, func() { w.locked(func() { w.statuses[o.Request] = signed }) })
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
+			t.Errorf("it is %s", o.Status)
+		}
+	})
+}

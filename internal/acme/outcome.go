@@ -49,7 +49,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{failure: explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)}
 	case status.Certificate != nil && (!o.Wishes().Compact || isCompact(status.Certificate)):
 		return outcome{issued: status, acknowledged: true}
-	case status.Bar != 0:
+	case status.Bar != 0 && s.submissions.barred.hasLasted(o.RequestID(s.Policy)):
 		return s.abandon(ctx, o, status.Bar)
 	case status.MissingSigners != 0 && !s.isHeld(o) && o.Batch < s.Orders.OldestLive(): // A signature can come at any time, so only expiry ends the wait for it.
 		return outcome{failure: abandoned(fmt.Sprintf("the order has expired: its certificate is in the log, but does not verify until %s signs it",

@@ -9,3 +9,6 @@
 **Tests.** `TestAnOrderThatIsRevokedWhileShortFailsForGood`.
 
 **Cost.** One write for such an order.
+
+**A mistake on the way.** A model-run test of the fix polled a door in its first second on an empty disk. It had a certificate's revocation and not yet its signatures, and failed a `valid` order for good.
+An entry must now stay short for 15 s after it is first found revoked: `TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched`. That is a wait and no proof, so a slower fetch could still do it.
