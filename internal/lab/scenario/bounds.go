@@ -10,6 +10,9 @@ import (
 
 // Bounds is the [bounds] table. A run that passes one has a violation.
 type Bounds struct {
+	// KnownMisses names the bounds whose miss is a known issue. It counts as one of speed.
+	KnownMisses []string `toml:"known_misses,omitempty"`
+
 	// Failed is the largest share of good requests that may be refused,
 	// rejected or left unusable.
 	Failed float64 `toml:"failed"`
