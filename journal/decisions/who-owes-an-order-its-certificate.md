@@ -28,6 +28,14 @@ Past that its orders get "not yet". Rests double, which makes about 18 tries in 
 
 ## What it costs
 
+Good owners with no certificate, acknowledged or not, on five cores of a shared machine. None of these stalls for 25 s, so they do not show the cost of the first point.
+
+| Scenario | Good owners | `3e43c57d`, one run | After, each run |
+|---|---|---|---|
+| `ci/last-call` | 2,400 | 9 | 5, 6 |
+| `ci/lost-disks` | 900 | 0 | 0, 0; and 6 with [a mistake](../bugs/acme/finalize-at-the-expiry-got-500.md) since mended |
+| `ci/acme-faults` | 600 | 0 | 0 |
+
 A start reads every order whose request is kept. With `instant = false` and an operator down, those are all of the open batch's.
 
 ## What is left
