@@ -25,19 +25,21 @@ type source struct {
 }
 
 func newSource(from string, listeners ...net.Listener) (s source, err error) {
-	s.isOwn = canBind
+	s.isOwn = isOwn
 	s.public = slices.ContainsFunc(listeners, func(l net.Listener) bool { return l != nil && !l.Addr().(*net.TCPAddr).IP.IsLoopback() })
 	if from == "" {
 		return s, nil
 	}
-	if s.chosen, err = netip.ParseAddr(from); err != nil || !canBind(s.chosen) {
+	if s.chosen, err = netip.ParseAddr(from); err != nil || !isOwn(s.chosen) {
 		return s, fmt.Errorf("--from %q: want an IP address of this machine", from)
 	}
 	return s, nil
 }
 
-func canBind(address netip.Addr) bool {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+// isOwn asks for a route from the address, and sends nothing. Binding alone shows nothing under ip_nonlocal_bind.
+func isOwn(address netip.Addr) bool {
+	at := func(port uint16) *net.UDPAddr { return net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, port)) }
+	socket, err := net.DialUDP("udp", at(0), at(9))
 	return err == nil && socket.Close() == nil
 }
 
