@@ -57,6 +57,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [simulating-both-doors](decisions/simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | Current |
 | [the-switch](decisions/the-switch.md) | The switch to slices | Current |
 | [upgrade-to-slices](decisions/upgrade-to-slices.md) | Moving a running consortium to slices | Current |
+| [yesterdays-verdict](decisions/yesterdays-verdict.md) | What an upgrade does not judge again | Current |
 
 ## Scale and adoption
 
@@ -100,6 +101,8 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [revoking-by-authorization](decisions/revoking-by-authorization.md) | Revoking with ACME authorizations alone | Current |
 | [revocation-lists](decisions/revocation-lists.md) | Getting revocations to every reader | What stays in memory is superseded by [revocation-room](decisions/revocation-room.md) |
 | [revocation-room](decisions/revocation-room.md) | Who may use up the revocation lists | Its pools are superseded by [rations](decisions/rations.md) and [the-last-of-a-share](decisions/the-last-of-a-share.md) |
+| [retired-keys](decisions/retired-keys.md) | What retired keys still count for | Current |
+| [what-a-listed-key-keeps](decisions/what-a-listed-key-keeps.md) | What a listed key keeps | Current |
 
 ## Load
 
@@ -161,6 +164,8 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [accounts-under-liars](decisions/accounts-under-liars.md) | Accounts that no record can stop | Current |
 | [waiting-crowd](decisions/waiting-crowd.md) | More waiting clients than a door has files | Its ranks for the CPU and its 20 s answers are superseded by [acme-entrance](decisions/acme-entrance.md) |
 | [stock-renewals](decisions/stock-renewals.md) | A stock client's renewal must not take a site down | Current |
+| [twins-for-the-orders-log](decisions/twins-for-the-orders-log.md) | A twin for each log and manifest of the orders | Current |
+| [who-owes-an-order-its-certificate](decisions/who-owes-an-order-its-certificate.md) | Whoever said yes owes an ACME order its certificate | Current |
 
 ## Workers
 
@@ -197,6 +202,8 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [a-yes-said-again](superseded/a-yes-said-again.md) | The date of a yes that is said again | Superseded by [the switch](decisions/the-switch.md) |
 | [flooded-lists-and-the-release](superseded/flooded-lists-and-the-release.md) | A flooded list, and an operator that has not upgraded | Superseded by [the switch](decisions/the-switch.md) |
 | [upgrading-from-the-second-release](superseded/upgrading-from-the-second-release.md) | Two releases side by side, under load | Superseded by [the switch](decisions/the-switch.md) |
+| [one-gate-for-answers](decisions/one-gate-for-answers.md) | One gate for answers | Current |
+| [who-counts-as-up](decisions/who-counts-as-up.md) | Who counts as up | Current |
 
 ## Testing
 
@@ -226,6 +233,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [stories-logs](reviews/stories-logs.md) | The stories of revocation and the page, on slices | Current |
 | [stories-operator](reviews/stories-operator.md) | The operator's tests, replayed against slices | Current |
 | [stories-upgrade](reviews/stories-upgrade.md) | What became of the tests of lanes, the tally and the upgrades | Current |
+| [a-bare-quorum-in-the-simulator](decisions/a-bare-quorum-in-the-simulator.md) | A bare quorum in the simulator | Current |
 
 ## Reviews
 
@@ -260,6 +268,8 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [review-of-renouncing-and-numbered-searches](reviews/review-of-renouncing-and-numbered-searches.md) | Review of renouncing, and of numbered searches | Current |
 | [review-of-the-search-and-the-ordinary-certificate](reviews/review-of-the-search-and-the-ordinary-certificate.md) | Review of the search for the newest slice, and of the ordinary certificate | Current |
 | [tests-changed-at-the-end](reviews/tests-changed-at-the-end.md) | Are the tests as strict as at aa407d50? | Current |
+| [limits-tried-again](reviews/limits-tried-again.md) | The documented limits, looked at again | Current |
+| [review-of-the-stores-fixes](reviews/review-of-the-stores-fixes.md) | A second reading of the stores' fixes | Current |
 
 ## Speed
 

@@ -2,45 +2,61 @@
 
 ## ACME
 
+- [A restored door took spent nonces again](acme/a-backup-took-spent-nonces.md)
 - [A burst waited at finalize](acme/a-burst-waited-at-finalize.md)
 - [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
+- [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
 - [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
 - [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
+- [An order that finalize had called `processing` was lost in an outage, or with its door's disk](acme/a-seal-acknowledged-an-order.md)
 - [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
 - [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
 - [An ACME revocation got 200 and was never carried out](acme/acme-revocation-dropped.md)
 - [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
+- [A door's backup revived a deactivated authorization, and its order was issued](acme/backup-revived-a-deactivated-authorization.md)
 - [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
 - [CI left out long orders, and orders at their last call](acme/ci-left-out-the-hard-orders.md)
 - [Confirmed contacts were lost, if the account had ever changed its key](acme/contacts-lost-after-key-change.md)
+- [Damage to `acme/customers` went unnoticed](acme/damaged-customers-went-unnoticed.md)
 - [One damaged order barred the way back](acme/damaged-order-bars-a-downgrade.md)
 - [With two down, one flipped bit got an acknowledged order rejected](acme/damaged-order-gets-no-verdict.md)
 - [A damaged order record was never fetched again, and `doctor` found nothing](acme/damaged-order-never-mended.md)
 - [An order with a receipt is issued after its account is deactivated (a limit)](acme/deactivated-accounts-order-is-issued.md)
 - [After a long outage, a deactivation stops an order that has its receipt (open)](acme/deactivation-stops-an-order-after-an-outage.md)
 - [A deaf door made an order `invalid` whose certificate verified in time](acme/deaf-door-calls-order-invalid.md)
+- [A door that lost its disk in a finalize got the order back without its passes](acme/door-regained-an-order-without-its-passes.md)
 - [A door that was catching up refused its owners](acme/door-that-catches-up-refuses-orders.md)
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
 - [An evicted operator held a finalize until its owner gave up](acme/evicted-door-holds-a-finalize.md)
+- [Failed finalizes of one order spent a domain's whole limit of certificates](acme/failed-calls-spent-the-limits.md)
 - [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
 - [A change of contacts that had failed undid a newer one](acme/failed-update-undoes-contacts.md)
 - [A P-256 account key was refused because it "must be P-256"](acme/false-reason-for-a-key.md)
+- [A finalize at an order's expiry got a 500 that blamed the operators](acme/finalize-at-the-expiry-got-500.md)
+- [Just after a cut, finalize bound an order to a key that had been listed](acme/finalize-screened-by-old-lists.md)
 - [Two first registrations of one key never agreed on its contacts](acme/first-contacts-never-agree.md)
+- [With the consortium's URL, dehydrated could not change or close its account](acme/foreign-nonce-at-an-accounts-url.md)
+- [At a door that was cut off, a replaced key read orders and ruined a ready one](acme/former-key-at-a-cut-off-door.md)
 - [A former key still read its orders, under a made-up `kid`](acme/former-key-reads-orders.md)
+- [A door whose disk was full named itself in the consortium's directory](acme/full-door-named-itself.md)
 - [Going back to `e9294e5` lost finalized orders](acme/going-back-loses-orders.md)
+- [A dead door's acknowledged orders got no certificate](acme/heirs-dropped-their-duty.md)
 - [A revocation that a hung worker had sat on got 503 at the next](acme/hung-worker-fails-revocations.md)
 - [An order that was called `invalid` was issued](acme/invalid-order-is-issued.md)
+- [A key change failed a challenge that had been answered and still waited](acme/key-change-failed-an-answered-challenge.md)
 - [A key change got orders rejected whose finalize was accepted](acme/key-change-kills-orders.md)
 - [A key change gets an order rejected that waits for its fifth yes (narrowed, and a limit)](acme/key-change-rejects-a-stuck-order.md)
 - [After a long outage, a native request was rejected because its account had changed its key](acme/key-change-stops-a-native-renewal.md)
+- [A key change stranded an acknowledged order while two operators were down](acme/key-change-stranded-an-entered-order.md)
 - [A kill and a second key change closed an account for good](acme/kill-and-retry-closes-account.md)
 - [ACME could not revoke a large standalone certificate](acme/large-certificate-not-revocable.md)
 - [An operator that judged an order late called it `processing` for a period](acme/late-judge-says-processing.md)
+- [An order that three operators refused at finalize got "try again later"](acme/late-refusal-told-as-an-outage.md)
 - [Orders' later names filled a door's challenges in flight](acme/later-names-fill-a-door.md)
 - [A liar could strip the pass that an operator with a lost disk needs](acme/liar-strips-passes.md)
 - [Long orders miss the close while one operator is down and one is slow (open)](acme/long-orders-miss-the-close.md)
@@ -48,9 +64,11 @@
 - [A lying door can close a stock client's account](acme/lying-door-closes-accounts.md)
 - [A lying door hands a stock client a certificate that does not verify (a limit)](acme/lying-door-hands-out-bad-certificate.md)
 - [An operator that missed a key change said a final no to the new key](acme/missed-key-change-rejects-orders.md)
+- [An operator that came back was not asked for the names that it had missed](acme/missed-names-were-never-made-up.md)
 - [Moving an operator lost the last hour's ACME orders at its door](acme/move-strands-acme-orders.md)
 - [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
+- [A customer's new key left bound the accounts that a leaked key had bound](acme/new-key-leaves-accounts-bound.md)
 - [One operator down stopped ACME in a handover](acme/no-acme-in-a-handover.md)
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
 - [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
@@ -59,31 +77,45 @@
 - [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
 - [Other operators called an order `invalid` a whole batch early](acme/order-invalid-a-batch-early.md)
 - [An order in the log was `invalid`, at some operators only](acme/order-invalid-though-in-the-log.md)
+- [An order of many long names passed every challenge, and could not be finalized](acme/order-too-long-to-finalize.md)
 - [An orderly restart ended the ACME calls under way](acme/orderly-restart-ends-orders.md)
 - [A valid authorization could not revoke once its account had made 200 more orders](acme/orders-hide-an-authorization.md)
 - [An endorser tested RSA keys one by one](acme/orders-keys-were-tested-one-by-one.md)
 - [An operator that could not store ACME orders was healthy, and one flipped bit kept it so](acme/orders-never-reopen.md)
 - [Four faults that held orders up](acme/orders-that-faults-held-up.md)
 - [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
+- [An override for a domain in Unicode was taken, and did nothing](acme/override-in-unicode-does-nothing.md)
+- [A domain under a new suffix could have no override](acme/override-under-a-new-suffix.md)
+- [A lying door wrote 30 kB to its peers' disks for each refused order](acme/padded-passes-filled-the-disk.md)
 - [A door that was paused failed its challenges before it read the passes](acme/paused-door-fails-challenges.md)
 - [With a full disk, a poll of another door's order got no answer](acme/poll-hangs-on-a-full-disk.md)
 - [With two operators out, a few orders stay `processing`](acme/processing-with-two-out.md)
+- [A limit that was raised stayed wholly spent](acme/raised-limit-stays-spent.md)
+- [A door that was fetching the log gave accounts listed keys](acme/rebuilt-door-took-a-listed-key.md)
 - [An ACME order got its receipt and was then rejected, when one of five passers died](acme/receipt-with-too-few-yeses.md)
 - [Three operators' refusal was blamed on the site](acme/refusal-blamed-on-the-site.md)
 - [Refused orders used up the account's limit](acme/refused-orders-use-up-the-limit.md)
+- [A door on an empty disk told every client to renew at once](acme/renewal-window-from-an-old-log.md)
 - [An order's `replaces` was missing at other front doors (narrowed, and open)](acme/replaces-missing-at-another-door.md)
 - [Orders that were made at once all replaced the same certificate](acme/replaces-twice.md)
 - [After a restart, a door brought all its certbots back in the same second](acme/restart-forgets-the-crowd.md)
+- [An orderly restart gave 503 to much of the crowd that the door had held](acme/restart-refused-held-polls.md)
 - [A door that was restored or killed called issued orders `invalid`](acme/restored-door-calls-order-invalid.md)
+- [A restarted door told a revoked certificate to renew in a week](acme/revoked-certificate-told-to-wait.md)
+- [An order whose key was listed stayed `processing`, and then turned `valid`](acme/revoked-order-turned-valid.md)
 - [After a lost disk, one address could fetch only 1,000 of its orders](acme/search-limit-hides-orders.md)
+- [With `acme.url` set, a door refused its other URLs](acme/setting-hid-the-doors-other-urls.md)
 - [A door's 28 s without a quorum ended stock clients at newOrder](acme/short-cut-ends-stock-clients.md)
+- [With `instant = false`, an order finalized just before a close was lost if one validator stopped](acme/short-entry-in-the-last-batch.md)
 - [Waiting for a sixth pass let an order expire](acme/sixth-pass-uses-up-an-order.md)
 - [For up to a minute after a short cut, a door obeyed ended keys](acme/stale-door-obeys-ended-keys.md)
 - [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
 - [A live backup of `accounts.db` passed the scrub, and revived deactivated accounts](acme/torn-backup-revives-accounts.md)
 - [Two accounts could change to the same key](acme/two-accounts-one-key.md)
+- [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
 - [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
+- [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
 - [Four delays that tests had been moved off (open)](acme/waits-that-tests-were-moved-off.md)
 
@@ -91,11 +123,13 @@
 
 - [One address could keep the listener full by seeming busy](doors/a-client-seems-busy.md)
 - [One lying operator could have any ACME revocation refused](doors/a-forged-ask-spoilt-a-revocation.md)
+- [A nearly full door took new certificates](doors/a-nearly-full-door-took-certificates.md)
 - [A rejection in a handover showed five yeses](doors/a-rejection-with-five-yeses.md)
 - [A lying door could write evidence past its ration](doors/a-repacked-order-wrote-for-free.md)
 - [Absent owners held up new orders](doors/absent-owners-held-up-new-orders.md)
 - [After its clock had been ahead, a door never renewed its allowances](doors/allowance-stays-in-the-future.md)
 - [An address's part grew with the capacity](doors/an-addresss-part-grew-with-the-capacity.md)
+- [A restarted door said `included`, without the certificate that it had given](doors/certificate-taken-back-after-a-restart.md)
 - [A door that was cut off kept saying `checking`](doors/cut-off-door-says-checking.md)
 - [Behind a proxy that writes ports in X-Forwarded-For, all clients were one source](doors/forwarded-address-with-a-port.md)
 - [A full listener cut off clients that were not silent](doors/full-listener-cuts-prompt-clients.md)
@@ -107,23 +141,38 @@
 - [Submitting copies of a decision dropped an approval by new keys](doors/merge-drops-approvals.md)
 - [Native calls that waited for verdicts took the room of ACME's polls](doors/native-calls-crowd-out-polls.md)
 - [Newcomers wait behind providers](doors/newcomers-wait-behind-providers.md)
+- [With a seat empty, a request that every operator refused was never rejected](doors/no-rejection-with-a-seat-empty.md)
 - [A notice that ended between two batches missed later entries](doors/notice-ends-in-padding.md)
 - [A door said `pending` of a request that it had called included](doors/pending-after-included-at-a-submission.md)
+- [A door that was cut off said `pending` of a request that had its certificate](doors/pending-at-a-cut-off-door.md)
 - [A rebuilt door called an included request rejected](doors/rebuilt-door-rejects-an-included-request.md)
 - [`LanternRefusing` stayed at 0% while a door refused 93% of its requests](doors/refusing-alert-is-blind.md)
 - [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
 - [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [An orderly restart cut a TLS handshake that paused for 750 ms](doors/stop-cuts-a-distant-handshake.md)
+- [An overdue order was passed over, and a refund left credit](doors/two-slips-in-the-line-and-the-allowance.md)
+- [Unread answers to submissions held three times the listener's budget](doors/unread-submissions-passed-the-budget.md)
 - [An unused connection kept a stopping worker alive for 32 s](doors/unused-connection-keeps-worker.md)
+- [A withdrawn request stayed in memory while its door could not pack](doors/withdrawn-request-stayed-listed.md)
 
 ## The log and mirrors
 
+- [`watch` exited with 0, and had missed a batch](log/a-close-hid-a-batch-from-watch.md)
+- [A cut run of the open batch was cached as whole](log/a-cut-run-was-cached-as-whole.md)
+- [A damaged bundle of the open batch gave no proofs until the close](log/a-damaged-open-bundle-waited-for-the-close.md)
+- [A source that forged slices stayed `up`, and passed an audit](log/a-forged-slice-dropped-no-source.md)
+- [A fork within the open batch went unseen](log/a-fork-in-the-open-batch-went-unseen.md)
+- [One hung operator kept new entries from every mirror](log/a-hung-source-stalled-mirrors.md)
+- [An operator or mirror without `format` never started again](log/a-lost-format-file-stopped-the-start.md)
+- [Damage that an export met waited a day for the mirror](log/an-export-could-not-tell-its-mirror.md)
+- [`audit` convicted an earlier release behind a cache that ignores the query](log/an-old-mirror-behind-a-cache.md)
 - [A full audit passed a source that withheld signatures at `/v1/windows/N`](log/audit-misses-withheld-signatures.md)
 - [The audit passed a forged tile, and another log's policy](log/audit-passes-tiles-and-policy.md)
 - [A full audit passed wrong entries that the source's tip called pruned](log/audit-skips-what-a-tip-calls-pruned.md)
 - [With large revocation lists, the audit passed a fork](log/audit-without-references.md)
 - [An honest mirror behind a cache that ignores the query was called wrong](log/cache-that-drops-the-query.md)
 - [`heads --chromium --follow` asked only the founders for batches](log/chromium-follow-stops-at-amendments.md)
+- [The page of an operator that was cut off denied a certificate, and vouched for a revoked one](log/cut-off-operators-page.md)
 - [A damaged list or amendment froze an export for a day](log/damage-in-memory-served-files-froze-an-export.md)
 - [A running mirror never noticed a damaged record of an amendment](log/damaged-amendment-never-mended.md)
 - [A mirror's damaged batch stopped an export that had it](log/damaged-batch-stops-export.md)
@@ -132,10 +181,12 @@
 - [`--check-evidence` upheld a charge made of a true checkpoint](log/evidence-against-a-true-checkpoint.md)
 - [An export disowned the entries that its mirror had pruned](log/export-disowns-its-history.md)
 - [`lantern export` reported damage when the mirror pruned meanwhile](log/export-fails-when-the-mirror-prunes.md)
+- [`export` never mended the hash tiles of its earlier checkpoints](log/export-left-earlier-tiles-wrong.md)
 - [A pruning mirror that filled its disk could never prune again](log/full-mirror-cannot-prune.md)
 - [A signature shown only to the auditor made honest mirrors stale](log/late-signature-makes-mirrors-stale.md)
 - [A running mirror that lost a folder stored nothing until it was restarted](log/lost-folder-stops-a-mirror.md)
 - [A mirror called entries that it lacked "pruned"](log/missing-entries-look-pruned.md)
+- [Null entries were served for real ones](log/null-entries-for-real-ones.md)
 - [An operator that was down across its rotation never signed its old key's windows](log/old-key-misses-windows.md)
 - [One damaged window stopped a mirror's export](log/old-window-stops-an-export.md)
 - [One flipped bit stopped `export` for good](log/one-bit-stops-export.md)
@@ -153,8 +204,14 @@
 - [A passing read error erased a sound batch](log/passing-read-error-erases-a-batch.md)
 - [An archive could cut off a batch's file while it was being put back](log/reread-cuts-a-restored-batch.md)
 - [The scrub fell behind as the log grew](log/scrub-falls-behind-the-log.md)
+- [Too few answers passed for "this key has no certificate"](log/silence-passed-for-no-certificate.md)
 - [Over a slow link, the audit called a forked or stale source `ok`](log/slow-audit-passes-a-fork.md)
+- [The audit blamed honest sources in three ways](log/the-audit-blamed-honest-sources.md)
+- [A full audit passed wrong tiles](log/the-audit-passed-wrong-tiles.md)
+- [One GET for the last index made an operator unhealthy](log/the-last-index-panicked.md)
+- [Nobody could read the open batch at a mirror that was copying history](log/the-open-batch-waited-for-history.md)
 - [The status page misled around a close, and in an outage](log/the-page-misleads-in-an-outage.md)
+- [The status page said what was not so](log/the-page-said-what-was-not-so.md)
 - [`watch` gave up on a source that was working](log/watch-gives-up-on-a-distant-source.md)
 - [`watch --follow` skipped for good the batches that a mirror was still copying](log/watch-never-comes-back.md)
 - [After one hole, `watch --follow` skipped batches at a single failed call](log/watch-skips-at-one-failure.md)
@@ -166,6 +223,7 @@
 
 - [A broken disk called itself healthy](operating/a-broken-disk-called-itself-healthy.md)
 - [A closed core crashed the operator](operating/a-closed-core-crashed-the-operator.md)
+- [A full disk could leave a key file that no start would read](operating/a-cut-line-in-the-key-file.md)
 - [A key's thief could keep it from being revoked](operating/a-deactivation-blocked-a-revocation-by-key.md)
 - [A fork left an operator healthy](operating/a-fork-leaves-an-operator-healthy.md)
 - [A leaver never signed the windows that it missed](operating/a-leaver-never-signs-what-it-missed.md)
@@ -173,11 +231,15 @@
 - [`export --out s3://bucket/x` claimed success](operating/a-url-is-taken-for-a-path.md)
 - [An order that had ended with no entry became `processing` again](operating/an-invalid-order-was-processing-again.md)
 - [An overtaken rotation had no way on](operating/an-overtaken-rotation-had-no-way-on.md)
+- [An operator whose packets sites dropped showed `DISAGREES` 0.0%](operating/blocked-operator-never-disagrees.md)
+- [A table spelt `[[Refuse]]` dropped the refusals before it](operating/capital-table-drops-refusals.md)
 - [An operator that could not open its accounts signed receipts](operating/closed-accounts-sign-receipts.md)
 - [After "A key is lost", `doctor` failed a right installation](operating/doctor-after-a-lost-key.md)
 - [`doctor` told a leaver to destroy keys that certificates still needed](operating/doctor-has-a-leaver-destroy-its-keys.md)
 - [`doctor` could make an operator's start fail](operating/doctor-makes-a-start-fail.md)
 - [`doctor` passed a disk that lacked live files](operating/doctor-misses-absent-files.md)
+- [`doctor` passed a key file on which the operator would not start](operating/doctor-passed-a-read-only-key.md)
+- [`doctor` passed a widened listener that met another program's port](operating/doctor-passed-a-widened-listener.md)
 - [`doctor` passed a live backup on which the operator could not start](operating/doctor-passes-a-live-backup.md)
 - [`doctor` passed settings on which the operator then exits](operating/doctor-passes-what-cannot-start.md)
 - [`doctor` told a departing operator to destroy keys that the log still needed](operating/doctor-says-destroy-keys.md)
@@ -186,7 +248,10 @@
 - [`lantern evidence` called a true proof a bad signature](operating/evidence-after-a-rotation.md)
 - [`lantern evidence` convicted an operator by its retired key](operating/evidence-from-retired-keys.md)
 - [After an outage, `amend fetch` reported no amendments](operating/fetch-takes-silence-for-none.md)
+- [In an idle consortium a rebuilt operator is forgetful for three closes](operating/forgetful-for-three-closes.md)
+- [A full batch was called healthy](operating/full-batch-was-healthy.md)
 - [After going back to `e9294e5`, an operator with the shipped configuration did not start](operating/going-back-fails-on-the-shipped-config.md)
+- [In a handover, `status` said "no quorum" while certificates were issued](operating/handover-called-an-outage.md)
 - [A sync that hung took `/v1/health` and `/metrics` with it](operating/hung-sync-hides-health.md)
 - [A key hash in `blocked_keys` barred one form of the key](operating/key-hash-bars-one-form.md)
 - [`amend retired` passed on the operator's own copy](operating/keys-retired-on-their-own-copy.md)
@@ -196,14 +261,17 @@
 - [An operator that missed its own rotation was locked out after an outage](operating/missed-rotation-locks-out.md)
 - ["Move an operator" shut the mover's door for a period, and then cut it off](operating/move-waits-a-period-too-long.md)
 - [An operator that moved was not dialled at its new address](operating/mover-not-dialled.md)
+- [An operator that no peer could hear said that it was healthy](operating/mute-operator-was-healthy.md)
 - [`lantern observations` printed a lying door's name as it came](operating/observations-print-a-liars-name.md)
 - [With an old policy file, merging keeps an operator's retired approval and drops its good one](operating/old-policy-keeps-a-retired-approval.md)
 - [An operator without its new keys was counted as taking part](operating/operator-without-its-keys-takes-part.md)
 - [Commands chose the operators in force by the clock](operating/operators-chosen-by-the-clock.md)
 - [A `[[peer]]` table for a member that joined by amendment stopped the start](operating/peer-table-for-a-newcomer.md)
 - [An operator said `pending` for requests whose batch it served](operating/pending-behind-the-log.md)
+- [A leaver that lost its disk never signed its last window](operating/rebuilt-leaver-never-signs.md)
 - ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)
 - [An operator locked itself out by deciding its own rotation first](operating/rotation-locks-out-by-deciding-first.md)
+- [`lantern_spare_operators` counted peers that heard nobody](operating/spares-that-were-not-there.md)
 - [`status --mirror` called a mirror with gaps ok](operating/status-passes-a-mirror-with-gaps.md)
 - [`status` exited with 0 while it held proof of a fork](operating/status-passes-a-proven-fork.md)
 - [`status` called a source `ok` though its view never came](operating/status-passes-a-source-with-no-view.md)
@@ -218,9 +286,13 @@
 
 - [A `cert.pem` that could not be replaced never made `renew` exit with 3](owners/a-file-left-behind-is-never-urgent.md)
 - [On a full disk, `renew` dropped an interrupted request](owners/a-full-disk-drops-a-request.md)
+- [`watch` raised the alarm for a site's own new key](owners/a-key-made-during-a-watch.md)
+- [`watch --follow` stopped looking for minutes](owners/a-watch-stopped-looking.md)
 - [An ACL on `key.pem` opened the key to its group, and locked the server out](owners/acl-opens-a-key.md)
 - [An added name that failed its check kept `server.pem` on an old certificate](owners/added-name-freezes-server-pem.md)
 - [A site with no renewal.toml lost --reload](owners/adopted-site-loses-reload.md)
+- [`watch --state` hid another customer's key for a domain that was added](owners/an-added-domain-hid-a-surprise.md)
+- [After an amendment to draft 9, Caddy could not start](owners/caddy-cannot-load-draft-9.md)
 - [A native client called seven times a second in an outage](owners/client-hammers-in-an-outage.md)
 - [One run with the clock ahead stopped a site's renewals](owners/clock-ahead-stops-renewals.md)
 - [A CSR for a new key locked browsers out for a day](owners/csr-for-a-new-key.md)
@@ -230,9 +302,14 @@
 - [A dangling link in a site's directory made `renew` exit with 2](owners/dangling-link-fails-renew.md)
 - [Different DNS hooks ran at once](owners/different-hooks-overlap.md)
 - [One lying door kept a renewal of many sites to itself](owners/door-drips-receipts.md)
+- [One door could answer a renewal with the site's old certificate](owners/door-replayed-the-old-certificate.md)
+- [A visitor could leave the path of `--to`](owners/dot-segments-left-the-path-of-to.md)
 - [A certificate passed for the answer to a later request](owners/earlier-certificate-answered-a-request.md)
+- [An expired ordinary certificate raised no alert](owners/expired-ordinary-raised-no-alarm.md)
 - [A request whose certificate had expired was awaited without end](owners/expired-request-is-resumed.md)
 - [A failed renew --force --new-key was never tried again](owners/failed-new-key-never-retried.md)
+- [One run with a fast clock moved `server.pem` too soon, for good](owners/fast-clock-moved-server-pem.md)
+- [One file in `sites/certs/` dropped every site](owners/folder-named-certs-hid-all-sites.md)
 - [`renew --force --new-key` did nothing, and exited with 0](owners/force-dropped-when-busy.md)
 - [A forced renewal that failed early was forgotten](owners/forced-renewal-is-forgotten.md)
 - [A Go server went on serving a revoked certificate](owners/go-server-serves-revoked.md)
@@ -246,10 +323,12 @@
 - [A request that was interrupted while it was checked was never collected](owners/interrupted-request-is-not-collected.md)
 - [An interrupted request stopped a working site's renewals](owners/interrupted-request-stops-renewals.md)
 - [cert.pem and key.pem could disagree after a crash](owners/key-and-certificate-disagree.md)
+- [A change of key deleted `standalone.pem`](owners/key-change-deleted-standalone-pem.md)
 - [A private key was copied into a file that anyone could read](owners/key-copied-world-readable.md)
 - [`revoke draft --key-file` left compromised keys unrevoked](owners/key-file-leaves-keys-out.md)
 - [`key.pem` was not the key of `cert.pem` after a crash and a failed request](owners/key-parts-from-certificate.md)
 - [A certificate from a delayed batch was served at once](owners/late-batch-served-at-once.md)
+- [A late renewal replaced a working certificate with a form that no browser takes](owners/late-renewal-locked-browsers-out.md)
 - [A leftover next.key destroyed the owner's key](owners/leftover-next-key.md)
 - [A change of key showed a linked key to every user](owners/linked-key-exposed.md)
 - [Beside a linked key, a server could not be let in](owners/linked-key-locks-the-server-out.md)
@@ -263,12 +342,24 @@
 - [Adding a name took the old names down for a day](owners/new-name-skips-the-day.md)
 - [A refused directory never gave exit status 3](owners/no-alert-for-refused-directory.md)
 - [A renewal.toml with no dns_wait waited 0 s](owners/no-dns-wait-by-default.md)
+- [`Obtain` returned a certificate that the same client had revoked](owners/obtain-returned-a-revoked-certificate.md)
+- [An odd host or target reached the web server's private hosts](owners/odd-host-passes-the-proxy.md)
+- [One door's odd refusal kept `renew` from replacing a listed key](owners/odd-refusal-spoiled-the-others.md)
 - [A run that reaches no operator does not move `server.pem` on (by design)](owners/offline-run-keeps-an-old-certificate.md)
+- [One door that said pending held a resumed request for a whole period](owners/one-door-held-a-resumed-request.md)
+- [`renew` and `request` destroyed another CA's certificate](owners/ordinary-certificate-destroyed.md)
 - [An ordinary certificate in `cert.pem` stopped being served](owners/ordinary-certificate-in-cert-pem.md)
 - [Moving from another CA with --new-key destroyed its key](owners/other-cas-key-destroyed.md)
 - [A paused operator held up `lantern request` for a minute after its certificate had come](owners/paused-operator-holds-up-the-owner.md)
+- [A self-signed or staging certificate passed for a site's ordinary one](owners/placeholder-passed-for-ordinary.md)
+- [With a pointer to a `DNSHook`, each order waited for DNS in turn](owners/pointer-to-a-dns-hook.md)
 - [The record that `--dns-persist` printed did not cover a wildcard](owners/printed-record-covers-no-wildcard.md)
+- [The proxy served an ordinary certificate without its whole chain](owners/proxy-dropped-part-of-a-chain.md)
+- [The proxy labelled an untyped answer as HTML](owners/proxy-guesses-a-type.md)
+- [The proxy made a web server's local pages public](owners/proxy-made-local-pages-public.md)
 - [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
+- [Under `ip_nonlocal_bind`, the proxy could not reach a web server on another machine](owners/proxy-takes-any-address-for-its-own.md)
+- [`rebuild` gave an older certificate](owners/rebuild-gave-an-older-certificate.md)
 - [A kill in a change of key made a relative link absolute](owners/relative-key-link-made-absolute.md)
 - [A relative webroot or dns_hook started from the working directory](owners/relative-paths.md)
 - [A reload that had never worked raised no alarm](owners/reload-never-worked.md)
@@ -281,17 +372,23 @@
 - [`renew` took on more sites than it could store](owners/renew-runs-out-of-open-files.md)
 - [Once `key.pem` was listed, an interrupted `request` never resumed](owners/request-does-not-resume-after-a-listed-key.md)
 - [`request` cancelled a change of key that was owed](owners/request-drops-owed-key.md)
+- [`request` erased `ordinary` from `renewal.toml`](owners/request-erased-ordinary.md)
 - [`request` and `install` stopped at a fault in `certs/`](owners/request-stops-at-a-fault-in-certs.md)
 - [`lantern request` waited for a window that did not exist](owners/request-waited-for-a-window.md)
 - [After an amendment, a resumed request lost its certificate](owners/resume-drops-receipt.md)
 - [One failure of a repeated present dropped an issued certificate](owners/resume-runs-present-again.md)
+- [The proxy resumed a revoked certificate's session](owners/resumed-session-of-a-revoked-certificate.md)
+- [A resumed `stolen` ended before the compact form](owners/resumed-stolen-left-no-compact-form.md)
+- [A resumed `stolen` revoked the new shared key](owners/resumed-stolen-revoked-the-new-key.md)
 - [A name that was added again, and failed, kept `server.pem` from moving on](owners/returning-name-freezes-server-pem.md)
 - [revoke of a file with two certificates revoked one](owners/revoke-drops-second-certificate.md)
+- [`revoke --compromised DIR` exited with 1 after it had succeeded](owners/revoke-failed-after-succeeding.md)
 - [revoke gave up in an outage, and the steps for a stolen key hid it](owners/revoke-gives-up-in-an-outage.md)
 - [`revoke --compromised DIRECTORY` passed over a certificate in silence](owners/revoke-skips-a-key.md)
 - [A run that reached no operator put a revoked certificate back in service](owners/revoked-certificate-served-again.md)
 - [A running Go server went on presenting a certificate that `renew` had set aside](owners/running-go-server-misses-a-revocation.md)
 - [A slip in renewal.toml left a revoked certificate in service, with no alert](owners/served-certificate-not-judged.md)
+- [A server that the reload command had started died at its next line of output](owners/server-died-after-its-reload.md)
 - [`server.pem` moved on late](owners/server-pem-moves-on-late.md)
 - [server.pem got a certificate with no key](owners/server-pem-without-key.md)
 - [The steps for a stolen key could revoke the new key of sites that share one](owners/shared-new-key-is-revoked.md)
@@ -299,23 +396,30 @@
 - [With a slow clock, `renew` called an expired certificate "not due" and exited with 0](owners/slow-clock-never-renews.md)
 - [A slow DNS hook kept other sites from being renewed](owners/slow-hook-starves-sites.md)
 - [With many DNS sites due, no request was ever sent in time](owners/slow-hooks-never-finish.md)
+- [Four old copies of a wildcard hid all the renewed ones](owners/stale-copies-hid-a-wildcard.md)
 - [After the steps for a stolen key, the thief could revoke each new certificate](owners/stolen-account-key-revokes.md)
 - [`lantern stolen` could end without the compact forms](owners/stolen-ends-a-batch-early.md)
 - [The steps for a stolen key missed the key of a dropped request](owners/stolen-key-of-a-dropped-request.md)
 - [On an installed site, the steps for a stolen key left the ACME client's newest key valid](owners/stolen-key-steps-miss-the-clients-key.md)
 - [The steps for a stolen key could leave the revoked certificate served](owners/stolen-key-steps-stop-short.md)
 - [The steps for a stolen key left the served key valid](owners/stolen-key-steps.md)
+- [`stolen` never finished for a `--csr` site](owners/stolen-never-ended-for-a-csr.md)
+- [`stolen` said nothing of an account key behind a link](owners/stolen-silent-on-a-linked-account.md)
+- [A stopped request overwrote a later edit of `renewal.toml`](owners/stopped-request-undid-an-edit.md)
 - [A rebuilt certificate for a stranger's name was served](owners/strangers-certificate-served.md)
 - [A stray file made `renew` exit with 3](owners/stray-file-is-urgent.md)
 - [The manual's `watch` called the owner's own key unknown](owners/the-manuals-watch-called-an-own-key-unknown.md)
 - [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
 - [Three sources could hide a stolen key's certificate](owners/three-sources-hide-a-stolen-keys-certificate.md)
 - [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
+- [Two spellings of one `--standalone` port failed a good site](owners/two-spellings-of-a-port.md)
+- [A visitor's `X_Real_IP` passed for the proxy's](owners/underscores-speak-for-the-proxy.md)
 - [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
 - [A visitor could give the web server an address of its choice](owners/visitor-speaks-for-the-proxy.md)
 - [`watch --key` refused a provider's certificates](owners/watch-refuses-a-providers-certificates.md)
 - [A link in the web root gave only "path escapes from parent"](owners/web-root-link.md)
 - [A wildcard in place of every name was served at once](owners/wildcard-skips-the-day.md)
+- [After a change of key, `--dns-persist` printed a record that could not pass](owners/wrong-record-after-a-key-change.md)
 - [With the newest certificate revoked, server.pem went to one that clients could not check](owners/young-stand-in.md)
 
 ## Protocol
@@ -329,32 +433,46 @@
 - [A door that had just started trusted withholders for five seconds](protocol/a-restarted-door-trusts-withholders.md)
 - [An amendment took an order's fifth passer](protocol/amendment-takes-a-fifth-passer.md)
 - [An entry could rest on CAA checks of 8 hours and 2 minutes](protocol/carried-yes-outlasts-its-hours.md)
+- [An owner who began at a lying door was held up at honest ones](protocol/check-waits-in-a-liars-turn.md)
 - [A yes given with the clock at 1970 split the tally](protocol/clock-at-1970-splits-the-tally.md)
 - [After an outage, a native request waited up to 30 s more](protocol/door-asks-late-after-an-outage.md)
 - [The doors stayed open after the core had stopped](protocol/doors-outlived-their-core.md)
 - [An operator that had been down was said to disagree](protocol/downtime-counts-as-disagreement.md)
+- [Dropped checks took 4 GiB of each peer](protocol/dropped-checks-fill-memory.md)
 - [An entry that a departing operator signed is entered again](protocol/entered-twice-after-a-departure.md)
 - [After an outage, every overdue batch waited the whole patience](protocol/every-overdue-batch-waits.md)
 - [A door that could not tell called a request expired](protocol/expired-at-a-door-that-could-not-tell.md)
 - [One early report made honest operators send each other the same parcels until the close](protocol/false-cost-refetches-parcels.md)
+- [Two signed heads left no evidence if the false one came first](protocol/false-head-first-leaves-no-evidence.md)
+- [One liar with retired keys had every operator serve a false head](protocol/false-head-of-retired-keys.md)
 - [A false start after an outage spent the patience of the real return](protocol/false-start-spends-the-patience.md)
+- [A fifth operator without its log and four restarted ones waited for each other](protocol/fifth-and-four-wait-for-each-other.md)
 - [With two down, a flapping resolver or link stopped publication](protocol/flapping-stops-publication.md)
 - [A lying door could enter a held request after every operator had rejected it](protocol/held-request-packed-as-new.md)
 - [A hold that named a record made honest operators send it to each other until the close](protocol/hold-names-a-record.md)
 - [After a start, an operator called included requests pending](protocol/included-then-pending-after-a-start.md)
+- [With one good request, a liar had its peers sync junk without end](protocol/junk-parcels-fill-the-wal.md)
+- [A key change stranded a short native entry](protocol/key-change-strands-a-native-entry.md)
 - [A newcomer's outcome lists waited behind lanes that it did not need](protocol/lanes-hold-up-a-skip.md)
 - [After a power cut, the last slice's entries were pending again](protocol/last-slice-pending-after-a-power-cut.md)
+- [After a wrong clock was repaired, the close took ten minutes more](protocol/late-close-after-a-clock-is-repaired.md)
 - [One operator could take a certificate's standalone form away](protocol/late-signature-takes-the-standalone-form.md)
+- [A leader could age a proposal by holding its body back](protocol/leader-ages-a-proposal.md)
 - [A request whose door had leapt over its batch got no answer, and stayed in memory for good](protocol/leapt-request-gets-no-answer.md)
 - [A liar took its yes back after the receipt](protocol/liar-takes-its-yes-back.md)
+- [A liar's junk proofs spent every honest door's budget for checks](protocol/liars-proof-spends-honest-budgets.md)
 - [Two liars swell the outcome lists (open)](protocol/liars-swell-the-lists.md)
 - [Two liars that claim room and say no got most receipts rejected](protocol/liars-that-say-no-break-receipts.md)
+- [A slice that was locked before an outage is issued on old CAA checks](protocol/locked-slice-has-old-caa-checks.md)
 - [After an outage of over 8 hours, a revocation that got 200 was rejected](protocol/long-outage-loses-a-revocation.md)
 - [An outage of over eight hours rejected requests that all seven had passed](protocol/long-outage-rejects-passed-requests.md)
+- [After `lifetime` was raised, a returning operator could not catch up](protocol/longer-lifetime-strands-an-operator.md)
 - [After a lost disk, a bare quorum gave no receipt until the close](protocol/lost-disk-and-bare-quorum.md)
+- [With five up, one that had lost `recent/` never finished mending](protocol/lost-index-stops-five.md)
 - [A parcel that the disk had lost counted as sound](protocol/lost-parcel-is-sound.md)
 - [Nine registrable names were refused as public suffixes](protocol/names-refused-as-suffixes.md)
 - [A newcomer that was short of CPU asked again for what was in line](protocol/newcomer-asks-again-for-what-is-in-line.md)
+- [Over a very slow link, a restarted operator never rejoined](protocol/no-connection-over-a-slow-link.md)
 - [No status for a short entry after its close](protocol/no-status-for-a-short-entry-after-its-close.md)
 - [After a lost quorum, certificates were issued on CAA checks of any age](protocol/old-caa-checks-after-a-lost-quorum.md)
 - [An operator's return after a long outage got good requests rejected](protocol/old-yes-ends-the-wait.md)
@@ -362,6 +480,7 @@
 - [One liar's lane took 3.4 GiB of memory](protocol/one-lane-takes-gigabytes.md)
 - [One liar made every door say that the batch is full](protocol/one-liar-fills-every-batch.md)
 - [One liar got every good request rejected](protocol/one-liar-gets-good-requests-rejected.md)
+- [One liar slowed catching up to two slices a second](protocol/one-liar-slows-catching-up.md)
 - [One liar stopped publication for as long as it liked](protocol/one-liar-stops-publication.md)
 - [An operator that lacked an old revocation list was healthy, and said yes to nothing](protocol/operator-without-a-list.md)
 - [Good requests were rejected after their receipts when three operators slowed down](protocol/operators-that-slow-down-break-receipts.md)
@@ -375,12 +494,16 @@
 - [Receipts were given while three resolvers were known to fail](protocol/receipts-with-failing-resolvers.md)
 - [A released client retries a site that one or two operators fail (open)](protocol/released-client-retries-a-failing-site.md)
 - [One liar made honest operators keep their wants for ever](protocol/repeated-answer-keeps-wants.md)
+- [One faulty operator filled a batch with repeated entries](protocol/repeated-entries-fill-a-batch.md)
 - [A report just before a long outage cost a yes](protocol/report-before-a-long-outage-costs-a-yes.md)
 - [A restart ended the retries](protocol/restart-ends-the-retries.md)
 - [A restart in a handover waits for the newcomer](protocol/restart-in-a-handover-waits.md)
 - [An operator that kept restarting held up a close for good](protocol/restart-refills-the-budget.md)
 - [An operator holds a revocation that it cannot judge yet](protocol/revocation-held-without-a-verdict.md)
+- [A second amendment silently replaced one that all seven had taken](protocol/second-amendment-replaces-the-first.md)
 - [A door with a slow clock gave a receipt on a yes that missed the reports](protocol/slow-door-counts-a-late-yes.md)
+- [An operator that had lost `recent/` let others call an acknowledged request unknown](protocol/stand-in-confirms-unknown.md)
+- [A core that had stopped reopened only once the evidence could be written](protocol/stopped-core-waits-for-other-disks.md)
 - [A returning operator validated only part of the stranded entries](protocol/stranded-entries-after-a-restart.md)
 - [One stranded entry had a liar's whole lane proved at once](protocol/stranded-entry-unleashes-proofs.md)
 - [Junk in a liar's lane had its proofs checked outside the doors' turns](protocol/tallied-junk-skips-turns.md)
@@ -392,6 +515,8 @@
 ## Relying parties
 
 - [A file that a renewal had just moved was reported as a fault](relying-parties/a-moved-file-was-a-fault.md)
+- [A client announced a batch in which it could not check the certificate](relying-parties/client-announced-what-it-could-not-check.md)
+- [`dial.Transport` offered HTTP/2, and spoke HTTP/1.1](relying-parties/dial-offered-h2.md)
 - [One lying source stalled `lantern verify` for minutes](relying-parties/dripping-source-stalls-verify.md)
 - [A Go server preferred an expired certificate to one that was about to be revoked](relying-parties/expired-comes-before-leaving.md)
 - [No reader could use an export on a store that says 403 for a missing file](relying-parties/export-on-a-store-that-says-403.md)
@@ -401,24 +526,36 @@
 - [A Go server went back to a revoked certificate when a site had no other](relying-parties/go-server-falls-back-to-revoked.md)
 - [A Go server that was out of files for a moment forgot every site's certificates](relying-parties/go-server-forgets-its-sites.md)
 - [A compact certificate with an unknown signature made no verifier fetch its window](relying-parties/greased-certificate-fetches-no-window.md)
+- [One source that hid signatures had a profile mark good sites as revoked](relying-parties/hidden-signatures-marked-good-sites.md)
 - [After a late batch, an updater accepted a revoked certificate for five more minutes](relying-parties/late-batch-late-revocation.md)
 - [After a batch that was over ten minutes late, updaters accepted a revoked certificate for five more minutes](relying-parties/late-batch-waits-five-minutes.md)
 - [A listed key's negated point was certified, and stayed valid](relying-parties/negated-key-stays-valid.md)
+- [A valid certificate's standalone form could not be made from the log](relying-parties/no-standalone-form-from-the-log.md)
+- [An old view took revocations out of a Chromium profile](relying-parties/old-view-rolls-a-profile-back.md)
+- [Retired keys forged a standalone certificate for a current verifier](relying-parties/retired-keys-forge-a-standalone-certificate.md)
 - [`--state` went back when two runs shared it](relying-parties/shared-state-goes-back.md)
+- [With a slow clock, commands believed the first stale source](relying-parties/slow-clock-believed-a-stale-source.md)
+- [An updater with a slow clock went on taking a revoked certificate](relying-parties/slow-clock-delayed-a-revocation.md)
 - [A slow clock refused a fresh standalone certificate, despite the window](relying-parties/slow-clock-refuses-a-fresh-certificate.md)
 - [One stale source kept a Go client on an old view for five minutes](relying-parties/stale-source-ends-a-round.md)
+- [Each stale source delayed a revocation by 15 to 30 s](relying-parties/stale-sources-delayed-a-revocation.md)
 - [One stall made `Selector.Watch` stop looking for a hundred times as long](relying-parties/stall-blinds-watch.md)
 - [After a suspend, a relying party kept its old view for up to an hour](relying-parties/suspend-delays-the-view.md)
+- [A source that trickled junk for a list froze an updater](relying-parties/trickled-list-froze-an-updater.md)
 - [A window with the largest number hung its reader](relying-parties/window-numbers-wrap.md)
 
 ## Revocation
 
+- [A lying door's revocations could hold up every door's](revocation/all-doors-shared-one-queue.md)
 - [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
 - [The operators' decision gave up in an outage](revocation/decision-gave-up-in-an-outage.md)
+- [`revoke submit` exited with 0 before any signed list had the revocation](revocation/done-before-any-list-had-it.md)
 - [An account's former key could revoke for two more batches](revocation/former-key-revokes.md)
 - [Going back dropped an urgent notice without a word](revocation/going-back-drops-a-notice.md)
 - [A door on a slow link never got a large notice](revocation/large-notice-fills-a-link.md)
 - [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
+- [An account key that was listed as compromised still got certificates](revocation/listed-account-key-got-certificates.md)
+- [A listed key revoked the owner's new certificates by its DNS record](revocation/listed-key-revoked-by-its-record.md)
 - [Nobody could revoke a certificate whose record three or four operators had lost](revocation/lost-records-block-a-revocation.md)
 - [Operators that missed a key change refused the new key's revocation for good](revocation/missed-key-change-rejects-revocations.md)
 - [Through ACME, a newer certificate let its account revoke for 6 batches, not 24](revocation/newer-certificate-revokes-for-six-batches.md)
@@ -429,34 +566,50 @@
 - [Renewal information missed a revocation that was on its way](revocation/renewal-information-forgets.md)
 - [Renewal information called a certificate fine that verifiers refused for its negated key](revocation/renewal-misses-a-negated-key.md)
 - [An operator that had missed a notice gave the usual renewal time for five minutes](revocation/restart-misses-a-notice.md)
+- [A revoked certificate still let its account revoke the true owner's](revocation/revoked-certificate-was-a-warrant.md)
 - [The manual's way to revoke with no outage took a site down for hours](revocation/revoking-after-a-renewal.md)
 - [Slow signing used up a notice's wait](revocation/slow-signing-uses-up-a-notice.md)
+- [A revocation's status is forgotten](revocation/status-is-forgotten.md)
 - [A rolling restart left a mass-revoked certificate valid](revocation/sweep-forgotten-at-restart.md)
+- [A newer certificate of the same batch could not revoke the older](revocation/warrant-of-the-same-batch.md)
 
 ## Storage
 
 - [One liar made every operator lose a batch's outcomes](storage/a-batch-loses-its-outcomes.md)
+- [The lost oldest file of `requests/` or `recent/` passed for pruned](storage/a-lost-first-file-passed-for-pruned.md)
+- [A second damage deleted the first `orders.damaged`](storage/a-second-damage-deleted-the-first.md)
+- [An old copy of `requests/` passed for current](storage/an-old-index-passed-for-current.md)
 - [A flooded list's marks were deleted when no peer could replace them](storage/damaged-marks-are-deleted.md)
+- [Damaged orders on a full disk ended the operator](storage/damaged-orders-on-a-full-disk.md)
 - [The first operators to leave format 1 called fresh outcomes expired](storage/early-upgraders-call-outcomes-expired.md)
+- [Going back to `3e43c57d` and forth again looked like damage](storage/going-back-looked-like-damage.md)
 - [Going back to `e9294e5` lost a flooded batch's outcomes](storage/going-back-loses-outcomes.md)
 - [Half a filled tile hid entries that were replayed](storage/half-a-tile-hid-replayed-entries.md)
 - [A peer that hung held up each flooded list for 20 seconds](storage/hanging-peer-stalls-flooded-lists.md)
 - [After a flood, a request that was never made was called rejected](storage/never-made-is-rejected.md)
+- [New disks, one at a time, lost confirmed accounts](storage/new-disks-in-turn-lost-accounts.md)
 - [An operator of `e9294e5` never gets a flooded batch's outcomes (open)](storage/old-release-lacks-a-flooded-list.md)
+- [One bit in `accounts.db` ate all memory at every start](storage/one-bit-in-accounts-ate-memory.md)
+- [One small file lost all of a door's orders](storage/one-small-file-lost-all-orders.md)
+- [An operator restored from a live backup never recovered, and `doctor` saw no damage](storage/wal-without-its-snapshot.md)
 
 ## Testing
 
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
+- [The checker failed any run with an orderly stop](testing/checker-fails-an-orderly-stop.md)
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
 - [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
 - [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
 - [The lab excused stock clients that a door should have carried](testing/lab-excused-stock-clients.md)
+- [The lab's HTTPS proxy could cut an answer short](testing/labs-proxy-cut-a-chain-short.md)
 - [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
+- [CI passed however many good owners were refused](testing/lost-owners-did-not-gate.md)
 - [`ci/junk-overload` now and then breaks `P4/no-spare`](testing/no-spare-now-and-then.md)
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
+- [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)
 
 ## Upgrades
 
@@ -469,8 +622,21 @@
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
+- [A batch that five had decided is not published by any five upgraded operators (open)](upgrades/decided-batch-waits-for-its-deciders.md)
+- [A held order ended `invalid` after a key change, beside one empty disk](upgrades/empty-disk-and-key-change-lose-a-held-order.md)
+- [One empty disk in an upgrade lost an acknowledged revocation by control of names](upgrades/empty-disk-loses-a-held-revocation.md)
+- ["Go back" left an operator of `5c28eba` unable to start](upgrades/go-back-leaves-new-settings.md)
+- [A held order became 404 while two operators were late, and was then issued to nobody](upgrades/held-order-expires.md)
+- [An upgrade dropped an acknowledged revocation whose account had since changed keys or closed](upgrades/key-change-undoes-a-held-revocation.md)
+- [Two late operators and one empty disk got good receipts rejected](upgrades/late-holders-and-an-empty-disk.md)
 - [What liars could do with the lists of held requests](upgrades/liars-and-held-requests.md)
+- [An operator that upgraded after a close in the pause stopped serving its log](upgrades/no-log-served-in-the-pause.md)
+- [After an upgrade from `5c28eba`, an old issued order said `processing`](upgrades/old-issued-order-says-processing.md)
+- [One examination with no pass could end a held order](upgrades/one-look-gave-an-order-up.md)
 - [An order from before an upgrade was `invalid` while its slice was being signed](upgrades/order-invalid-while-its-slice-was-signed.md)
+- [After an upgrade's pause, overdue batches close without what was promised for them (open)](upgrades/overdue-batches-close-empty.md)
+- [A rebuilt operator checked a rejected request again, and rewrote its verdict](upgrades/rebuild-rewrites-a-rejection.md)
+- [A held request was rejected with seven yeses, and ACME blamed its key](upgrades/rejected-with-seven-yeses.md)
 - [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
 - [The upgrade drill once stood still](upgrades/upgrade-drill-stood-still.md)
 
@@ -480,6 +646,7 @@
 - [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
 - [At a short period, a silent site was never rejected](validation/a-silent-site-is-never-rejected.md)
 - [A host with nginx's stock rate limit had good requests rejected](validation/bare-503-uses-up-attempts.md)
+- [An operator's own block on DNS over TCP was blamed on sites](validation/blocked-dns-over-tcp.md)
 - [A worker that could open no connection stayed `ok`, and took nearly all visits](validation/broken-worker-takes-all-visits.md)
 - [A stale CAA answer used up the TXT record's second look](validation/caa-uses-up-the-second-look.md)
 - [New challenges waited behind the last batch's](validation/challenges-behind-the-last-batch.md)
@@ -490,40 +657,57 @@
 - [Deleting the notes hid all later ones of that batch](validation/deleted-notes-hide-later-ones.md)
 - [A lying door could fill its peers' memory with checks that it had dropped](validation/dropped-checks-stayed-queued.md)
 - [Names with an extra address escaped their host's pace](validation/extra-address-escapes-a-pace.md)
+- [Glances went on visiting a host that had asked for a pause](validation/glances-ignore-a-paced-host.md)
 - [The manual had a Go server watch certbot's folder, which takes the site down for some clients at each renewal](validation/go-server-on-certbots-folder.md)
+- [A rejection listed good names as failed](validation/good-names-listed-as-failed.md)
 - [Three addresses that hung used up the visit](validation/hanging-addresses-hide-the-rest.md)
+- [An operator's plain `reject` rule was blamed on good sites](validation/icmp-reject-blamed-on-sites.md)
 - [Three gaps in the fixes for routers and shared hosts](validation/limits-of-the-host-rules.md)
 - [After a new link, a worker with no route was `ok` again and blamed good sites](validation/new-link-makes-a-worker-blame-sites.md)
 - [Observations recorded connections that were never tried](validation/notes-of-connections-never-tried.md)
+- [`lantern observations` said "passed" of a name that CAA forbade](validation/observation-passed-against-caa.md)
 - [Three odd sites were refused without being told what to change](validation/odd-sites-get-vague-reasons.md)
 - [A host learned of its failing names one run at a time](validation/one-failing-name-at-a-time.md)
 - [One owner's silent names kept a shared host's other tenants waiting](validation/one-owner-fills-a-shared-host.md)
 - [One owner could hold every connection for DNS over TCP](validation/one-owner-holds-dns-over-tcp.md)
 - [Sites were blamed for an operator's own router or firewall](validation/own-router-blamed-on-sites.md)
 - [A permissive resolver got a certificate issued against a forged record](validation/permissive-resolver.md)
+- [A `dns-persist-01` record counted for 15 minutes longer than promised](validation/persist-until-counts-too-long.md)
 - [A server that agreed on keys only by X25519MLKEM768 was rejected](validation/post-quantum-only-server.md)
 - [An operator said yes to an RSA key that it had not tested](validation/prime-modulus-on-others-word.md)
 - [A spare check that had just become urgent crashed an operator](validation/promoted-task-crashes-an-operator.md)
 - [A prompt site waited for silent ones](validation/prompt-site-waits-for-silent-ones.md)
+- [An account that all refused got a certificate, since it had changed its key](validation/refused-account-changed-its-key.md)
 - [A resolver that came back without DNSSEC was believed until the next probe](validation/resolver-back-without-dnssec.md)
 - [A resolver that was down for 24 s was blamed on the sites](validation/resolver-outage-blamed-on-sites.md)
 - [Thirteen kinds of response that Chromium fetches were rejected](validation/responses-that-a-browser-fetches.md)
 - [A second address lifted the bound on a host's connections](validation/second-address-lifts-a-bound.md)
 - [Behind a CNAME, the second look was answered from the cache](validation/second-look-behind-a-cname.md)
+- [One silent lookup hid the parent's good `dns-persist-01` record](validation/silent-level-hides-a-persistent-record.md)
 - [A stranger's own 429s throttled somebody else's host](validation/stranger-sets-a-hosts-pace.md)
 - [Silent sites with three addresses took every socket](validation/three-addresses-take-every-socket.md)
+- [Three refusals gave a reason that pointed the wrong way](validation/three-misleading-reasons.md)
+- [Sites were refused for redirects that a browser follows](validation/three-odd-redirects.md)
+- [A `dns-persist-01` record was judged in its escaped form](validation/txt-judged-in-its-escaped-form.md)
+- [A worker took a `dns-persist-01` record at a public suffix](validation/worker-climbs-to-a-public-suffix.md)
 - [After two minutes' outage of a zone, the shipped resolver stopped asking it](validation/zone-stays-dead-after-its-outage.md)
 
 ## Workers
 
 - [A key that a worker had passed was tested again](workers/a-passed-key-was-tested-again.md)
+- [An answer that was lost beyond a sound worker ended its client with `badNonce`](workers/answer-lost-beyond-a-worker.md)
 - [After a worker's link broke, up to half of its held polls got 503](workers/broken-link-refuses-held-polls.md)
 - [A busy worker failed its health check, and its calls then got `badNonce`](workers/busy-worker-fails-health-check.md)
 - [With one worker cut off, a restart of the core gave half of all ACME calls a 503](workers/cut-off-worker-refuses-in-a-restart.md)
+- [An RSA key that a worker had passed stayed passed after its dismissal](workers/dismissed-workers-keys-stay-passed.md)
 - [`doctor` passed a worker that believes a permissive resolver](workers/doctor-passes-an-old-worker.md)
+- [A worker that lost its network kept its checks for 30 s](workers/failing-worker-keeps-its-steps.md)
 - [One client could hold twice a worker's `listen.memory_mib`](workers/held-polls-exceed-worker-memory.md)
 - [Behind a real HAProxy, one hung or cut-off worker ended many stock clients](workers/hung-worker-behind-haproxy.md)
 - [A `newAccount` that was repeated after a worker's loss crashed certbot](workers/repeated-new-account.md)
+- [An orderly restart of the core ended the clients whose calls a hung worker had](workers/restart-forgets-a-hung-workers-calls.md)
+- [A core that was back after 26 s refused the calls that had waited for it](workers/slow-restart-refuses-those-who-waited.md)
 - [One anonymous call stopped every native POST at a worker](workers/unread-body-stops-a-worker.md)
 - [`worker doctor` crashed once an amendment removed its operator](workers/worker-doctor-crashes-in-a-departure.md)
+- [A worker that could check nothing was shown as `ok`, if it also served](workers/worker-that-cannot-check-is-ok.md)
 - [With workers, a burst of finalize calls got 503](workers/workers-refuse-a-burst.md)
