@@ -88,7 +88,8 @@ func TestFromOrderToPage(t *testing.T) {
 		t.Fatalf("only operators %v validated %s", policy.Set(parsed.Validators), goodSite)
 	}
 	profile := t.TempDir()
-	heads(t, lab, profile, "signing validators: 1.", "--source", withholding(t, lab, 1))
+	// narrowSite needs operator 1. So does another, if its door sealed it before a sixth yes had come.
+	heads(t, lab, profile, fmt.Sprintf("signing validators: %d.", 1+needing(t, lab, 1, revoked, stolen)), "--source", withholding(t, lab, 1))
 	details := browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: "ERR_CERT_REVOKED"})
 	// Without the issuer, the error would be the same and the detail another.
 	if !bytes.Contains(details, []byte("VerifySignedData failed")) {
@@ -253,6 +254,25 @@ func serve(t *testing.T, p *policy.Policy, choose func(*tls.ClientHelloInfo) (*t
 	server.Start()
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
+}
+
+// needing counts the certificates in certbot's folders that do not verify without an operator's signature.
+func needing(t *testing.T, lab *rig.Rig, operator int, lives ...string) (count int) {
+	t.Helper()
+	for _, live := range lives {
+		files, err := filepath.Glob(filepath.Join(live, "..", "archive", "*", "cert*.pem"))
+		logtest.Must(t, err)
+		for _, file := range files {
+			der, err := userfile.Load(file, userfile.Certificate)
+			logtest.Must(t, err)
+			cert, err := mtc.ParseCertificate(der)
+			logtest.Must(t, err)
+			if (policy.Set(cert.Validators) &^ policy.Set(0).With(operator)).Len() < lab.Policy.Quorum {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // withholding returns the URL of a source whose view lacks an operator's signatures.
