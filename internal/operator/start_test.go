@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -68,7 +69,7 @@ func TestDamagedOrdersWaitForRoomOnTheDisk(t *testing.T) {
 	if err := o.issue(ctx); !o.hasStarted() {
 		t.Fatalf("the operator ends: %v", err)
 	}
-	if o.acme.Damage() == nil {
+	if orderstore.Check(orders) == nil {
 		t.Error("the damage is not reported")
 	}
 }

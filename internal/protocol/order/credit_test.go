@@ -73,7 +73,7 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 			}
 			return err
 		})
-		if twins > logs+4<<10 { // Only the last few megabytes have a second copy.
+		if twins > logs+4<<10 { // A twin is no larger than its file.
 			t.Errorf("%+v: logs of %d bytes have twins of %d", shape, logs, twins)
 		}
 		if stored < credit/2 || stored > credit*11/10 {

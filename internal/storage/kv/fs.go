@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,8 +19,8 @@ type guard struct {
 	disk   disk.Disk
 	memory *vfs.MemFS
 	failed atomic.Pointer[error]
-	// listed is nil, or takes the place of the directory's names.
-	listed []string
+	// Pebble is shown the unlisted names beside the directory's, and not the hidden ones.
+	unlisted, hidden []string
 }
 
 func newGuard(d disk.Disk, failure error) *guard {
@@ -54,7 +53,7 @@ func (g *guard) change(do func() error) bool {
 }
 
 func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f := &file{guard: g, isTable: strings.HasSuffix(name, ".sst")}
+	f := &file{guard: g, isTable: isTable(name)}
 	if g.change(func() error { return f.create(name) }) {
 		return f, nil
 	}
@@ -104,10 +103,8 @@ func (g *guard) remove(name string) error {
 }
 
 func (g *guard) List(dir string) ([]string, error) {
-	if g.listed != nil {
-		return slices.Clone(g.listed), nil
-	}
-	return g.FS.List(dir)
+	names, err := g.FS.List(dir)
+	return append(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(g.hidden, name) }), g.unlisted...), err
 }
 
 func (g *guard) Rename(old, name string) error {

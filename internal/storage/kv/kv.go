@@ -29,19 +29,22 @@ const (
 	reopenPause = time.Second
 )
 
-// A DB is safe for concurrent use. Stored data that has gone bad gives [wal.ErrDamaged], except that
-// damage to the last writes before a power failure can look like an older copy.
+// A DB is safe for concurrent use. A file that has gone bad is made good from its twin. Failing that, it gives
+// [wal.ErrDamaged], except that damage to the last writes before a power failure can look like an older copy.
 type DB struct {
 	disk disk.Disk
 	dir  string
 	// salvaging has it opened in spite of whatever damage can be made good, or loses only some keys.
 	salvaging bool
+	mended    func(damage error) // or nil
 
 	mu       sync.RWMutex // held shared by each call
 	pebble   *pebble.DB   // nil if it could not be opened again
 	fs       *guard
 	down     error // why it is nil
 	reopened time.Time
+	suspect  bool   // Damage was met, so each opening compares the tables with their twins too.
+	hopeless *guard // has met damage that no twin makes good
 }
 
 // A Batch is changes that take effect together, in order. The zero value is empty. It copies what it is given.
@@ -61,12 +64,17 @@ func (b *Batch) DeleteRange(from, end []byte) { _ = b.b.DeleteRange(from, end, n
 
 // Open opens the map in a directory, and makes that if it is missing. The caller keeps other processes out.
 // It works on a full disk, for reading. Files with names that are not Pebble's are left alone.
-func Open(d disk.Disk, dir string) (*DB, error) {
+// mended, which may be nil, is told of each file that is made good. It must not call the DB.
+func Open(d disk.Disk, dir string, mended func(damage error)) (*DB, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil { // Pebble syncs its name.
 		return nil, err
 	}
-	db := &DB{disk: d, dir: dir}
-	if db.open(nil); db.down != nil {
+	db := &DB{disk: d, dir: dir, mended: mended}
+	if db.open(nil); errors.Is(db.down, wal.ErrDamaged) {
+		db.suspect = true
+		db.open(nil)
+	}
+	if db.down != nil {
 		return nil, db.down
 	}
 	return db, nil
@@ -76,10 +84,16 @@ func Open(d disk.Disk, dir string) (*DB, error) {
 func (db *DB) open(failure error) {
 	db.fs = newGuard(db.disk, failure)
 	names, err := db.fs.List(db.dir)
-	if names = db.fs.dropStaleTwins(db.dir, names); err == nil && db.salvaging {
-		err = db.fs.mend(db.dir, names)
-	} else if err == nil {
-		err = checkTwins(db.dir, names, nil)
+	if names = db.fs.dropStaleTwins(db.dir, names); err == nil {
+		err = checkTwins(db.dir, names, db.suspect, func(name string, data []byte) error {
+			if db.mended != nil {
+				db.mended(lacking(name))
+			}
+			return db.fs.restore(db.dir, names, name, data)
+		})
+	}
+	if db.salvaging {
+		db.fs.disguise(names)
 	}
 	if db.pebble, db.down = nil, err; err != nil {
 		return
@@ -103,7 +117,9 @@ func (db *DB) open(failure error) {
 	}
 }
 
-func holdsKeys(name string) bool { return filepath.Ext(name) == ".sst" || filepath.Ext(name) == ".log" }
+func isTable(name string) bool { return filepath.Ext(name) == ".sst" }
+
+func holdsKeys(name string) bool { return isTable(name) || filepath.Ext(name) == ".log" }
 
 // logger drops Pebble's chatter. What is fatal is a broken invariant of its own.
 type logger struct{}
@@ -114,17 +130,48 @@ func (logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, arg
 
 func damaged(cause error) error { return fmt.Errorf("%w: %w", wal.ErrDamaged, cause) }
 
+// use calls f again, if it has met damage that could be made good.
 func (db *DB) use(f func() error) error {
+	fs, err := db.try(f)
+	if errors.Is(err, wal.ErrDamaged) && fs != nil && db.mend(fs, err) {
+		_, err = db.try(f)
+	}
+	return err
+}
+
+// try also returns the guard on which f ran, unless that is past mending.
+func (db *DB) try(f func() error) (fs *guard, err error) {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	if db.down != nil {
-		return db.down
+		return nil, db.down
 	}
-	err := f()
-	if err != nil && pebble.IsCorruptionError(err) {
-		return damaged(err)
+	if err = f(); err != nil && pebble.IsCorruptionError(err) {
+		err = damaged(err)
 	}
-	return err
+	if db.fs == db.hopeless || errors.Is(db.fs.failure(), errors.ErrUnsupported) {
+		return nil, err
+	}
+	return db.fs, err
+}
+
+// mend reports whether the map has been opened again since damage was met on a guard.
+func (db *DB) mend(fs *guard, damage error) bool {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if db.fs != fs || db.down != nil || db.hopeless == fs {
+		return db.fs != fs
+	}
+	fs.fail(damage) // so the files stand still
+	names, _ := fs.List(db.dir)
+	found := errors.New("a twin can make a file good")
+	if err := checkTwins(db.dir, names, true, func(string, []byte) error { return found }); !errors.Is(err, found) {
+		db.hopeless = fs
+		return false
+	}
+	db.suspect = true
+	db.restart()
+	return true
 }
 
 // Get returns nil if the key is absent. It may show a batch whose Commit has not returned, or has failed.
@@ -150,9 +197,11 @@ func (db *DB) Scan(from, end []byte, visit func(key, value []byte) bool) error {
 		if err != nil {
 			return err
 		}
-		for ok := it.First(); ok && visit(bytes.Clone(it.Key()), bytes.Clone(it.Value())); {
-			ok = it.Next()
+		next := bytes.Clone(from)
+		for ok := it.First(); ok && visit(bytes.Clone(it.Key()), bytes.Clone(it.Value())); ok = it.Next() {
+			next = append(append(next[:0], it.Key()...), 0)
 		}
+		from = next // where a second call goes on
 		return it.Close()
 	})
 }
@@ -164,13 +213,14 @@ func (db *DB) Commit(b *Batch) error {
 	if db.use(failure) != nil {
 		db.reopen()
 	}
-	return db.use(func() error {
+	_, err := db.try(func() error { // only once, for an append would be made twice
 		if err := failure(); err != nil {
 			return err
 		}
 		own := db.pebble.NewBatch() // Pebble takes each only once.
 		return cmp.Or(own.Apply(&b.b, nil), own.Commit(pebble.Sync), own.Close(), failure())
 	})
+	return err
 }
 
 // reopen starts again from the disk, as after a crash at its failure.
@@ -181,6 +231,10 @@ func (db *DB) reopen() {
 	if err == nil || errors.Is(err, os.ErrClosed) || errors.Is(err, wal.ErrDamaged) || time.Since(db.reopened) < reopenPause {
 		return
 	}
+	db.restart()
+}
+
+func (db *DB) restart() {
 	if db.pebble != nil {
 		_ = db.pebble.Close() // It has failed already.
 	}
@@ -202,9 +256,10 @@ func (db *DB) Close() (err error) {
 // Check reads the whole map in a directory. It changes nothing, so another process may have that open.
 func Check(dir string) (err error) {
 	for range 3 { // That one may remove a file meanwhile.
-		db := &DB{dir: dir}
+		var mended error
+		db := &DB{dir: dir, mended: func(damage error) { mended = damage }}
 		db.open(errors.ErrUnsupported)
-		if err = errors.Join(db.Scan(nil, nil, func(_, _ []byte) bool { return true }), db.Close()); err == nil {
+		if err = errors.Join(mended, db.Scan(nil, nil, func(_, _ []byte) bool { return true }), db.Close()); err == nil {
 			break
 		}
 	}

@@ -72,11 +72,11 @@ func TestNothingConfirmedIsLostWhicheverWriteFails(t *testing.T) {
 			})
 			must(t, err)
 			dir, promised := filepath.Join(root, "db"), 0
-			db, err := kv.Open(tree.Open, dir)
+			db, err := kv.Open(tree.Open, dir, nil)
 			for must(t, err); promised < 3 && commit(db, promised) == nil; {
 				if promised++; promised == 2 { // An opening writes a table.
 					must(t, db.Close())
-					db, err = kv.Open(tree.Open, dir)
+					db, err = kv.Open(tree.Open, dir, nil)
 					must(t, err)
 				}
 			}
@@ -94,7 +94,7 @@ func TestNothingConfirmedIsLostWhicheverWriteFails(t *testing.T) {
 			must(t, db.Close())
 			_, err = image.Restore(volatile.Outage{KeepMetadata: call%3 == 0})
 			must(t, errors.Join(err, kv.Check(dir)))
-			db, err = kv.Open(nil, dir)
+			db, err = kv.Open(nil, dir, nil)
 			must(t, err)
 			wantPairs(t, db, promised)
 			must(t, db.Close())
@@ -103,30 +103,25 @@ func TestNothingConfirmedIsLostWhicheverWriteFails(t *testing.T) {
 }
 
 func TestADamagedTableIsNotTakenForAbsence(t *testing.T) {
-	dir := t.TempDir()
-	for i := range 2 {
-		db, err := kv.Open(nil, dir)
-		must(t, err)
-		must(t, errors.Join(commit(db, i), kv.Check(dir), db.Close()))
+	dir, table := withATable(t)
+	copies, _ := filepath.Glob(filepath.Join(dir, "*sst"))
+	for _, path := range copies {
+		flip(t, path, 100)
 	}
-	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
-	data, err := os.ReadFile(tables[0])
-	data[100]++
-	must(t, errors.Join(err, os.WriteFile(tables[0], data, 0o600)))
-	db, err := kv.Open(nil, dir)
+	db, err := kv.Open(nil, dir, nil)
 	must(t, err)
 	_, err = db.Get(key(0))
 	if must(t, db.Close()); !errors.Is(err, wal.ErrDamaged) || !errors.Is(kv.Check(dir), wal.ErrDamaged) {
 		t.Errorf("a look-up gives %v, and a check %v", err, kv.Check(dir))
 	}
-	must(t, os.Remove(tables[0]))
-	if _, err := kv.Open(nil, dir); !errors.Is(err, wal.ErrDamaged) {
+	must(t, os.Remove(table))
+	if _, err := kv.Open(nil, dir, nil); !errors.Is(err, wal.ErrDamaged) {
 		t.Errorf("without the table, it opens with %v", err)
 	}
 }
 
 func TestDeletionsAndAppends(t *testing.T) {
-	db, err := kv.Open(nil, t.TempDir())
+	db, err := kv.Open(nil, t.TempDir(), nil)
 	must(t, err)
 	var b kv.Batch
 	b.Delete(key(0))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
@@ -18,7 +17,7 @@ import (
 // It never gives an earlier value in place of a lost one, and so gives nothing if one of Pebble's logs or
 // manifests is damaged, and its twin too. It changes nothing.
 func Salvage(dir string, visit func(key, value []byte) error) error {
-	db := &DB{dir: dir, salvaging: true}
+	db := &DB{dir: dir, salvaging: true, suspect: true}
 	defer db.Close()
 	if db.open(errors.ErrUnsupported); db.down != nil {
 		return unlessDamage(db.down)
@@ -26,7 +25,7 @@ func Salvage(dir string, visit func(key, value []byte) error) error {
 	stored, err := db.fs.List(dir)
 	replayed, _ := db.fs.memory.List("/") // which is always there
 	for _, name := range slices.Concat(stored, replayed) {
-		if err != nil || filepath.Ext(name) != ".sst" {
+		if err != nil || !isTable(name) {
 			continue
 		}
 		// A table only names keys. The whole map knows whether another has, or may have had, a later value.
@@ -41,34 +40,22 @@ func Salvage(dir string, visit func(key, value []byte) error) error {
 	return err
 }
 
-// mend has a guard that has failed show Pebble a directory that it can open.
-func (g *guard) mend(dir string, names []string) error {
-	// Pebble only compares its settings with those in OPTIONS.
-	g.listed = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") })
-	err := checkTwins(dir, names, func(name string, data []byte) error {
-		if !slices.Contains(names, name) {
-			g.listed = append(g.listed, name)
-		}
-		f, err := g.memory.Create(name, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = f.Write(data)
-		return errors.Join(err, f.Close())
-	})
+// disguise has a guard that has failed show Pebble a directory that it can open.
+func (g *guard) disguise(names []string) {
 	// A marker is an empty file, whose name has its value.
 	markers := map[string]string{"marker.format-version.": formatVersion.String()}
-	for _, name := range slices.Sorted(slices.Values(g.listed)) {
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(names, g.unlisted))) {
 		if strings.HasPrefix(name, manifestPrefix) {
 			markers["marker.manifest."] = name
+		} else if strings.HasPrefix(name, "OPTIONS-") { // Pebble only compares its settings with those.
+			g.hidden = append(g.hidden, name)
 		}
 	}
 	for marker, value := range markers {
 		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, marker) }) {
-			g.listed = append(g.listed, marker+"000001."+value)
+			g.unlisted = append(g.unlisted, marker+"000001."+value)
 		}
 	}
-	return err
 }
 
 // keysIn reads a table from each end up to its damage.

@@ -3,14 +3,16 @@ package kv_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
@@ -48,7 +50,7 @@ func TestSalvageGivesNoEarlierValueAndGoesPastTheDamage(t *testing.T) {
 // contents returns what a map has, or what can be salvaged of it.
 func contents(t *testing.T, dir string) map[string]string {
 	found := map[string]string{}
-	db, err := kv.Open(nil, dir)
+	db, err := kv.Open(nil, dir, nil)
 	if err == nil {
 		err = errors.Join(db.Scan(nil, nil, func(k, v []byte) bool { found[string(k)] = string(v); return true }), db.Close())
 	}
@@ -60,10 +62,10 @@ func contents(t *testing.T, dir string) map[string]string {
 	return found
 }
 
-func TestOneDamagedFileLosesOnlyATablesOwnKeys(t *testing.T) {
+func TestOneDamagedFileLosesNothing(t *testing.T) {
 	whole, want := t.TempDir(), map[string]string{}
 	for _, where := range []string{"table", "log"} { // An opening writes a table.
-		db, err := kv.Open(nil, whole)
+		db, err := kv.Open(nil, whole, nil)
 		must(t, err)
 		for _, k := range []string{"only in the " + where, "changed"} {
 			var b kv.Batch
@@ -91,7 +93,7 @@ func TestOneDamagedFileLosesOnlyATablesOwnKeys(t *testing.T) {
 			}
 			found := contents(t, dir)
 			for k, v := range want {
-				if mayLose := v == "table" && filepath.Ext(path) == ".sst"; found[k] != v && (!mayLose || found[k] != "") {
+				if found[k] != v {
 					t.Errorf("with %s %s, the key %q has %q", file.Name(), harm, k, found[k])
 				}
 			}
@@ -99,26 +101,61 @@ func TestOneDamagedFileLosesOnlyATablesOwnKeys(t *testing.T) {
 	}
 }
 
-func TestKnownBugALostTableLosesItsKeys(t *testing.T) {
-	dir := t.TempDir()
-	for i := range 2 {
-		db, err := kv.Open(nil, dir)
+// withATable returns a map of two pairs, and the table that has the first.
+func withATable(t *testing.T) (dir, table string) {
+	dir = t.TempDir()
+	for i := range 2 { // An opening writes a table.
+		db, err := kv.Open(nil, dir, nil)
 		must(t, err)
-		must(t, errors.Join(commit(db, i), db.Close()))
+		must(t, errors.Join(commit(db, i), kv.Check(dir), db.Close()))
 	}
 	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
-	must(t, os.Remove(tables[0]))
-	var loss error
-	if found := contents(t, dir); len(found) < 4 {
-		loss = fmt.Errorf("%d of 4 keys are left", len(found))
+	return dir, tables[0]
+}
+
+func flip(t *testing.T, path string, at int) {
+	data, err := os.ReadFile(path)
+	must(t, err)
+	data[at] ^= 1
+	must(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestALostTableLosesNoKeys(t *testing.T) {
+	dir, table := withATable(t)
+	must(t, os.Remove(table))
+	full := func(string, int, os.FileMode) (disk.File, error) { return nil, syscall.ENOSPC }
+	for _, d := range []disk.Disk{full, nil} {
+		var mended error
+		db, err := kv.Open(d, dir, func(damage error) { mended = damage })
+		must(t, err)
+		if wantPairs(t, db, 2); !errors.Is(mended, wal.ErrDamaged) {
+			t.Errorf("it reports %v", mended)
+		}
+		must(t, db.Close())
 	}
-	knownbug.Shows(t, loss)
+	must(t, kv.Check(dir))
+}
+
+func TestReadersThatMeetDamageGetEachKeyOnce(t *testing.T) {
+	dir, table := withATable(t)
+	var mended atomic.Int64
+	flip(t, table, 100<<10) // in the second key's value
+	db, err := kv.Open(nil, dir, func(error) { mended.Add(1) })
+	must(t, err)
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() { wantPairs(t, db, 2) })
+	}
+	if readers.Wait(); mended.Load() != 1 {
+		t.Errorf("%d files were made good", mended.Load())
+	}
+	must(t, errors.Join(commit(db, 2), db.Close(), kv.Check(dir)))
 }
 
 func TestAReleaseThatKeepsNoTwinsDoesNoDamage(t *testing.T) {
 	dir := t.TempDir()
 	for i := range 3 {
-		db, err := kv.Open(nil, dir)
+		db, err := kv.Open(nil, dir, nil)
 		must(t, err)
 		wantPairs(t, db, i)
 		if must(t, errors.Join(commit(db, i), db.Close())); i == 0 {

@@ -11,13 +11,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/mark"
 )
 
-// A twin is a second copy of one of Pebble's logs or manifests. Pebble takes damage to those for the last write
-// before a crash, and goes on with older values. A twin's mark tells the two apart, and its bytes
-// then take the file's place in a salvage. It is never synced: the mark is true whenever it reaches the disk.
+// A twin is a second copy of one of Pebble's logs, manifests or tables, from which that is made good. Pebble takes
+// damage to the first two for the last write before a crash, and goes on with older values. A twin's mark
+// tells the two apart. It is never synced: the mark is true whenever it reaches the disk.
 //
 //	twin    mark mark bytes
 //
@@ -36,7 +38,7 @@ const (
 )
 
 func hasTwin(path string) bool {
-	return filepath.Ext(path) == ".log" || strings.HasPrefix(filepath.Base(path), manifestPrefix)
+	return holdsKeys(path) || strings.HasPrefix(filepath.Base(path), manifestPrefix)
 }
 
 // twinOf returns a name that no pattern for Pebble's files matches.
@@ -106,12 +108,13 @@ func later(a, b string) string {
 	return b
 }
 
-// checkTwins gives [wal.ErrDamaged] if a file in dir does not begin with what its twin says was synced.
-// If restore is set, it is given the twin's copy instead, where that is whole.
-func checkTwins(dir string, names []string, restore func(name string, data []byte) error) error {
+// checkTwins gives restore the twin's copy of each file in dir that does not begin with what was synced.
+// If that is not whole either, it gives [wal.ErrDamaged], or leaves a table to its own checksums.
+// Tables are large, and are read only if that is asked for.
+func checkTwins(dir string, names []string, tables bool, restore func(name string, data []byte) error) error {
 	for _, name := range names {
 		of, ok := strings.CutPrefix(name, twinPrefix)
-		if !ok {
+		if of = strings.ReplaceAll(of, "_", "."); !ok || isTable(of) && !tables {
 			continue
 		}
 		copied, err := os.ReadFile(filepath.Join(dir, name))
@@ -120,7 +123,6 @@ func checkTwins(dir string, names []string, restore func(name string, data []byt
 		} else if len(copied) < twinStart {
 			continue
 		}
-		of = strings.ReplaceAll(of, "_", ".")
 		data, err := os.ReadFile(filepath.Join(dir, of))
 		marked, _ := mark.Latest(copied)
 		isWhole := func(b []byte) bool {
@@ -130,13 +132,33 @@ func checkTwins(dir string, names []string, restore func(name string, data []byt
 		case err != nil && !errors.Is(err, os.ErrNotExist):
 			return err
 		case isWhole(data):
-		case restore == nil || !isWhole(copied[twinStart:]):
-			return damaged(fmt.Errorf("file %s lacks some of the %d bytes that were synced", of, marked>>32))
-		default:
+		case isWhole(copied[twinStart:]):
 			if err := restore(of, copied[twinStart:][:marked>>32]); err != nil {
 				return err
 			}
+		case !isTable(of):
+			return lacking(of)
 		}
 	}
 	return nil
+}
+
+func lacking(name string) error {
+	return damaged(fmt.Errorf("file %s lacks some of the bytes that were synced", name))
+}
+
+// restore puts data in the place of a file. On a disk that has failed, that is in memory.
+func (g *guard) restore(dir string, names []string, name string, data []byte) error {
+	if g.change(func() error { return g.disk.Replace(filepath.Join(dir, name), dir, 0o600, data) }) {
+		return nil
+	}
+	if !slices.Contains(names, name) {
+		g.unlisted = append(g.unlisted, name)
+	}
+	f, err := g.memory.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
 }

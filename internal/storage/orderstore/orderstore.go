@@ -20,12 +20,8 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-const (
-	// damagedSuffix ends the name of a folder that was set aside.
-	damagedSuffix = ".damaged"
-	// damageTime is how long damage is reported after it was met.
-	damageTime = time.Hour
-)
+// damagedSuffix ends the name of a folder that was set aside.
+const damagedSuffix = ".damaged"
 
 // ErrUnsalvaged means that a store is damaged, and what is left of it could not be copied. It may be opened again.
 var ErrUnsalvaged = errors.New("they are damaged, and cannot be copied")
@@ -51,18 +47,13 @@ type Store struct {
 	Options
 	db      atomic.Pointer[kv.DB]
 	shelves atomic.Pointer[[]shelf] // that may have orders, oldest first
-	damage  atomic.Pointer[damage]  // the last that was met
+	damage  atomic.Pointer[error]   // that was met, until the folder has been set aside
 	sieve   atomic.Pointer[sieve]
 	cache   cache
 
 	// These belong to the writer.
 	placed   uint64 // how many orders were ever listed
 	shrinker shrinker
-}
-
-type damage struct {
-	err error
-	met time.Time
 }
 
 // Open opens a store, or sets it aside if it is damaged. It also returns the orders that have an unsent request.
@@ -90,7 +81,7 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	if err := s.adoptSalvaged(); err != nil {
 		return nil, err
 	}
-	db, err := kv.Open(s.Disk, s.Dir)
+	db, err := kv.Open(s.Disk, s.Dir, s.noteMended)
 	if err != nil {
 		return nil, err
 	}
@@ -114,12 +105,16 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	return unsent, err
 }
 
-// Damage returns what damage the store has lately met, or nil.
+// Damage returns what damage the store has met and not yet got past, or nil.
 func (s *Store) Damage() error {
-	if d := s.damage.Load(); d != nil && time.Since(d.met) < damageTime {
-		return fmt.Errorf("some ACME orders were damaged, and those that are finalized are fetched again: %w", d.err)
+	if cause := s.damage.Load(); cause != nil {
+		return fmt.Errorf("some ACME orders are damaged, and those that are finalized are fetched again: %w", *cause)
 	}
 	return nil
+}
+
+func (s *Store) noteMended(cause error) {
+	s.Logger.Error("making a damaged file of the ACME orders good from its twin", "folder", s.Dir, "error", cause)
 }
 
 // Check reports damage to the store in a folder, past or present. It changes nothing, and works while that is open.
@@ -158,8 +153,11 @@ func (s *Store) load(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 
 // Commit writes and syncs orders, and shrinks those that are due. After an error it must be called again with the same ones.
 func (s *Store) Commit(orders []*order.Order) error {
-	err := s.commit(orders)
-	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, os.ErrClosed) && s.Damage() != nil {
+	err := s.Damage()
+	if err == nil {
+		err = s.commit(orders)
+	}
+	if errors.Is(err, wal.ErrDamaged) {
 		if _, err = s.setAside(err); err == nil {
 			err = s.commit(orders)
 		}

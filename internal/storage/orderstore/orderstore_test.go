@@ -386,25 +386,86 @@ func TestAnOrderShrinksOnlyOnceTheLogHasIt(t *testing.T) {
 	})
 }
 
-func TestADamagedOrderIsAsOnALostDisk(t *testing.T) {
+// rotten returns a store of two orders that has yet to meet the damage to the files with a pattern.
+func rotten(t *testing.T, d disk.Disk, pattern string) *Store {
 	dir := filepath.Join(t.TempDir(), "orders")
 	for range 2 { // An opening writes a table.
 		s, _ := open(t, dir)
-		must(t, s.put(placedIn(1)), Check(dir))
+		must(t, s.put(placedIn(1), placedIn(2)), Check(dir))
 		s.Close()
 	}
-	s, _ := open(t, dir)
-	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	s, _ := openOn(t, d, dir)
 	s.Close()
-	for _, table := range tables {
-		if data, err := os.ReadFile(table); err == nil {
-			data[20] ^= 1
-			must(t, os.WriteFile(table, data, 0o600))
-		}
+	files, _ := filepath.Glob(filepath.Join(dir, pattern))
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		data[40] ^= 1
+		must(t, err, os.WriteFile(file, data, 0o600))
 	}
-	db, err := kv.Open(nil, dir) // as if the store had stayed open, with nothing cached
+	db, err := kv.Open(d, dir, s.noteMended) // as if the store had stayed open, with nothing cached
 	must(t, err)
 	s.db.Store(db)
+	return s
+}
+
+func TestADamagedTableLosesNoOrder(t *testing.T) {
+	s, log := rotten(t, nil, "*.sst"), new(strings.Builder)
+	s.Logger = slog.New(slog.NewTextHandler(log, nil))
+	for batch := range uint64(2) {
+		if _, err := s.uncached(placedIn(batch + 1).ID); err != nil || s.Damage() != nil {
+			t.Errorf("order %d gives %v, and it reports %v", batch+1, err, s.Damage())
+		}
+	}
+	if !strings.Contains(log.String(), ".sst") {
+		t.Errorf("the log names no table: %s", log)
+	}
+}
+
+func TestDamageIsAProblemOnlyUntilItIsSetAside(t *testing.T) {
+	s := rotten(t, nil, "*sst")
+	_, _ = s.uncached(placedIn(1).ID)
+	if must(t, s.put()); s.Damage() != nil || Check(s.Dir) == nil {
+		t.Errorf("it reports %v, and a check %v", s.Damage(), Check(s.Dir))
+	}
+}
+
+func TestDamageAfterAFailedWriteStopsNoLaterOne(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "*sst"} { // The second has the twins too.
+		synctest.Test(t, func(t *testing.T) {
+			var full atomic.Bool
+			s := rotten(t, func(path string, flag int, perm os.FileMode) (disk.File, error) {
+				f, err := disk.Disk(nil).Open(path, flag, perm)
+				return filling{f, &full}, err
+			}, pattern)
+			if full.Store(true); s.Prune(2) == nil {
+				t.Fatal("a full disk takes a write")
+			}
+			_, _ = s.uncached(placedIn(2).ID)
+			full.Store(false)
+			time.Sleep(time.Second)
+			must(t, s.put(placedIn(3)))
+			if _, err := s.uncached(placedIn(3).ID); err != nil || (Check(s.Dir) != nil) != (pattern == "*sst") {
+				t.Errorf("it says %v, and a check %v", err, Check(s.Dir))
+			}
+		})
+	}
+}
+
+type filling struct {
+	disk.File
+	full *atomic.Bool
+}
+
+func (f filling) WriteAt(p []byte, at int64) (int, error) {
+	if f.full.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, at)
+}
+
+func TestADamagedOrderIsAsOnALostDisk(t *testing.T) {
+	s := rotten(t, nil, "*sst") // and the twins too
+	dir := s.Dir
 	if _, err := s.uncached(placedIn(1).ID); !errors.Is(err, order.ErrUnknown) || s.Damage() == nil || Check(dir) == nil {
 		t.Fatalf("it says %v, and reports %v", err, s.Damage())
 	}

@@ -130,7 +130,7 @@ func (s *Store) newest(k kind, name []byte, shelves []shelf) ([]byte, error) {
 		}
 		value, err := s.db.Load().Get(sh.key(k, name))
 		if errors.Is(err, wal.ErrDamaged) {
-			s.damage.Store(&damage{err, time.Now()})
+			s.damage.CompareAndSwap(nil, new(err))
 		} else if value != nil || err != nil {
 			return value, err
 		}

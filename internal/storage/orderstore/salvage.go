@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/kv"
@@ -22,7 +21,7 @@ const (
 // setAside goes on with a copy of what can still be read. Each order is then as it was last stored, or absent.
 func (s *Store) setAside(cause error) (unsent []*order.Order, _ error) {
 	s.Logger.Error("setting the ACME orders aside, and copying those that can still be read", "folder", s.Dir, "error", cause)
-	s.damage.Store(&damage{cause, time.Now()})
+	s.damage.CompareAndSwap(nil, &cause)
 	if _, err := os.Stat(s.Dir); err == nil { // or an earlier try has come so far
 		if err := s.salvage(); err != nil {
 			return nil, err
@@ -38,7 +37,11 @@ func (s *Store) setAside(cause error) (unsent []*order.Order, _ error) {
 	}
 	s.cache.forget()
 	s.shrinker = shrinker{}
-	return s.open()
+	unsent, err := s.open()
+	if err == nil {
+		s.damage.Store(nil)
+	}
+	return unsent, err
 }
 
 // adoptSalvaged puts the copy in the place of a folder that has been set aside.
@@ -55,7 +58,7 @@ func (s *Store) salvage() error {
 	if err := os.RemoveAll(s.Dir + salvagedSuffix); err != nil {
 		return err
 	}
-	db, err := kv.Open(s.Disk, s.Dir+salvagedSuffix)
+	db, err := kv.Open(s.Disk, s.Dir+salvagedSuffix, nil)
 	if err != nil {
 		return err
 	}

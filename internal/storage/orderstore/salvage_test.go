@@ -25,6 +25,14 @@ func versionOf(i, version int) *order.Order {
 	return o
 }
 
+// dropTablesTwins leaves the tables as a release that keeps no twins wrote them.
+func dropTablesTwins(t *testing.T, dir string) {
+	twins, _ := filepath.Glob(filepath.Join(dir, "twin-*sst"))
+	for _, twin := range twins {
+		must(t, os.Remove(twin))
+	}
+}
+
 func TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone(t *testing.T) {
 	whole := filepath.Join(t.TempDir(), "orders")
 	for version := range 3 { // An opening writes a table, so the last version is only in Pebble's log.
@@ -36,6 +44,7 @@ func TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone(t *testing.T) {
 		must(t, s.Commit(orders))
 		s.Close()
 	}
+	dropTablesTwins(t, whole)
 	tables, _ := filepath.Glob(filepath.Join(whole, "*.sst"))
 	lost := 0
 	for _, table := range tables {
@@ -77,7 +86,13 @@ func lostIn(t *testing.T, dir string) (lost int) {
 	return lost
 }
 
+func TestAnOrderIsStoredBesideADamagedTable(t *testing.T) { must(t, storeBesideDamage(t, true)) }
+
 func TestKnownBugNoOrderIsStoredDuringASalvage(t *testing.T) {
+	knownbug.Shows(t, storeBesideDamage(t, false))
+}
+
+func storeBesideDamage(t *testing.T, twins bool) error {
 	dir := filepath.Join(t.TempDir(), "orders")
 	s, _ := open(t, dir)
 	var orders []*order.Order
@@ -93,13 +108,16 @@ func TestKnownBugNoOrderIsStoredDuringASalvage(t *testing.T) {
 		}
 		return disk.Disk(nil).Open(path, flag, perm)
 	}, dir)
+	if !twins {
+		dropTablesTwins(t, dir)
+	}
 	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
 	table, err := os.OpenFile(tables[0], os.O_WRONLY, 0)
 	must(t, err)
 	_, err = table.WriteAt([]byte("damage"), 20_000)
 	must(t, err, table.Close())
 	_ = s.db.Load().Scan(nil, nil, func(_, _ []byte) bool { return true })
-	knownbug.Shows(t, s.put(placedIn(2)))
+	return s.put(placedIn(2))
 }
 
 func TestASecondDamageKeepsTheFirstFolder(t *testing.T) {

@@ -15,7 +15,7 @@ Each value is then read through the whole map, which fails if a damaged block ma
 **Test.** `TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone` stores three versions of 1,000 orders, and flips a bit in each eighth of their table. At most 25 are lost.
 `TestSalvageGivesNoEarlierValueAndGoesPastTheDamage` damages a table that lies over an older one.
 
-**What is left.**
+**What is left,** where a table has [no whole twin](../storage/a-lost-table-lost-its-orders.md).
 
 - Damage to Pebble's log or manifest lost them all, [until each got a twin](../storage/one-small-file-lost-all-orders.md). Damage to a table's index or filter can lose all in that table's range.
 - With two damaged blocks in one table, an order between them is lost unless another table names it.

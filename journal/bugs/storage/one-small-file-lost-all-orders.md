@@ -6,8 +6,8 @@
 
 **Fix.** No store is made beside tables or logs. Each log and manifest has [a twin](../../decisions/twins-for-the-orders-log.md). The salvage hides `OPTIONS-*`, makes up missing markers, reads a twin in place of its file, and goes on without a table that is missing.
 
-**Tests.** `TestOneDamagedFileLosesOnlyATablesOwnKeys` deletes, empties, cuts and changes each file. `TestLongOrderIsWrittenOnceAndReadWhole` allows its bound once for the log and once for the twin: an order of 28 kB takes 94 kB in both. `TestDoorIsChargedForWhatItPutsOnTheDisk` leaves the twins out, since they do not grow with the store.
+**Tests.** `TestOneDamagedFileLosesNothing` deletes, empties, cuts and changes each file. `TestLongOrderIsWrittenOnceAndReadWhole` allows its bound once for the log and once for the twin: an order of 28 kB takes 94 kB in both. `TestDoorIsChargedForWhatItPutsOnTheDisk` leaves the twins out, since they do not grow with the store.
 
 **Cost.** The log is written twice, and synced once. `BenchmarkOrders` at 200,000 orders took 36, 39 and 42 µs for one, against 33 and 34 at `3e43c57d`, on four cores of a busy machine. It left 114 bytes on disk for each, twins included, against 113.
 
-**Limit.** A table has no second copy. One that is lost takes the keys of its range that were not written whole since, for an older value could unbind an order from its key: `TestKnownBugALostTableLosesItsKeys`.
+Tables [got their twins later](a-lost-table-lost-its-orders.md).

@@ -199,13 +199,11 @@ func (w *world) awaitHealth(p *process, rebuilt bool) []byte {
 		var health struct {
 			Forgetful bool
 			Policy    string
-			Faults    []struct{ Why string }
 		}
 		if body, _ = w.call(p, &e, "/v1/health", nil); json.Unmarshal(body, &health) != nil {
 			continue
 		}
-		well := e.ok() || len(health.Faults) == 1 && strings.HasPrefix(health.Faults[0].Why, "some ACME orders were damaged") // It says so for an hour.
-		if well && (!rebuilt || !health.Forgetful) {
+		if e.ok() && (!rebuilt || !health.Forgetful) {
 			return get(hex.DecodeString(health.Policy))
 		}
 	}

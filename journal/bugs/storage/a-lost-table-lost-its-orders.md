@@ -1,0 +1,15 @@
+# A lost or damaged table lost its orders, and stopped the door's writes
+
+**Found by** a model's review of the orders' store. One bad block lost up to 25 of 1,000 unfinalized orders, and a lost table or a bad index all in its range. The door then stored nothing until it had copied the rest.
+
+**Cause.** A table had no second copy, and Pebble cannot compact past damage.
+
+**Fix.** Tables have [twins](../../decisions/twins-for-the-orders-log.md) too. Whoever meets damage has the file written again from its twin, and repeats its read. Logs and manifests are made good in the same way, and no longer by a copy of the whole store. On a full disk the twin's bytes stand in from memory. A commit is never repeated there, since it may append.
+
+**Tests.** `TestALostTableLosesNoKeys` and `TestAnOrderIsStoredBesideADamagedTable` are the stories of two tests that were expected to fail. `TestOneDamagedFileLosesNothing` no longer excuses a table. `TestReadersThatMeetDamageGetEachKeyOnce` is new. `TestADamagedTableLosesNoOrder` and `TestDamageAfterAFailedWriteStopsNoLaterOne` bring back what the tests demanded before Pebble.
+
+Four tests of damage that nothing can mend now harm or remove the twin too. Their demands are unchanged.
+
+**Cost.** COST
+
+**Left.** A table that `3e43c57d` wrote has no twin until it is compacted. With that, or with both copies damaged, the door copies what is left, as before: `TestKnownBugNoOrderIsStoredDuringASalvage`.
