@@ -32,7 +32,7 @@ func (c *checker) readCertificate(s *site, raw []byte, at time.Time, honestDoor 
 	s.certified.add(place)
 	s.noteSigned(place, at)
 	if honestDoor && (s.completed.IsZero() || at.Before(s.completed)) {
-		s.complete, s.completed = place, at
+		s.complete, s.completed, s.cosigners = place, at, c.policy.Signers(cert)
 	}
 }
 

@@ -417,3 +417,15 @@ func TestOutcomesAreKeptForSevenDays(t *testing.T) {
 		{"", "after seven days", expired(168 * time.Hour)},
 	})
 }
+
+func TestANewValidatorExcusesNoRepeatOfAStandaloneCertificate(t *testing.T) {
+	five := format.SetOf(1, 2, 3, 4, 5)
+	for cosigners, needless := range map[format.Set]bool{0: false, five: true, format.SetOf(2, 3, 4, 5, 6): false} {
+		c := &checker{Report: newReport(""), policy: newDoctor().policy, liars: format.SetOf(6), batches: map[uint64]*batch{0: {}, 1: {}}}
+		s := &site{names: []string{"a.test"}}
+		s.complete, s.completed, s.cosigners = placement{0, 256, five | c.liars}, c.policy.Start, cosigners
+		if c.checkAgainstLog(s, placements{s.complete, {1, 512, five | format.SetOf(7)}}); (c.Violations["P4/entered-twice"] != nil) != needless {
+			t.Errorf("with the signatures of %v: %v", cosigners, c.Report)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type answers struct {
 	// The first certificate that an honest door gave.
 	complete  placement
 	completed time.Time
+	cosigners format.Set // if it is standalone
 
 	// How a client ended that may ask anyone: with a certificate, or believing in a rejection.
 	obtained, gaveUp bool
@@ -210,7 +211,8 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 	// A yes counts only in its own batch, and those who know of a complete entry say no. A liar may hide its signature from them.
 	// Its signatures may also be on different heads, and an entry with a new validator then gains a standalone form.
 	last := entries[len(entries)-1]
-	needless := last.validators&^s.complete.validators == 0 && (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && last.batch > c.policy.OpenBatch(s.completed.Add(skew))
+	gains := last.validators&^s.complete.validators != 0 && (s.cosigners&^c.liars).Len() < c.policy.Quorum
+	needless := !gains && (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && last.batch > c.policy.OpenBatch(s.completed.Add(skew))
 	if needless || len(entries) > entriesForADoor*c.policy.Highest() {
 		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}

@@ -98,6 +98,18 @@ func (p *Policy) signersFrom(batch uint64, c *Certificate) (signers Set) {
 // validators returns those that c names and that are in force for its batch.
 func (p *Policy) validators(c *Certificate) Set { return c.Validators & p.MembersAt(c.Batch) }
 
+// Signers returns the validators whose signatures c claims to have.
+func (p *Policy) Signers(c *Certificate) (signers Set) {
+	for number := range p.at(c.Batch).operators {
+		for id := range p.identities(c, number) {
+			if _, present := c.signatures[id]; present {
+				signers |= SetOf(number)
+			}
+		}
+	}
+	return signers & c.Validators
+}
+
 // CheckStandalone tests that a quorum of c's validators have signed the subtree that it leads to.
 func (p *Policy) CheckStandalone(c *Certificate) error {
 	if c.Dense && c.Proves.Start != 0 {
