@@ -36,6 +36,7 @@ func TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade(t *testing.T) {
 				if _, results, err := find(a, id); !errors.Is(err, want) || len(results) > 0 {
 					t.Errorf("%s: got %v, %v; want %v", when, results, err, want)
 				}
+				synctest.Wait()
 			}
 		}
 		witness, _ := w.start(Options{Self: 2, Read: w.read})
@@ -57,7 +58,10 @@ func TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade(t *testing.T) {
 		if !errors.Is(Check(a.Dir), ErrDamaged) {
 			t.Error("damaged marks pass the check")
 		}
+		asked := make(chan struct{}) // The first look-up has the marks fetched again.
+		w.setPeer(6, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { <-asked; witness.ServeHTTP(rw, r) }))
 		expect("with damaged marks", a, ErrNotYet, ErrNotYet)
+		close(asked)
 		settle()
 		expect("once they are fetched again", a, ErrLapsed, nil)
 
