@@ -139,7 +139,7 @@ func TestALostTableLosesNoKeys(t *testing.T) {
 func TestReadersThatMeetDamageGetEachKeyOnce(t *testing.T) {
 	dir, table := withATable(t)
 	var mended atomic.Int64
-	flip(t, table, 100<<10) // in the second key's value
+	flip(t, table, len(value(0))+200) // early in the second value, since Pebble searches for the bit
 	db, err := kv.Open(nil, dir, func(error) { mended.Add(1) })
 	must(t, err)
 	var readers sync.WaitGroup
