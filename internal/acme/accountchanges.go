@@ -110,7 +110,7 @@ func (s *Server) end(c *call, end account.End) error {
 func (s *Server) changeKey(r *http.Request) (response, error) {
 	c, err := s.byAccount(r)
 	if c != nil && isRepeatedChange(c) {
-		return c.showAccount(http.StatusOK, &c.account), s.confirmAccount(c, &c.account)
+		return c.showAccount(http.StatusOK, &c.account), s.confirmChange(c)
 	} else if err != nil {
 		return response{}, err
 	}
@@ -137,9 +137,17 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 		err = cmp.Or(s.checkStillAllowed(c), s.checkNewKey(c, end.Next), error(newProblem(http.StatusConflict, typeMalformed, "%v; use another", err)))
 	}
 	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
-		err = s.confirmAccount(c, &c.account)
+		err = s.confirmChange(c)
 	}
 	return c.showAccount(http.StatusOK, &c.account), err
+}
+
+// confirmChange confirms a change that is repeated. Another may have been confirmed in its place.
+func (s *Server) confirmChange(c *call) error {
+	if err := s.confirmAccount(c, &c.account); err != nil && !errors.Is(err, account.ErrTaken) {
+		return err
+	}
+	return s.checkOwnCopy(c)
 }
 
 // isRepeatedChange reports whether the call asks, by the key before, for the key that

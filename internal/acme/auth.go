@@ -54,9 +54,17 @@ func (s *Server) workerFor(c *call) func(key []byte) bool {
 	return nil
 }
 
-// lookUp finds an account in this operator's own copy.
+// lookUp finds an account in this operator's own copy. The others may know how a dispute in that has ended.
 func (s *Server) lookUp(c *call, by func(account.Records, string) (account.Account, error), thumbprint string) (account.Account, error) {
-	return by(account.RecordsFunc(func(id string) (account.Record, error) { return s.record(c, id) }), thumbprint)
+	records := account.RecordsFunc(func(id string) (account.Record, error) { return s.record(c, id) })
+	a, err := by(records, thumbprint)
+	if err != nil || !a.Disputed {
+		return a, err
+	}
+	if err := s.askPeers(c, a.Thumbprint); err != nil {
+		return a, err
+	}
+	return by(records, thumbprint)
 }
 
 // record waits, if this operator has to ask its peers first.
@@ -80,9 +88,9 @@ func (s *Server) askPeers(c *call, thumbprint string) error {
 // refresh brings the call's account up to date with a quorum. Any front door may have
 // missed a change, and must do this before it takes a step that cannot be undone.
 func (s *Server) refresh(c *call) error {
-	for asked := ""; asked != c.account.Thumbprint && !c.account.Closed; {
-		asked = c.account.Thumbprint
-		if err := s.ask(c, asked); err != nil {
+	for asked := []string(nil); c.account.Doubt(asked) != ""; {
+		asked = append(asked, c.account.Doubt(asked))
+		if err := s.ask(c, asked[len(asked)-1]); err != nil {
 			return err
 		}
 		a, err := s.lookUp(c, account.ByID, c.account.ID)

@@ -310,6 +310,10 @@ func (c *cast) describeRecord(r account.Record) string {
 		return words
 	case r.Ends[0].Next == nil:
 		return words + ", with its signed deactivation"
+	case r.Settled:
+		return words + ", whose change is settled"
+	case r.Backed:
+		return words + ", whose change it backs"
 	}
 	return words + ", with its signed change to the second"
 }

@@ -53,8 +53,7 @@ func (m *Machine) leaseEnd() (end time.Duration) {
 
 // awaitsLeases reports whether a round that a quorum has kept is for an end which some door may yet overlook.
 func (m *Machine) awaitsLeases(r *round) bool {
-	ends := r.Record.Feed() == Endings || r.recalled != nil && r.recalled.Feed() == Endings
-	if !ends || m.peers()&^(r.kept&^r.lacking) == 0 {
+	if r.subject().Feed() != Endings || m.peers()&^(r.kept&^r.lacking) == 0 {
 		return false
 	}
 	if r.leasesEnd == 0 {

@@ -16,6 +16,8 @@ const (
 	repeatEvery = 250 * time.Millisecond
 	// confirmWithin outlasts a restart of the peers or a burst's backlog, and not the patience of a client.
 	confirmWithin = 20 * time.Second
+	// pollWithin is how long an operator asks the others before it answers one offer.
+	pollWithin = confirmWithin / 4
 	// maxOffers is how many of one peer's a Ready answers. An answer can be far larger.
 	// An honest peer sends fewer: see maxUnanswered.
 	maxOffers = 1024
@@ -283,9 +285,7 @@ func (m *Machine) Receive(from int, message Message) {
 		if m.offers[from] > maxOffers || m.registersReserved(message.Record) || m.merge(from, offered, message.Record) != nil {
 			return
 		}
-		if r, err := m.record(message.Record.ID); err == nil {
-			m.send(from, message.answer(r))
-		}
+		m.answerOffer(from, message)
 	case Kept:
 		m.copier.unanswered[from] = 0
 		m.answered(from, message.Ticket)
@@ -319,6 +319,7 @@ func (m *Machine) Tick(uptime time.Duration) {
 
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
+	m.seekBackers()
 	m.rounds = slices.DeleteFunc(m.rounds, m.review)
 	m.sendOffers()
 	clear(m.offers[:])

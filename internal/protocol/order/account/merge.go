@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lantern-trust/lantern/policy"
@@ -31,6 +32,14 @@ func (m *Machine) mergeAnswer(from int, theirs Record) error {
 }
 
 func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record) error {
+	err := m.unite(from, p, affordable, theirs)
+	if e, stands := theirs.change(); err == nil && stands && theirs.Backed {
+		return m.countBacker(from, theirs.ID, e)
+	}
+	return err
+}
+
+func (m *Machine) unite(from int, p purse, affordable bool, theirs Record) error {
 	r, err := m.record(theirs.ID)
 	if err != nil {
 		return err
@@ -51,9 +60,10 @@ func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record)
 	}
 	var successors []Record
 	for _, e := range theirs.Ends {
-		if len(r.Ends) == 2 || r.hasEnd(e.Next) {
+		if r.hasEnd(e.Next) || e.Next != nil && (len(r.Ends) == maxEnds || r.Settled) {
 			continue
 		}
+		r.Ends = r.Ends[:min(len(r.Ends), maxEnds-1)] // A deactivation always has room.
 		if !affordable || m.isSpent(from, forged) {
 			return errOverBudget
 		}
@@ -75,18 +85,24 @@ func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record)
 	return nil
 }
 
-// countCloser counts a peer's word that an account is closed. The word of an operator
-// that has since left, or changed its key, counts no longer.
+// countCloser counts a peer's word that an account is closed.
 func (m *Machine) countCloser(r *Record, from int) {
+	m.recount(r)
+	r.Closers = r.Closers.With(from) & m.members
+	r.Closed = r.Closers.Len() > m.Policy.Faults()
+}
+
+// recount drops the word of each operator that has since left, or changed its key.
+func (m *Machine) recount(r *Record) {
 	then, now := m.Policy.At(r.Counted), m.Policy.At(m.next)
-	var closers policy.Set
-	for n := range (r.Closers & then.Members() & m.members).All() {
+	var same policy.Set
+	for n := range (then.Members() & m.members).All() {
 		if then.Operator(n).PeerKey.Equal(now.Operator(n).PeerKey) {
-			closers = closers.With(n)
+			same = same.With(n)
 		}
 	}
-	r.Closers, r.Counted = closers.With(from)&m.members, now.First()
-	r.Closed = r.Closers.Len() > m.Policy.Faults()
+	r.Closers, r.Backers, r.Counted = r.Closers&same, maps.Clone(r.Backers), now.First()
+	maps.DeleteFunc(r.Backers, func(n int, _ string) bool { return !same.Has(n) })
 }
 
 // hasNewerContacts breaks a tie between two changes the same way everywhere, as it does between

@@ -4,8 +4,8 @@
 // What is shared is a [Record] for each key. Records only grow, and all that
 // matters in one can be checked by whoever gets it: the key hashes to the
 // record's name, and the statement that ends its use is signed by it. So two
-// copies merge by union, from any peer and in any order, and nothing needs
-// agreement.
+// copies merge by union, from any peer and in any order. Only between two
+// changes of one key must operators choose alike: see [Record.Backed].
 //
 // A front door confirms a change once a quorum has it on disk. An operator that
 // has started trusts its own copy once 2f peers have sent it every ending that
@@ -17,6 +17,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -36,6 +37,12 @@ const (
 // account by its first key.
 const IDSize = 43
 
+// maxEnds is as many as show a contradiction.
+const maxEnds = 2
+
+// backedBit is sent among the Closers, where it is no operator's. Earlier releases pass over it.
+const backedBit policy.Set = 1
+
 // A Record is what is known of one key. Its slices are never changed in place.
 type Record struct {
 	ID  string // the key's thumbprint
@@ -49,6 +56,10 @@ type Record struct {
 	// Ends has the statement that ended the key's use, or two that contradict
 	// each other.
 	Ends []End
+	// Backed says that its keeper backs the first of those as the key's one change, and Settled that a quorum does.
+	// Until then Backers has, by operator, the thumbprint of the new key that each has said it backs. Only Backed is sent.
+	Backed, Settled bool
+	Backers         map[int]string
 	// Closed says that the account was deactivated under a release that kept no
 	// statement. It is taken from f+1 peers, and Closers are those so far.
 	Closed  bool
@@ -61,7 +72,7 @@ type Record struct {
 	// it from the statement of the key before.
 	Account string
 
-	// Counted is the first batch of the policy under which Closers spoke. It is stored and never sent.
+	// Counted is the first batch of the policy under which Closers and Backers spoke. It is stored and never sent.
 	Counted uint64
 	// Promised is the account for which this operator keeps the key: see [Claim]. It is stored and never sent.
 	Promised string
@@ -88,10 +99,18 @@ func (r *Record) covers(other *Record) bool {
 // Marshal encodes the record for the disk.
 func (r *Record) Marshal() []byte {
 	w := make(wire.Writer, 0, 160+len(r.Key))
-	if r.Write(&w); r.Counted > 0 || r.Promised != "" {
+	if r.Write(&w); r.Counted > 0 || r.Promised != "" || r.Settled || len(r.Backers) > 0 {
 		w.U64(0) // Only earlier releases use this field.
 		w.U64(r.Counted)
 		w.Raw([]byte(r.Promised))
+	}
+	if r.Settled || len(r.Backers) > 0 {
+		w.U8(0) // which no thumbprint has
+		w.Bool(r.Settled)
+		for _, n := range slices.Sorted(maps.Keys(r.Backers)) {
+			w.U8(n)
+			w.Raw([]byte(r.Backers[n]))
+		}
 	}
 	return w
 }
@@ -102,7 +121,17 @@ func Unmarshal(stored []byte) Record {
 	in := wire.NewReader(stored)
 	r := ReadRecord(in)
 	r.Key, _, r.Counted = canonical(r.Key), in.U64(), in.U64()
-	r.Promised = string(in.Raw(in.Len()))
+	promised, backing, found := bytes.Cut(in.Raw(in.Len()), []byte{0})
+	if r.Promised = string(promised); found {
+		in = wire.NewReader(backing)
+		if r.Settled = in.Bool(); in.More() {
+			r.Backers = map[int]string{}
+		}
+		for in.More() {
+			n := in.U8()
+			r.Backers[n] = string(in.Raw(IDSize))
+		}
+	}
 	return r
 }
 
@@ -121,7 +150,11 @@ func (r *Record) Write(w *wire.Writer) {
 		w.Bytes(e.Next)
 	}
 	w.Bool(r.Closed)
-	w.U64(uint64(r.Closers))
+	closers := r.Closers
+	if r.Backed {
+		closers |= backedBit
+	}
+	w.U64(uint64(closers))
 	w.Bool(r.Local)
 	w.Bytes([]byte(r.Account))
 }
@@ -134,10 +167,11 @@ func ReadRecord(in *wire.Reader) Record {
 		r.Contacts = append(r.Contacts, string(field(MaxContactSize)))
 	}
 	r.Revision = in.U64()
-	for range in.Count(2) {
+	for range in.Count(maxEnds) {
 		r.Ends = append(r.Ends, End{Signed: field(MaxStatementSize), Next: field(request.MaxKeySize)})
 	}
 	r.Closed, r.Closers, r.Local, r.Account = in.Bool(), policy.Set(in.U64()), in.Bool(), string(field(IDSize))
+	r.Backed, r.Closers = r.Closers&backedBit != 0, r.Closers&^backedBit
 	return r
 }
 
@@ -171,8 +205,8 @@ type Account struct {
 	Key        []byte
 	Thumbprint string
 	// Closed says that it is deactivated. So is an account with a key that has
-	// named two successors: only the key's owner could say which is true.
-	Closed bool
+	// named two successors, while neither is settled. It is then Disputed too.
+	Closed, Disputed bool
 	// Former has its earlier keys, oldest first.
 	Former []Record
 
@@ -191,7 +225,8 @@ func ByID(records Records, id string) (Account, error) {
 		if a.Key = r.Key; len(a.Former) == 0 {
 			a.Contacts = r.Contacts
 		}
-		a.Closed = r.Closed || len(r.Ends) > 1 || r.hasEnd(nil) || len(a.Former) == MaxKeys
+		a.Disputed = r.isDisputed()
+		a.Closed = a.Disputed || r.isDeactivated() || len(a.Former) == MaxKeys
 		if a.Closed || len(r.Ends) == 0 {
 			return a, nil
 		}
@@ -217,6 +252,19 @@ func ByKey(records Records, thumbprint string) (Account, error) {
 
 // Exists reports whether the account was ever registered.
 func (a *Account) Exists() bool { return a.Key != nil || a.Closed }
+
+// Doubt returns the first key whose record a quorum could know better, of those that have not been asked about, or "".
+func (a *Account) Doubt(asked []string) string {
+	for _, r := range a.Former {
+		if !r.Backed && !slices.Contains(asked, r.ID) {
+			return r.ID
+		}
+	}
+	if a.Closed && !a.Disputed && !a.disowned || slices.Contains(asked, a.Thumbprint) {
+		return ""
+	}
+	return a.Thumbprint
+}
 
 // Had reports whether a key is, or once was, the account's.
 func (a *Account) Had(thumbprint string) bool {

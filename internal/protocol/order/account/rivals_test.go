@@ -3,6 +3,7 @@ package account_test
 import (
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -122,17 +124,99 @@ func TestTheKeyOfAFailedChangeIsNotConfirmedAsAnAccount(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFailedChangeClosesTheAccountAfterAnother(t *testing.T) {
-	old, next := ordertest.NewKey(0), ordertest.NewKey(2)
-	n := newNetwork(newOperator().Policy, 0, old)
-	n.strand(t, old, ordertest.NewKey(1))
-	_, err := n.operators[2].End(old.Thumbprint, old.ChangeTo(old.Thumbprint, next))
-	n.run(time.Minute)
-	n.apart = 0
-	if n.run(2 * time.Minute); err != nil || len(n.confirmed) != 1 {
-		t.Fatalf("the second change is not confirmed: %v", err)
+// wantAllowed checks that one key, of some, acts for the account at every operator.
+func (n *network) wantAllowed(t *testing.T, k *ordertest.Key, others ...*ordertest.Key) {
+	t.Helper()
+	for _, o := range n.operators[1:] {
+		if err := o.allows(k); err != nil || slices.ContainsFunc(others, func(other *ordertest.Key) bool {
+			a, _ := account.ByKey(o.store, other.Thumbprint)
+			return a.Exists() && a.Allows(other.Thumbprint) == nil
+		}) {
+			t.Fatalf("operator %d allows another key, or says: %v", o.Self, err)
+		}
 	}
-	knownbug.Shows(t, n.operators[2].allows(next))
+}
+
+func (n *network) confirm(t *testing.T, door int, old *ordertest.Key, e account.End) {
+	t.Helper()
+	ticket, err := n.operators[door].End(old.Thumbprint, e)
+	if n.run(5 * time.Second); !slices.Contains(n.confirmed, ticket) {
+		t.Fatalf("it is not confirmed: %v", err)
+	}
+}
+
+func TestAFailedChangeDoesNotCloseTheAccountAfterAnother(t *testing.T) {
+	p, old, tried, next := newOperator().Policy, ordertest.NewKey(0), ordertest.NewKey(1), ordertest.NewKey(2)
+	for seed := range uint64(5) {
+		n := newNetwork(p, seed, old)
+		n.strand(t, old, tried)
+		n.confirm(t, 2, old, old.ChangeTo(old.Thumbprint, next))
+		n.apart = 0
+		n.run(3 * time.Minute)
+		n.wantAllowed(t, next, old, tried)
+	}
+}
+
+// Each operator in turn loses its disk, and is first given two changes that a thief of the former key has made.
+func TestAConfirmedChangeOutlastsEveryDiskAndAThiefsChanges(t *testing.T) {
+	old, next, thief := ordertest.NewKey(0), ordertest.NewKey(1), []*ordertest.Key{ordertest.NewKey(2), ordertest.NewKey(3)}
+	stolen := recordOf(old, old.ChangeTo(old.Thumbprint, thief[0]), old.ChangeTo(old.Thumbprint, thief[1]))
+	stolen.Backed, stolen.Settled = true, true
+	n := newNetwork(newOperator().Policy, 0, old)
+	n.confirm(t, 2, old, old.ChangeTo(old.Thumbprint, next))
+	for i := 1; i <= 7; i++ {
+		store := new(ordertest.Accounts)
+		n.operators[i] = operator{account.New(account.Config{Policy: n.operators[i].Policy, Self: i, Life: uint64(i) << 32, Storage: store}), store}
+		for liar := 6; liar <= 7 && i < 6; liar++ {
+			n.operators[i].offer(liar, stolen)
+		}
+		n.run(2 * time.Minute)
+		n.wantAllowed(t, next, old, thief[0], thief[1])
+	}
+}
+
+func TestADeactivationIsNeverDropped(t *testing.T) {
+	o, old, next := newOperator(), ordertest.NewKey(0), ordertest.NewKey(1)
+	backed := recordOf(old, old.ChangeTo(old.Thumbprint, next), old.ChangeTo(old.Thumbprint, ordertest.NewKey(2)))
+	o.offer(2, backed)
+	o.offer(2, recordOf(old, old.Deactivate(old.Thumbprint)))
+	backed.Backed = true
+	for peer := 2; peer <= 7; peer++ {
+		o.offer(peer, backed)
+	}
+	if err := o.allows(next); !errors.Is(err, account.ErrDeactivated) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBackingIsStoredAndOnlyItsKeepersOwnIsSent(t *testing.T) {
+	k := ordertest.NewKey(0)
+	for _, r := range []account.Record{
+		{ID: k.Thumbprint, Backed: true, Settled: true},
+		{ID: k.Thumbprint, Closers: 6, Promised: k.Thumbprint, Backers: map[int]string{2: k.Thumbprint, 63: k.Thumbprint}},
+	} {
+		if stored := account.Unmarshal(r.Marshal()); !reflect.DeepEqual(stored, r) {
+			t.Errorf("%+v is stored as %+v", r, stored)
+		}
+		if sent := account.ReadRecord(wire.NewReader(r.Marshal())); sent.Backed != r.Backed || sent.Settled || sent.Backers != nil {
+			t.Errorf("%+v is sent as %+v", r, sent)
+		}
+	}
+}
+
+// Each of two doors was cut off with one peer, in the moment after its promises.
+func TestKnownBugTwoChangesThatBothFailedCloseTheAccount(t *testing.T) {
+	old, tried := ordertest.NewKey(0), []*ordertest.Key{ordertest.NewKey(1), ordertest.NewKey(2)}
+	n := newNetwork(newOperator().Policy, 0, old)
+	n.strand(t, old, tried[0])
+	n.operators[3].offer(2, recordOf(old, old.ChangeTo(old.Thumbprint, tried[1])))
+	n.apart = 0
+	n.run(3 * time.Minute)
+	failure := n.operators[2].allows(tried[0])
+	if failure != nil {
+		failure = n.operators[2].allows(tried[1])
+	}
+	knownbug.Shows(t, failure)
 }
 
 // The two quorums then share only the liars and door 1.

@@ -31,7 +31,19 @@ type round struct {
 	// are those that have promised, and refused those that will not.
 	claim   []byte
 	refused policy.Set
+
+	// standing have answered that they stand by this operator's change of the key.
+	standing policy.Set
+	backed   bool // some change, by one that has answered
+	// A round that confirms a change has a second, which nobody waits for, and whose kept are its backers.
+	first, second *round
+	// owed is the claimant's offer that gets its answer from this round.
+	owed *Offer
+	over bool
 }
+
+// subject returns the record that a quorum must have.
+func (r *round) subject() *Record { return cmp.Or(r.recalled, &r.Record) }
 
 func (m *Machine) begin(r Record) *round {
 	m.tickets++
@@ -64,6 +76,10 @@ func (m *Machine) takeKept(from int, answer Kept) {
 	if r.unstored = false; m.mergeAnswer(from, theirs) != nil {
 		return
 	}
+	if m.countStander(from, r, theirs); r.owed != nil && !theirs.Backed { // It is asked again.
+		return
+	}
+	r.backed = r.backed || theirs.Backed
 	if r.recalled != nil && !theirs.covers(r.recalled) {
 		r.lacking = r.lacking.With(from)
 	}
@@ -91,7 +107,18 @@ func (m *Machine) lookInto(id string, parent *round, claimant int) {
 // review reports whether a round is over.
 func (m *Machine) review(r *round) bool {
 	switch {
-	case r.refused != 0 && !m.isQuorum(^r.refused):
+	case r.first != nil:
+		return r.first.over
+	case r.owed != nil:
+		return m.reviewPoll(r)
+	}
+	r.over = m.conclude(r)
+	return r.over
+}
+
+func (m *Machine) conclude(r *round) bool {
+	switch waits, beaten := m.fate(r); {
+	case beaten, r.refused != 0 && !m.isQuorum(^r.refused):
 		m.out.Taken = append(m.out.Taken, r.Ticket)
 		return true
 	case m.knowsAll(r.kept) && r.parent != nil:
@@ -102,15 +129,18 @@ func (m *Machine) review(r *round) bool {
 		}
 		return true
 	case m.knowsAll(r.kept) && r.onlyAsks():
+		if m.maySettle(r) {
+			return false
+		}
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
-	case m.isQuorum(r.kept &^ r.lacking):
+	case m.isQuorum(r.kept&^r.lacking) && !waits:
 		if m.awaitsLeases(r) {
 			return false
 		}
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
-	case m.isQuorum(r.kept) && m.now-r.began >= 4*repeatEvery:
+	case m.isQuorum(r.kept) && !m.isQuorum(r.kept&^r.lacking) && m.now-r.began >= 4*repeatEvery:
 		m.out.Failed = append(m.out.Failed, r.Ticket)
 		return true
 	case m.now-r.began >= confirmWithin, !(m.members | m.coming).Has(m.Self): // Nobody answers one that has left.

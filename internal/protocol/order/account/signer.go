@@ -17,12 +17,13 @@ var ErrAsking = errors.New("this operator is asking the others about the account
 // key change, so a copy that lacks the signer is no reason for a final no until a quorum has been
 // asked. Its error may be [ErrAsking].
 func ForSigner(k Keeper, thumbprint, signer string) (Account, error) {
-	for asked := ""; ; {
+	for asked := []string(nil); ; {
 		a, err := ByKey(k, thumbprint)
-		if signed := !a.disowned && (a.Closed || a.Had(signer)); err != nil || signed || a.Thumbprint == asked {
+		doubt := a.Doubt(asked)
+		if err != nil || doubt == "" || !a.Closed && a.Had(signer) {
 			return a, err
 		}
-		if asked = a.Thumbprint; !k.Asked(asked, signer) {
+		if asked = append(asked, doubt); !k.Asked(doubt, signer) {
 			return Account{}, ErrAsking
 		}
 	}

@@ -19,7 +19,14 @@ func (k keeper) Asked(thumbprint, _ string) bool { return k.asked[thumbprint] }
 func TestUnknownSignerIsJudgedOnlyAfterAQuorumIsAsked(t *testing.T) {
 	first, second, third := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3)
 	o := newOperator()
-	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, second)))
+	changed := recordOf(first, first.ChangeTo(first.Thumbprint, second))
+	changed.Backed = true
+	for peer := 2; peer <= 4; peer++ {
+		if _, err := account.ForSigner(keeper{o.store, map[string]bool{second.Thumbprint: true}}, first.Thumbprint, third.Thumbprint); err == nil {
+			t.Error("it does not ask about a change that it does not back")
+		}
+		o.offer(peer, changed)
+	}
 	for _, c := range []struct {
 		name          string
 		signer, asked *ordertest.Key
