@@ -229,12 +229,17 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 	})
 }
 
-func TestAnAccountIsReadInAHandoverWithoutTheNewcomers(t *testing.T) {
+func TestAccountsChangeInAHandoverWithoutTheNewcomers(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
 		w.stop(2)
-		w.handOver()
-		w.ok(errorOf(a.Post(w.ctx, a.URL, nil, nil)))
-		w.refused(w.deactivate(a), 503, typeServerInternal, "too few")
+		closes := w.handOver()
+		a, late, key := w.owner(), w.owner(), newKey()
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.ok(w.deactivate(w.at(3, a)))
+
+		time.Sleep(time.Until(closes)) // The newcomers may be in force now, and have copied the accounts.
+		w.ok(errorOf(late.Post(w.ctx, late.URL, nil, nil)))
+		w.refused(w.deactivate(late), 503, typeServerInternal, "too few")
 	})
 }

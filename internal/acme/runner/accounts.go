@@ -359,8 +359,10 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
 	a.mu.Lock()
 	a.machine.Tick(time.Since(a.began))
-	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
+	next := order.NextBatch(a.Log)
+	a.machine.Follow(a.Log.Latest().Newest(a.Policy), next)
 	a.machine.Disconnected(policy.Set(a.disconnected.Swap(0)))
+	a.machine.Overdue = !a.Now().Before(a.Policy.Close(next))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
 	if a.leaseWanted.Swap(false) {

@@ -23,9 +23,10 @@ type copier struct {
 	// complete has the peers whose Endings have been copied to the end since the start.
 	complete  policy.Set
 	recovered bool
-	// completeKeys and copied are the same two for both feeds.
-	completeKeys policy.Set
-	copied       bool
+	// whole, by feed, and copied are the same two for copies that were asked for since this operator joined.
+	whole  [feeds]policy.Set
+	copied bool
+	joined time.Duration
 	// missed are the peers whose link has broken since then. They are asked each second.
 	missed    policy.Set
 	missedDue time.Duration
@@ -43,7 +44,7 @@ func (m *Machine) recovered() bool {
 
 func (m *Machine) copied() bool {
 	c := &m.copier
-	c.copied = c.copied || (c.complete&c.completeKeys&m.peers()).Len() >= m.Policy.Quorum-1
+	c.copied = c.copied || (c.whole[Endings]&c.whole[Keys]&m.peers()).Len() >= m.Policy.Quorum-1
 	return c.copied
 }
 
@@ -162,12 +163,14 @@ func (m *Machine) takePage(from int, page Page) {
 		}
 		m.copier.cursors[s], m.out.Cursors[s] = page.Next, page.Next
 	}
-	switch {
-	case len(page.Records) == PageRecords:
+	if len(page.Records) == PageRecords {
 		m.pull(s)
-	case page.Feed == Keys:
-		m.copier.completeKeys = m.copier.completeKeys.With(from)
-	default:
+		return
+	}
+	if page.Sent >= m.copier.joined {
+		m.copier.whole[page.Feed] = m.copier.whole[page.Feed].With(from)
+	}
+	if page.Feed == Endings {
 		m.copier.complete = m.copier.complete.With(from)
 		m.lease.until[from] = min(page.Sent, m.now) + LeaseTime
 		m.copier.missed &^= policy.Set(0).With(from)

@@ -248,3 +248,21 @@ func TestShortDiskTakesLittleFromEachDoor(t *testing.T) {
 		t.Error("an honest door is refused too")
 	}
 }
+
+func TestANewcomersCopyIsCompleteOnlyOnceItIsInForce(t *testing.T) {
+	p, store := newOperator().Policy, new(ordertest.Accounts)
+	p = must(p.Amend(policytest.Amendment(p, policytest.Evict(7), policytest.Admit(8)), 10))
+	o := operator{account.New(account.Config{Policy: p, Self: 8, Storage: store}), store}
+	for i, next := range []uint64{11, 12} {
+		o.Tick(time.Duration(i) * time.Hour)
+		o.Follow(p, next)
+		for peer := 1; peer <= 4; peer++ {
+			for _, feed := range []account.Feed{account.Endings, account.Keys} {
+				o.Receive(peer, account.Page{Pull: account.Pull{Feed: feed, Sent: time.Duration(i) * time.Hour}})
+			}
+		}
+		if copied := o.step().Copied; copied != (next == 12) {
+			t.Errorf("in batch %d, copied is %v", next, copied)
+		}
+	}
+}

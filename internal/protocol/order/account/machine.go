@@ -99,8 +99,9 @@ type Machine struct {
 	// Large, likewise, says that the accounts have outgrown their part of the disk.
 	Large bool
 
-	// The operators in force, and those in force for the batch after. A record is
-	// confirmed by a quorum of each.
+	// Overdue, likewise, says that the first unpublished batch is past its close, so that the next may have opened elsewhere.
+	Overdue bool
+	// The operators in force, and those in force for the batch after.
 	members, coming policy.Set
 	next            uint64 // the first batch that is not published
 
@@ -131,6 +132,9 @@ func New(c Config) *Machine {
 // Follow gives the newest policy, and the first batch that is not published.
 func (m *Machine) Follow(p *policy.Policy, next uint64) {
 	m.Policy, m.next, m.members, m.coming = p, next, p.At(next).Members(), p.At(next+1).Members()
+	if !m.members.Has(m.Self) {
+		m.copier.joined = m.now + 1
+	}
 }
 
 func (m *Machine) peers() policy.Set { return (m.members | m.coming) &^ policy.Set(0).With(m.Self) }

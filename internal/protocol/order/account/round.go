@@ -157,8 +157,10 @@ func (m *Machine) conclude(r *round) bool {
 	return false
 }
 
+// isQuorum reports whether some operators can confirm a record. Until a handover is due they need no newcomer:
+// that is forgetful until it has copied the accounts as a member.
 func (m *Machine) isQuorum(s policy.Set) bool {
-	return min((s&m.members).Len(), (s&m.coming).Len()) >= m.Policy.Quorum
+	return m.knowsAll(s) && (!m.Overdue || (s&m.coming).Len() >= m.Policy.Quorum)
 }
 
 // knowsAll reports whether some operators have, between them, all that is confirmed. Every change
