@@ -129,21 +129,33 @@ func (s *Server) checkOwnCopy(c *call) error {
 // checkMayBegin lets a new order queue while the others do not answer. It shows nothing of the
 // account and binds nothing, and its finalize asks again.
 func (s *Server) checkMayBegin(c *call) error {
-	if err := s.checkBriefly(c); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
+	return c.spare(s.checkBriefly(c))
+}
+
+// spare lets a call go on unless its key is known to have ended.
+func (c *call) spare(err error) error {
+	if err == nil || errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
 		return err
 	}
+	c.unconfirmed = c.account.Thumbprint
 	return nil
 }
 
+// checkOnce is checkBriefly, but a door whose peers are there all along, and only slow to answer, goes by its own copy.
+func (s *Server) checkOnce(c *call) error {
+	wasOpen := s.Issuer.Closed() == nil
+	err := s.checkBriefly(c)
+	if isPassing(err) && wasOpen && s.current(c.Context()) == nil {
+		return s.checkOwnCopy(c)
+	}
+	return err
+}
+
 // checkMayOrder keeps a key that may have ended from an order. A stock client gives up at a 503, so a door that
-// is cut off holds the call. One whose peers are there all along, and only slow to answer, goes by its own copy.
+// is cut off holds the call.
 func (s *Server) checkMayOrder(c *call) error {
 	for {
-		wasOpen := s.Issuer.Closed() == nil
-		switch err := s.checkBriefly(c); {
-		case isPassing(err) && wasOpen && s.current(c.Context()) == nil:
-			return s.checkOwnCopy(c)
-		case !isPassing(err) || !c.pause():
+		if err := s.checkOnce(c); !isPassing(err) || !c.pause() {
 			return err
 		}
 	}
@@ -153,10 +165,14 @@ func (s *Server) checkMayOrder(c *call) error {
 // queue as it did, and a client that only waits for the operators is spared. What that learns of a finalized order is public.
 func (s *Server) checkMayUse(c *call, o *order.Order) error {
 	switch status := s.statusBeforeOutcome(o); {
+	case len(c.payload) == 0 && c.isAboutHeld(o): // It would wait for the outcome anyway.
+		return c.spare(s.checkMayOrder(c))
+	case slices.ContainsFunc(o.Authzs, isHeld):
+		return c.spare(s.checkOnce(c))
 	case status == statusProcessing, o.Has(order.Processing) && len(c.payload) == 0:
 		return nil
 	case status == statusPending:
-		return s.checkMayBegin(c)
+		return c.spare(s.checkOnce(c))
 	case strings.HasPrefix(c.Pattern, pathFinalize) && (!s.Accounts.IsCurrent() || s.Issuer.Closed() != nil):
 		if err := s.awaitCurrent(c); err != nil { // It may have been cut off, and would bind the order to a key that was listed meanwhile.
 			return err

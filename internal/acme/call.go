@@ -34,7 +34,9 @@ type call struct {
 	customer *Override
 
 	account account.Account
-	payload []byte // set once the signature is verified; empty in a POST-as-GET
+	// unconfirmed is the thumbprint of its signer, if this operator could not learn whether that still acts for the account.
+	unconfirmed string
+	payload     []byte // set once the signature is verified; empty in a POST-as-GET
 	// names are those of the order in the path. subject is the key in a CSR that is good for them.
 	names   []string
 	subject []byte

@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -131,20 +130,29 @@ func TestAnOrderOutlastsACutBeforeItsChallenge(t *testing.T) {
 	})
 }
 
-func TestKnownBugAFormerKeyStartsAChallengeAtADoorThatIsCutOff(t *testing.T) {
+func TestAFormerKeySpendsNoChallengeAtADoorThatIsCutOff(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		challenge := must(a.Challenge(w.ctx, must(a.NewOrder(w.ctx, "a.test")).Authorizations[0], request.DNS01))
+		a, key := w.owner(), newKey()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		challenge := must(a.Challenge(w.ctx, o.Authorizations[0], request.HTTP01))
+		w.sitesShow(w.policy.Members(), timedOut, 0) // The owner has put no response up.
 		w.without(1, func() {
-			w.ok(w.changeKey(w.at(2, a), newKey()))
+			w.ok(w.changeKey(w.at(2, a), key))
 			w.lost.Store(new(""))
 		})
-		w.fallBehind()
-		var failure error
-		if _, err := a.Post(w.ctx, challenge.URL, struct{}{}, nil); err == nil {
-			failure = errors.New("the authorization has had its one try")
-		}
-		knownbug.Shows(t, failure)
+		catchUp := w.fallBehind()
+		must(a.Post(w.ctx, challenge.URL, struct{}{}, nil))
+		must(a.Post(w.ctx, o.Authorizations[0], nil, nil))
+		w.lost.Store(nil)
+		catchUp()
+		w.restartFrom(1, w.dirs[1])
+		a.Key = key
+		w.ok(a.Poll(w.ctx, o))
+		time.Sleep(time.Minute)
+
+		w.sitesShow(0, request.Verdict{}, 0)
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
 	})
 }
 

@@ -32,6 +32,9 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
+		if o, err = s.confirmStarts(c, o); err != nil {
+			return response{}, err
+		}
 		return h(c, o)
 	}
 }

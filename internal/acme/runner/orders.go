@@ -200,10 +200,10 @@ func (s *Orders) ConfirmDeactivation(id order.AuthzID, pause func() bool) (confi
 	}
 }
 
-// Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
-func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, source string) error {
+// Start is [order.Machine.Start] for a client at the given source, and puts the order in line. With a starter it is [order.Machine.Hold].
+func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, starter, source string) error {
 	return s.Do(ctx, o.ID, func(m *order.Machine) error {
-		err := m.Start(order.AuthzID{Order: o.ID, Name: name}, method)
+		err := m.Hold(order.AuthzID{Order: o.ID, Name: name}, method, starter)
 		s.attend(m, o, method, source)
 		return err
 	})

@@ -31,6 +31,7 @@ const (
 	partRefusals
 	partLife
 	partRemnant // in the place of partTerms
+	partStarter // after its partAuthz
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
@@ -80,10 +81,13 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 			w.Time(result.Verdict.Checked)
 		}
 	}
-	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state does.
-		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State) {
+	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state or starter does.
+		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State || a.Starter != old.Authzs[name].Starter) {
 			w.U8(name)
-			a.write(&w)
+			if a.write(&w); part(partStarter, a.Starter != "") {
+				w.U8(name)
+				writeString(&w, a.Starter)
+			}
 		}
 	}
 	if part(partPasses, !bytes.Equal(o.Passes, old.Passes)) {
@@ -181,9 +185,11 @@ func (o *Order) readPart(r *wire.Reader) {
 	case partResult:
 		name, result := r.U8(), Result{Tried: r.Bool(), Method: request.Method(r.U8()), Verdict: readVerdict(r)}
 		result.Verdict.Checked = r.Time()
-		put(r, o.Results, name, result)
+		*at(r, o.Results, name) = result
 	case partAuthz:
-		put(r, o.Authzs, r.U8(), Authz{State: readState(r), Method: request.Method(r.U8()), At: r.Time(), Problem: r.Bytes(), Results: readResults(r)})
+		*at(r, o.Authzs, r.U8()) = Authz{State: readState(r), Method: request.Method(r.U8()), At: r.Time(), Problem: r.Bytes(), Results: readResults(r)}
+	case partStarter:
+		at(r, o.Authzs, r.U8()).Starter = string(r.Bytes())
 	case partPasses:
 		o.Passes = r.Bytes()
 	case partLost:
@@ -209,12 +215,12 @@ func (o *Order) readPart(r *wire.Reader) {
 	}
 }
 
-func put[T any](r *wire.Reader, byName []T, name int, value T) {
-	if name < len(byName) {
-		byName[name] = value
-	} else {
+func at[T any](r *wire.Reader, byName []T, name int) *T {
+	if name >= len(byName) {
 		r.Fail("it has no name %d", name)
+		return new(T)
 	}
+	return &byName[name]
 }
 
 func readState(r *wire.Reader) State {
