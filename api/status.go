@@ -45,7 +45,7 @@ type Status struct {
 	// missing signature can still make its certificate usable.
 	LastChancePassed bool   `json:"last_chance_passed,omitempty"`
 	Detail           string `json:"detail,omitempty"`
-	// Bar is BadPublicKey or AlreadyRevoked, if a revocation has come before the certificate. It is not sent.
+	// Bar is BadPublicKey or AlreadyRevoked, if an entry that is short, or any of an ACME order, is revoked. It is not sent.
 	Bar request.Problem `json:"-"`
 	// RetryAfter is how many seconds the owner of a pending request should let pass before its next call.
 	RetryAfter float64 `json:"retry_after,omitempty"`

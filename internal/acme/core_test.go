@@ -182,6 +182,13 @@ func (w *world) statusOf(id request.ID) (status *api.Status) {
 	return status
 }
 
+func (c *core) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
+	if own, ok := c.ownStatuses.Load(c.door); ok {
+		return own.(*api.Status), nil
+	}
+	return c.world.Logged(ctx, id)
+}
+
 func (w *world) Logged(_ context.Context, id request.ID) (*api.Status, error) {
 	w.locked(func() { w.asked++ })
 	if err := w.unreadable.Load(); err != nil {

@@ -205,11 +205,45 @@ func TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched(t *testing.T)
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		signed := w.statusOf(o.Request)
-		short := &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5, 6, 7), Bar: request.AlreadyRevoked}
-		w.locked(func() { w.statuses[o.Request] = short })
-		time.AfterFunc(5*time.Second, func() { w.locked(func() { w.statuses[o.Request] = signed }) })
-		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
-			t.Errorf("it is %s", o.Status)
+		signed.Bar = request.AlreadyRevoked
+		w.locked(func() { w.statuses[o.Request] = signed })
+		for n := 1; n <= 2; n++ {
+			w.ownStatuses.Store(n, &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5, 6, 7), Bar: signed.Bar})
+		}
+		for range 5 {
+			if status := must(w.pollAt(1, a, o)); status != statusProcessing {
+				t.Fatalf("it is %s", status)
+			}
+		}
+		w.ownStatuses.Clear()
+		for n := range w.policy.Members().All() {
+			if status := must(w.pollAt(n, a, o)); status != statusValid {
+				t.Errorf("it is %s at operator %d", status, n)
+			}
+		}
+	})
+}
+
+func TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		signed := w.statusOf(o.Request)
+		signed.Bar = request.AlreadyRevoked
+		w.stop(6)
+		w.stop(7)
+		w.locked(func() {
+			w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(7), Bar: signed.Bar}
+		})
+		first := must(w.pollAt(1, a, o))
+		w.locked(func() { w.statuses[o.Request] = signed })
+		w.start(6)
+		w.start(7)
+		for n := 7; n > 0; n-- {
+			w.restartFrom(n, w.dirs[n])
+			if status := must(w.pollAt(n, a, o)); first != statusInvalid || status != first {
+				t.Errorf("it is %s, and then %s at operator %d", first, status, n)
+			}
 		}
 	})
 }

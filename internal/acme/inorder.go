@@ -32,11 +32,28 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
-		if o, err = s.confirmStarts(c, o); err != nil {
+		if o, err = s.recallDeactivations(c, o); err == nil {
+			o, err = s.confirmStarts(c, o)
+		}
+		if err != nil {
 			return response{}, err
 		}
 		return h(c, o)
 	}
+}
+
+// recallDeactivations asks the peers before an authorization of an order that ended in an earlier life is shown as
+// good, since any start may be from an old disk. An open order hears of them when it is polled or finalized.
+func (s *Server) recallDeactivations(c *call, o *order.Order) (*order.Order, error) {
+	id, wrongPath := c.authzIn(o)
+	ended := o.IsFinalized() || o.Has(order.Invalid)
+	if shown := wrongPath == nil && len(c.payload) == 0 && o.ControlShownTo(id.Name) != 0; !shown || !ended || s.Orders.IsOfThisLife(o) || s.expired(o) {
+		return o, nil
+	}
+	if _, err := s.survey(o, doubtGivenUp); err != nil {
+		return nil, err
+	}
+	return s.Orders.Store.Order(o.ID)
 }
 
 // authenticateFor checks that the call is signed by an order's account. While the

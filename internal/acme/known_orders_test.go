@@ -1,7 +1,6 @@
 package acme
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -18,7 +17,7 @@ func (w *world) pollAt(n int, a *acmeclient.Account, o *acmeclient.Order) (strin
 }
 
 // Only operator 7 has had the first parcel of a door that then lost its stamp.
-func TestKnownBugAnOrderWithTwoStampsIsInvalidAndThenValid(t *testing.T) {
+func TestAnOrderWithTwoStampsIsNotInvalidAndThenValid(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
@@ -30,11 +29,9 @@ func TestKnownBugAnOrderWithTwoStampsIsInvalidAndThenValid(t *testing.T) {
 		w.nextBatch()
 		before := must(w.pollAt(7, a, o))
 		w.locked(func() { w.withholding = 0 })
-		var failure error
-		if must(w.pollAt(1, a, o)) == statusValid && before == statusInvalid {
-			failure = errors.New("an order that was invalid at operator 7 is valid")
+		if after := must(w.pollAt(1, a, o)); before != statusProcessing || after != statusValid || must(w.pollAt(7, a, o)) != statusValid {
+			t.Errorf("it is %s at operator 7, and then %s at its door", before, after)
 		}
-		knownbug.Shows(w.t, failure)
 	})
 }
 
@@ -50,7 +47,7 @@ func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
 	})
 }
 
-func TestKnownBugABackupRevivesAnAuthorizationDeactivatedAfterItsFinalize(t *testing.T) {
+func TestABackupRevivesNoAuthorizationDeactivatedAfterItsFinalize(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a, backup := w.owner(), t.TempDir()
 		o := w.finalized(a, "a.test")
@@ -59,13 +56,15 @@ func TestKnownBugABackupRevivesAnAuthorizationDeactivatedAfterItsFinalize(t *tes
 		w.start(1)
 		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
 		w.restartFrom(1, backup)
-		var (
-			authz   struct{ Status string }
-			failure error
-		)
-		if must(a.Post(w.ctx, o.Authorizations[0], nil, &authz)); authz.Status == statusValid {
-			failure = errors.New("it is valid again")
+		for n := 2; n <= 7; n++ {
+			w.restartFrom(n, w.dirs[n])
+			if result := must(w.operator(n).Orders.Store.Order(idOf(o))).Results[0]; result.ShowsControl() || !result.Passed() {
+				t.Errorf("operator %d would revoke by it, or not mend its entry: %+v", n, result)
+			}
 		}
-		knownbug.Shows(w.t, failure)
+		var authz struct{ Status string }
+		if must(a.Post(w.ctx, o.Authorizations[0], nil, &authz)); authz.Status != statusDeactivated || must(w.pollAt(1, a, o)) != statusValid {
+			t.Errorf("it is %s, or its order is not valid", authz.Status)
+		}
 	})
 }

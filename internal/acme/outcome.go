@@ -16,7 +16,7 @@ import (
 )
 
 // An outcome is what has become of a finalized order. All of it but the wording of a failure follows
-// from the log and the order's stamp, so every operator says the same. The zero value is "too early to say".
+// from the log and a quorum's word, so every operator says the same. The zero value is "too early to say".
 type outcome struct {
 	// issued has the certificate in a form that the order can take.
 	issued  *api.Status
@@ -26,6 +26,8 @@ type outcome struct {
 	acknowledged bool
 	// untilClose says that it can have no certificate before the open batch closes.
 	untilClose bool
+	// unsure says that it may have been called valid, and too few operators answer to tell.
+	unsure bool
 }
 
 func (o outcome) isFinal() bool { return o.issued != nil || o.failure != nil }
@@ -40,6 +42,9 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 	p, next := s.newest(), s.published() // first, so that the log's silence covers those batches
 	switch status, err := s.Issuer.Logged(ctx, o.RequestID(s.Policy)); {
 	case errors.Is(err, api.ErrUnknown) && o.IsOver(p, next):
+		if !s.hasOneStamp(p, o, next) {
+			return outcome{}
+		}
 		return outcome{failure: whyUnendorsed(p, o)}
 	case status == nil:
 		return outcome{}
@@ -47,10 +52,39 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{failure: badRequest(typeBadPublicKey, "%s", status.Detail)}
 	case status.State == api.Rejected:
 		return outcome{failure: explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)}
+	case status.Bar != 0:
+		return s.outcomeIfRevoked(ctx, o, status, next)
+	default:
+		return s.outcomeOfEntry(o, status, next)
+	}
+}
+
+// hasOneStamp reports whether an order that is over by this operator's stamp can get no entry by another.
+func (s *Server) hasOneStamp(p *policy.Policy, o *order.Order, next uint64) bool {
+	expired := o.Expired(p, next) || cameTooLate(p, o) // Until then a door that loses its disk can give it a new one.
+	if o.IsPastEntry(p, next) || expired && o.MayPack(s.Self) {
+		return true
+	}
+	found, _ := s.survey(o, doubtStamp) // With an error it finds nothing.
+	return found.PeersShareStamp || found.DoorSharesStamp && expired
+}
+
+// outcomeIfRevoked goes by a quorum's word on whether the revocation came before the certificate.
+func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *api.Status, next uint64) outcome {
+	switch found, _ := s.survey(o, doubtBar); { // as in hasOneStamp
+	case found.Barred.Len() >= s.Policy.Quorum:
+		return s.abandon(ctx, o, status.Bar)
+	case found.Unbarred.Len() >= s.Policy.Quorum, status.Certificate == nil:
+		return s.outcomeOfEntry(o, status, next)
+	default:
+		return outcome{acknowledged: true, unsure: found.Barred.Len() <= s.Policy.Faults()}
+	}
+}
+
+func (s *Server) outcomeOfEntry(o *order.Order, status *api.Status, next uint64) outcome {
+	switch p := s.newest(); {
 	case status.Certificate != nil && (!o.Wishes().Compact || isCompact(status.Certificate)):
 		return outcome{issued: status, acknowledged: true}
-	case status.Bar != 0 && s.submissions.barred.hasLasted(o.RequestID(s.Policy)):
-		return s.abandon(ctx, o, status.Bar)
 	case status.MissingSigners != 0 && !s.isHeld(o) && o.Batch < s.Orders.OldestLive(): // A signature can come at any time, so only expiry ends the wait for it.
 		return outcome{failure: abandoned(fmt.Sprintf("the order has expired: its certificate is in the log, but does not verify until %s signs it",
 			nameOperators(p, status.MissingSigners)))}

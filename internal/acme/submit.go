@@ -78,7 +78,7 @@ type submissions struct {
 	mu   sync.Mutex
 	byID map[request.ID]*submission
 
-	barred barred // of any front door
+	surveys surveys // of any front door
 }
 
 func (s *submissions) find(id request.ID) *submission {
@@ -107,7 +107,7 @@ func (s *submissions) remove(id request.ID) {
 }
 
 func (s *submissions) prune(oldest uint64) {
-	s.barred.prune(oldest)
+	s.surveys.prune(oldest)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.byID, func(_ request.ID, u *submission) bool { return u.batch < oldest })

@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -86,9 +87,11 @@ type world struct {
 	refusals int // of the next tries of a core
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
-	records  sync.Map // an apply.Record, by order
-	unclosed []*api.Status
-	asked    int // calls to Logged
+	// ownStatuses has an *api.Status, by operator, that it finds in place of any other.
+	ownStatuses sync.Map
+	records     sync.Map // an apply.Record, by order
+	unclosed    []*api.Status
+	asked       int // calls to Logged
 }
 
 type operator struct {
@@ -122,6 +125,9 @@ func under(t *testing.T, template policy.Policy, config Config, test func(*world
 		defer func() {
 			for n := range w.operators {
 				w.stop(n)
+			}
+			for _, dir := range w.dirs {
+				_, _ = nonce.Resume(nil, noncePath(dir)) // only to remove its token
 			}
 			time.Sleep(time.Hour) // for the sites' timers
 		}()
@@ -162,7 +168,7 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Held: w.held,
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: w.Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&core{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {

@@ -33,7 +33,7 @@ func withKeepers(t *testing.T, test func(*testing.T, *keepers)) {
 		k := new(keepers)
 		for n := 1; n <= 7; n++ {
 			k.at[n] = newAccounts(&Options{
-				Policy: p, Self: n, Dir: t.TempDir(), Log: new(ordertest.Log), Logger: slog.New(slog.DiscardHandler),
+				Policy: p, Self: n, Dir: t.TempDir(), Log: new(ordertest.Log), Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 				Send: func(to int, packet []byte) { k.carry(n, to, packet) },
 			})
 		}

@@ -292,6 +292,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			s.warm(message.Order)
 			message.Entered, err = s.logged(message.Order)
 			message.Unsure = errors.Is(err, order.ErrUnsure)
+			message.Barred = message.Entered != nil && s.isBarred(message.Entered)
 			messages[i] = message
 		}
 	}
@@ -347,10 +348,9 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		return order.Ready{}
 	}
 	for _, m := range ready.Send {
-		switch m.Message.(type) {
-		case order.Renounce, order.Kept:
+		if order.TravelsApart(m.Message) {
 			s.apart.add(m.To, m.Message)
-		default:
+		} else {
 			s.out.add(m.To, m.Message)
 		}
 	}
@@ -379,7 +379,7 @@ func (s *Orders) endWaits(ready *order.Ready) {
 		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
-		s.seeks[sought.Number].claims, s.seeks[sought.Number].passes = sought.Claims, sought.Passes
+		s.seeks[sought.Number].Sought = sought
 		s.seeks[sought.Number].settle(sought.Err)
 		delete(s.seeks, sought.Number)
 	}

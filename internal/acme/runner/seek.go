@@ -44,10 +44,13 @@ func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
 // Doubts is [order.Order.IsDoubtful].
 func (s *Orders) Doubts(o *order.Order) bool { return o.IsDoubtful(s.life) }
 
+// IsOfThisLife reports whether an order was placed, or last doubted, since this start.
+func (s *Orders) IsOfThisLife(o *order.Order) bool { return o.Life == s.life }
+
 // Seek asks the other operators for a finalized order. The error may be
 // [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
 func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
-	sought, err := s.askPeers(ctx, id)
+	sought, err := s.askPeers(ctx, seeking(id))
 	if sought == nil {
 		return nil, err
 	}
@@ -64,12 +67,12 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 }
 
 // askPeers returns a search that has ended, with its error, or else nil.
-func (s *Orders) askPeers(ctx context.Context, id mtc.Hash) (*search, error) {
+func (s *Orders) askPeers(ctx context.Context, begin func(*order.Machine) uint64) (*search, error) {
 	var sought *search
 	s.with(func(m *order.Machine) {
 		if !s.failing.Load() { // No question leaves while the disk fails.
 			sought = &search{promise: newPromise()}
-			s.seeks[m.Seek(id)] = sought
+			s.seeks[begin(m)] = sought
 		}
 	})
 	if sought == nil {
@@ -86,23 +89,22 @@ func (s *Orders) askPeers(ctx context.Context, id mtc.Hash) (*search, error) {
 
 // SeekPasses returns the passes that the other operators have of an order which this front door has lost, or nil.
 func (s *Orders) SeekPasses(ctx context.Context, id mtc.Hash) order.Passes {
-	if sought, _ := s.askPeers(ctx, id); sought != nil { // They are of use however it has ended.
-		return sought.passes
+	if sought, _ := s.askPeers(ctx, seeking(id)); sought != nil { // They are of use however it has ended.
+		return sought.Passes
 	}
 	return nil
 }
 
-// A search is one call's wait for the peers. Its claims are set before it is settled.
+// A search is one call's wait for the peers. What it has found is set before it is settled.
 type search struct {
 	*promise
-	claims []order.Found
-	passes order.Passes
+	order.Sought
 }
 
 // weighClaims adopts the claim whose request is in the log, if there is one. Formats 1 and 2 are not indexed by order.
 func (s *Orders) weighClaims(ctx context.Context, sought *search) error {
 	absence := sought.err
-	for _, claim := range sought.claims {
+	for _, claim := range sought.Claims {
 		status, err := s.Logged(ctx, request.NewID(s.Policy, claim.Terms.Batch, claim.Order, claim.KeyHash))
 		if status != nil && status.State != api.Rejected {
 			return s.Do(ctx, claim.Order, func(m *order.Machine) error { return m.Adopt(claim) })
@@ -122,4 +124,24 @@ func (s *Orders) Reassure(ctx context.Context, id mtc.Hash) (*order.Order, error
 		return s.Store.Order(id)
 	}
 	return o, err
+}
+
+func seeking(id mtc.Hash) func(*order.Machine) uint64 {
+	return func(m *order.Machine) uint64 { return m.Seek(id) }
+}
+
+// Survey is [order.Machine.Survey]. The error may be [order.ErrUnsure] or [ErrFailing].
+func (s *Orders) Survey(ctx context.Context, o *order.Order) (order.Findings, error) {
+	barred := o.IsFinalized() && s.isBarred(o)
+	sought, err := s.askPeers(ctx, func(m *order.Machine) uint64 { return m.Survey(o, barred) })
+	if err != nil {
+		return order.Findings{}, err
+	}
+	return sought.Findings, nil
+}
+
+// isBarred returns that of an [order.Seek].
+func (s *Orders) isBarred(o *order.Order) bool {
+	status, _ := s.Logged(context.Background(), o.RequestID(s.Policy)) // One that cannot tell has not found it so.
+	return status != nil && status.Bar != 0 && status.MissingSigners != 0
 }

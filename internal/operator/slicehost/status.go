@@ -158,8 +158,10 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	for i := 0; i < len(entries) && s.Certificate == nil && err == nil; i++ {
 		err = r.prove(s, entries[(preferred+i)%len(entries)], record.Request.Key)
 	}
-	if s.Certificate == nil && s.MissingSigners != 0 && err == nil {
-		s.Bar, err = r.bar(entries, record.Request.Key)
+	if (s.MissingSigners != 0 || record.Request.Method == request.ACME) && err == nil {
+		if s.Bar, err = r.bar(entries, record.Request.Key); err != nil && s.Certificate != nil { // It waits for no old list.
+			s.Bar, err = 0, nil
+		}
 	}
 	switch {
 	case errors.Is(err, logstore.ErrPruned):

@@ -178,7 +178,7 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isRenounced(o.Results[id.Name]) {
 		result = o.Results[id.Name]
 	} else if err == nil && verdict.Problem != request.ServerInternal {
-		result = Result{Tried: true, Verdict: verdict}
+		result = Result{Tried: true, Verdict: verdict, GivenUp: o.Results[id.Name].GivenUp}
 		if verdict.Yes() {
 			result.Method = tried.method
 		}

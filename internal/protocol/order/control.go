@@ -25,7 +25,9 @@ func forbidsOnly(v request.Verdict) bool {
 }
 
 // ShowsControl reports whether the operator saw the right response, whatever CAA said.
-func (r Result) ShowsControl() bool { return r.Passed() || r.Tried && forbidsOnly(r.Verdict) }
+func (r Result) ShowsControl() bool {
+	return !r.GivenUp && (r.Passed() || r.Tried && forbidsOnly(r.Verdict))
+}
 
 // ControlShownTo returns the operators that saw the right response for a name of this front door's
 // order, unless the client has given the authorization up. It may have numbers that are no member's.

@@ -56,6 +56,8 @@ type Answer struct {
 type Renounce struct {
 	Terms Terms
 	Name  int
+	// Finalized says that the order goes on, though its request may not have come yet. It is sent as a kind of its own.
+	Finalized bool
 }
 
 // A Mark asks for a [Marked] with its number, behind the answers that its receiver has sent so far.
@@ -71,6 +73,8 @@ type Seek struct {
 	// The rest is never sent. Entered is the order as the receiver's log has it, and Unsure says that the log cannot tell.
 	Entered *Order
 	Unsure  bool
+	// Barred says that the log has it revoked, and lacks signatures for its certificate.
+	Barred bool
 }
 
 // Found answers a Seek. If the peer knows of no such thing, all but Number and Order is zero.
@@ -81,6 +85,8 @@ type Found struct {
 	Binding
 	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
 	Witnessed bool
+	// Barred is that of the [Order]. With it the message is of another kind, and travels as a [Renounce] does.
+	Barred bool
 }
 
 // Kept comes before a [Found] to an order's own front door, which may have lost the passes. It travels as a [Renounce] does.
@@ -106,6 +112,8 @@ const (
 	kindBriefAsk
 	kindRenounce
 	kindKept
+	kindFoundBarred
+	kindRenounceFinalized
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -130,7 +138,11 @@ func (a Answer) Write(w *wire.Writer) {
 }
 
 func (r Renounce) Write(w *wire.Writer) {
-	w.U8(kindRenounce)
+	if r.Finalized {
+		w.U8(kindRenounceFinalized)
+	} else {
+		w.U8(kindRenounce)
+	}
 	r.Terms.write(w)
 	w.U8(r.Name)
 }
@@ -158,7 +170,11 @@ func (k Kept) Write(w *wire.Writer) {
 }
 
 func (f Found) Write(w *wire.Writer) {
-	w.U8(kindFound)
+	if f.Barred {
+		w.U8(kindFoundBarred)
+	} else {
+		w.U8(kindFound)
+	}
 	w.U64(f.Number)
 	w.Hash(f.Order)
 	f.Terms.write(w)
@@ -200,8 +216,8 @@ func readMessage(r *wire.Reader) Message {
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
-	case kindRenounce:
-		m := Renounce{readTerms(r), r.U8()}
+	case kindRenounce, kindRenounceFinalized:
+		m := Renounce{readTerms(r), r.U8(), kind == kindRenounceFinalized}
 		if m.Name >= len(m.Terms.Names) {
 			r.Fail("no such authorization")
 		}
@@ -214,10 +230,21 @@ func readMessage(r *wire.Reader) Message {
 		return Seek{Number: r.U64(), Order: r.Hash()}
 	case kindKept:
 		return Kept{r.U64(), slices.Clone(r.Raw(r.Count(policy.MaxOperator * namedPassSize)))}
-	case kindFound:
-		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
+	case kindFound, kindFoundBarred:
+		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool(), kind == kindFoundBarred}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil
 	}
+}
+
+// TravelsApart reports whether a message is of a kind for which an earlier release drops its packet.
+func TravelsApart(m Message) bool {
+	switch m := m.(type) {
+	case Renounce, Kept:
+		return true
+	case Found:
+		return m.Barred
+	}
+	return false
 }

@@ -74,6 +74,8 @@ type Order struct {
 	Stamped bool
 	// Shrunk says that it was stored as a remnant, and so has an entry. See [Order.AppendRemnant].
 	Shrunk bool
+	// Barred says that this operator has found its entry revoked while short. See [Machine.Survey].
+	Barred bool
 
 	// The rest is empty except at the order's front door.
 
@@ -131,7 +133,12 @@ func (o *Order) RequestID(p *policy.Policy) request.ID {
 // IsOver reports whether every batch that could give a finalized order an entry is published.
 // next is the first batch that is not.
 func (o *Order) IsOver(p *policy.Policy, next uint64) bool {
-	return o.Stamped && (next > o.Stamp+1 || o.Expired(p, o.Stamp)) || next >= o.Batch+p.At(o.Batch).Lifetime
+	return o.Stamped && (next > o.Stamp+1 || o.Expired(p, o.Stamp)) || o.IsPastEntry(p, next)
+}
+
+// IsPastEntry is [Order.IsOver] whatever the stamp.
+func (t *Terms) IsPastEntry(p *policy.Policy, next uint64) bool {
+	return next >= t.Batch+p.At(t.Batch).Lifetime
 }
 
 // Has reports whether an authorization is in the given state.
@@ -150,6 +157,8 @@ type Result struct {
 	Tried   bool
 	Method  request.Method // of a pass, unless the first release stored it
 	Verdict request.Verdict
+	// GivenUp says that the authorization was deactivated after its order's finalize. The result serves only that order.
+	GivenUp bool
 }
 
 // Passed reports whether the operator saw the right response.

@@ -10,12 +10,16 @@ import (
 )
 
 // A front door's disk may be replaced by an older one, which has every pass. So a quorum stores that an
-// authorization is deactivated before the client is told. Too few are then left to endorse its order.
+// authorization is deactivated before the client is told. Too few are then left to endorse its order, or a revocation by it.
 
 // renounced takes the place of an operator's own result, and outranks its pass. It is stored. No site can choose a whole detail.
 const renounced = "its owner has deactivated the authorization"
 
 func isRenounced(r Result) bool { return r.Verdict.Detail == renounced }
+
+func renouncedAt(name int) Result {
+	return Result{Tried: true, Verdict: request.Refusal(request.Unauthorized, name, renounced)}
+}
 
 // A renunciation is a front door's wait for that quorum.
 type renunciation struct {
@@ -24,16 +28,16 @@ type renunciation struct {
 }
 
 // ConfirmDeactivation reports whether an authorization that was given to [Machine.Deactivate] can no
-// longer lead to a certificate, whatever becomes of this disk. It is to be repeated until then, or until [Machine.LeaveDeactivation].
+// longer lead to a certificate or a revocation, whatever becomes of this disk. It is to be repeated until then, or until [Machine.LeaveDeactivation].
 func (m *Machine) ConfirmDeactivation(id AuthzID) (confirmed bool, _ error) {
 	o, err := m.ownOrder(id.Order)
-	if err != nil || o.IsFinalized() || o.Has(Invalid) || o.Expired(m.Policy, NextBatch(m.Log)) {
+	if err != nil || o.Expired(m.Policy, NextBatch(m.Log)) {
 		return err == nil, err
 	}
 	r := m.door.renunciations[id]
 	if m.now >= r.nextAsk {
 		m.door.renunciations[id] = renunciation{r.stored, m.now + askAfter}
-		m.sendAll(m.members&^r.stored.With(m.Self), Renounce{o.Terms, id.Name})
+		m.sendAll(m.members&^r.stored.With(m.Self), Renounce{o.Terms, id.Name, o.IsFinalized()})
 	}
 	return (m.members & r.stored.With(m.Self)).Len() >= m.Policy.Quorum, nil
 }
@@ -53,20 +57,26 @@ func (m *Machine) renounce(door int, r Renounce) {
 	if err != nil || !o.MayPack(door) {
 		return
 	}
-	result := Result{Tried: true, Verdict: request.Refusal(request.Unauthorized, id.Name, renounced)}
-	if !o.IsFinalized() {
+	result := renouncedAt(id.Name)
+	if !r.Finalized && !o.IsFinalized() {
 		if !o.Results[id.Name].Tried {
 			spent.spend(m.Policy, m.now, recordSize)
 		}
 		m.setResult(o, id.Name, result)
+	} else if kept := o.Results[id.Name]; !kept.GivenUp {
+		kept.GivenUp = true
+		spent.spend(m.Policy, m.now, recordSize)
+		m.setResult(o, id.Name, kept)
 	}
 	m.answer(door, id, result)
 }
 
 // remindOfRenunciation tells a front door that doubts its order what it may have forgotten.
 func (m *Machine) remindOfRenunciation(door int, o *Order) {
-	if name := slices.IndexFunc(o.Results, isRenounced); name >= 0 && o.MayPack(door) {
-		m.answer(door, AuthzID{o.ID, name}, o.Results[name])
+	for name, result := range o.Results {
+		if (result.GivenUp || isRenounced(result)) && o.MayPack(door) {
+			m.answer(door, AuthzID{o.ID, name}, renouncedAt(name))
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type Sought struct {
 	Claims []Found
 	// Passes are those that most peers have kept of this front door's own order. A wrong one only fails its maker.
 	Passes Passes
+	Findings
 }
 
 type seek struct {
@@ -51,6 +52,8 @@ type seek struct {
 	claims    map[int]Found      // by peer
 	passes    map[int]Passes     // by peer
 	renounced map[int]policy.Set // by name
+	surveyed  *Order             // if it is a survey
+	barred    policy.Set
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -84,6 +87,9 @@ func (m *Machine) askPeers(s *seek) {
 
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
+	if s.Barred {
+		m.bar(s.Entered)
+	}
 	o, err := m.order(s.Order)
 	if err == nil {
 		m.remindOfRenunciation(from, o)
@@ -93,16 +99,16 @@ func (m *Machine) answerSeek(from int, s Seek) {
 	}
 	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
-		m.send(from, s.Entered.found(s.Number, true))
+		m.send(from, s.Entered.found(s.Number, true, err == nil && o.Barred))
 	case err == nil && o.IsFinalized():
-		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash))
+		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash, o.Barred))
 	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
 		m.send(from, Found{Number: s.Number, Order: s.Order})
 	}
 }
 
-func (o *Order) found(number uint64, witnessed bool) Found {
-	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
+func (o *Order) found(number uint64, witnessed, barred bool) Found {
+	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed, barred}
 }
 
 func (m *Machine) findSeek(number uint64) (i int, open bool) {
@@ -131,7 +137,12 @@ func (m *Machine) weigh(from int, f Found) {
 	}
 	claiming := s.saying(func(Binding) bool { return true })
 	s.denied = s.denied.With(from) &^ claiming
+	if f.Barred {
+		s.barred = s.barred.With(from)
+	}
 	switch claim := s.claims[from]; {
+	case s.surveyed != nil:
+		m.reviewSurvey(i)
 	case claim.Stamped && s.saying(func(b Binding) bool { return b == claim.Binding }).Len() > m.Policy.Faults():
 		m.endSeek(i, Sought{Err: m.adopt(claim)})
 	case m.members&^(s.denied|claiming).With(m.Self) == 0:
@@ -178,6 +189,10 @@ func (m *Machine) endSeek(i int, sought Sought) {
 func (m *Machine) reviewSeeks() {
 	for i := len(m.seeks) - 1; i >= 0; i-- {
 		switch s := m.seeks[i]; {
+		case s.surveyed != nil:
+			if !m.reviewSurvey(i) {
+				m.askPeers(s)
+			}
 		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
 			m.endSeek(i, m.settleFor(s, ErrUnknown))
 		case m.now-s.began >= SeekWithin, m.now-s.began >= seekSettles && s.lacksOnlyAStamp(m.Policy):

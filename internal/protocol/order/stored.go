@@ -32,6 +32,8 @@ const (
 	partLife
 	partRemnant // in the place of partTerms
 	partStarter // after its partAuthz
+	partGivenUp // after its partResult
+	partBarred
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
@@ -49,7 +51,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
-	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
+	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred}
 	return left.appendChanges(w, &blank)
 }
 
@@ -78,7 +80,9 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 			w.Bool(result.Tried)
 			w.U8(int(result.Method))
 			writeVerdict(&w, result.Verdict)
-			w.Time(result.Verdict.Checked)
+			if w.Time(result.Verdict.Checked); part(partGivenUp, result.GivenUp) {
+				w.U8(name)
+			}
 		}
 	}
 	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state or starter does.
@@ -116,6 +120,7 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 	if part(partAbandoned, o.Abandoned != old.Abandoned) {
 		writeString(&w, o.Abandoned)
 	}
+	part(partBarred, o.Barred != old.Barred)
 	return w
 }
 
@@ -190,6 +195,10 @@ func (o *Order) readPart(r *wire.Reader) {
 		*at(r, o.Authzs, r.U8()) = Authz{State: readState(r), Method: request.Method(r.U8()), At: r.Time(), Problem: r.Bytes(), Results: readResults(r)}
 	case partStarter:
 		at(r, o.Authzs, r.U8()).Starter = string(r.Bytes())
+	case partGivenUp:
+		at(r, o.Results, r.U8()).GivenUp = true
+	case partBarred:
+		o.Barred = true
 	case partPasses:
 		o.Passes = r.Bytes()
 	case partLost:

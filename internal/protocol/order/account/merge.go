@@ -47,7 +47,7 @@ func (m *Machine) unite(from int, p purse, affordable bool, theirs Record) error
 	before := r.Marshal()
 
 	// A successor comes with the change that names it. If that was dropped, the key must not become an account.
-	if r.Key == nil && theirs.Key != nil && (theirs.Account == "" || theirs.Feed() == Endings) {
+	if r.Key == nil && theirs.Key != nil && (p == offered || theirs.Account == "" || theirs.Feed() == Endings) {
 		if id, _ := request.Thumbprint(theirs.Key); id != r.ID {
 			return errUnproved
 		}

@@ -1,0 +1,77 @@
+package acme
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A doubt is what this operator cannot tell of an order without a quorum.
+type doubt uint8
+
+const (
+	doubtStamp   doubt = iota // whether others have a later one
+	doubtBar                  // whether its revocation came before its certificate
+	doubtGivenUp              // whether this disk lacks a deactivation
+)
+
+// surveys has the latest about each doubt, so that polls cost the peers little. It is safe for concurrent use.
+type surveys struct {
+	mu     sync.Mutex
+	latest map[question]*survey
+}
+
+type question struct {
+	order mtc.Hash
+	batch uint64
+	doubt doubt
+}
+
+type survey struct {
+	done     chan struct{} // The rest is set before it is closed.
+	findings order.Findings
+	err      error
+	stale    time.Time // when it may be repeated, if it has left the doubt
+}
+
+// join returns the survey that answers a question, and whether the caller must carry it out.
+func (s *surveys) join(q question) (_ *survey, isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if u := s.latest[q]; u != nil && (!pace.IsClosed(u.done) || u.stale.IsZero() || time.Now().Before(u.stale)) {
+		return u, false
+	}
+	if s.latest == nil {
+		s.latest = map[question]*survey{}
+	}
+	s.latest[q] = &survey{done: make(chan struct{})}
+	return s.latest[q], true
+}
+
+func (s *surveys) prune(oldest uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.latest, func(q question, _ *survey) bool { return q.batch < oldest })
+}
+
+// survey asks a quorum about an order, unless that has ended the doubt, or has just been done. It takes the overtime at most.
+func (s *Server) survey(o *order.Order, d doubt) (order.Findings, error) {
+	u, isNew := s.submissions.surveys.join(question{o.ID, o.Batch, d})
+	if isNew {
+		ctx, cancel := context.WithTimeout(context.Background(), overtime)
+		defer cancel()
+		f, err := s.Orders.Survey(ctx, o)
+		if err != nil || d == doubtStamp && !f.PeersShareStamp && !f.DoorSharesStamp || d == doubtBar && max(f.Barred.Len(), f.Unbarred.Len()) < s.Policy.Quorum {
+			u.stale = time.Now().Add(pollAgain)
+		}
+		u.findings, u.err = f, err
+		close(u.done)
+	}
+	<-u.done
+	return u.findings, u.err
+}
