@@ -1,6 +1,7 @@
 package nonce
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,7 +50,6 @@ func TestARestoredBackupTakesNoSpentNonce(t *testing.T) {
 	if err := s.Save(nil, filepath.Join(dir, "nonces")); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(50 * time.Millisecond) // A file's times are those of the kernel's last tick.
 	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
 		t.Fatal(err)
 	}
@@ -81,5 +81,20 @@ func TestOldNonceDoesNotComeBackWithItsBit(t *testing.T) {
 	s.Next = span
 	if young := s.Issue(); s.Redeem(old) || !s.Redeem(young) {
 		t.Error("two nonces that share a bit are confused")
+	}
+}
+
+// Two disks are mounted in turn at one place. The second has the very files that were saved, as a snapshot does.
+func TestASnapshotOfTheDiskTakesNoSpentNonce(t *testing.T) {
+	s, mount, snapshot := fresh(t), filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "disk")
+	path, spent := filepath.Join(mount, "nonces"), s.Issue()
+	if err := errors.Join(os.Mkdir(mount, 0o700), s.Save(nil, path), os.Rename(mount, snapshot), os.CopyFS(mount, os.DirFS(snapshot))); err != nil {
+		t.Fatal(err)
+	}
+	if !resume(t, path).Redeem(spent) {
+		t.Error("a good nonce is refused")
+	}
+	if err := errors.Join(os.RemoveAll(mount), os.Rename(snapshot, mount)); err != nil || resume(t, path).Redeem(spent) {
+		t.Errorf("it is good again: %v", err)
 	}
 }

@@ -3,15 +3,15 @@ package nonce
 import (
 	"crypto/aes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	random "math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
@@ -23,21 +23,21 @@ type header struct {
 	Saved int64 // in Unix seconds
 }
 
-// A seal is in a second file. It has the time at which the first one's inode changed, which no copy can keep.
+// A seal is in a second file. Its token is also in the machine's memory until the next start, so no copy of the disk has both.
 type seal struct {
-	Changed int64
-	Lives   []life
+	Token string
+	Lives []life
 }
 
 const (
 	sealSuffix = ".seal"
-	// maxAge outlasts an upgrade. An older file may be from a snapshot of the disk.
+	// maxAge outlasts an upgrade.
 	maxAge = 10 * time.Minute
 	// maxLives is how many restarts a nonce outlasts.
 	maxLives = 16
 )
 
-// Resume returns the Source that was last saved at path, if that was a moment ago and is no copy, and
+// Resume returns the Source that was last saved at path, if that was a moment ago and has not been resumed, and
 // otherwise one with a fresh key. It removes the file, since a second use of it would
 // make spent nonces good again.
 func Resume(d disk.Disk, path string) (*Source, error) {
@@ -61,23 +61,27 @@ func Resume(d disk.Disk, path string) (*Source, error) {
 	return s, nil
 }
 
-// unseal returns the lives of the file at path, or nil if it is not the very one that was saved.
+// unseal returns the lives of the file at path, or nil if its token is gone. It uses that up.
 func unseal(path string) []life {
+	token, _ := os.Readlink(tokenPath(path)) // The removal meets any error again.
+	if os.Remove(tokenPath(path)) != nil {
+		token = ""
+	}
 	data, err := os.ReadFile(path + sealSuffix)
 	if errors.Is(err, os.ErrNotExist) {
 		return []life{{}} // as an earlier release saves it
 	}
 	var s seal
-	if changed, err := changeTime(path); err == nil && json.Unmarshal(data, &s) == nil && s.Changed == changed {
+	if json.Unmarshal(data, &s) == nil && s.Token == token { // An earlier release has neither.
 		return s.Lives
 	}
 	return nil
 }
 
-func changeTime(path string) (int64, error) {
-	var stat unix.Stat_t
-	err := unix.Stat(path, &stat)
-	return stat.Ctim.Nano(), err
+// tokenPath is that of a link whose target is the token.
+func tokenPath(path string) string {
+	path, _ = filepath.Abs(path) // With no working directory, the file cannot be used either.
+	return fmt.Sprintf("/dev/shm/lantern-nonces-%x", sha256.Sum256([]byte(path)))
 }
 
 // Save keeps the Source for the next start. It must not be used afterwards.
@@ -86,13 +90,10 @@ func (s *Source) Save(d disk.Disk, path string) error {
 	defer s.mu.Unlock()
 	s.Saved = time.Now().Unix()
 	head, _ := binary.Append(nil, binary.BigEndian, s.header) // its size is fixed
-	if err := d.Replace(path, filepath.Dir(path), 0o600, head, s.unused[:min(s.Next/8+1, span/8)]); err != nil {
+	token := rand.Text()
+	sealed, _ := json.Marshal(seal{token, s.lives}) // numbers and text cannot fail
+	if err := errors.Join(os.Symlink(token, tokenPath(path)), d.Replace(path+sealSuffix, filepath.Dir(path), 0o600, sealed)); err != nil {
 		return err
 	}
-	changed, err := changeTime(path)
-	if err == nil {
-		sealed, _ := json.Marshal(seal{changed, s.lives}) // numbers cannot fail
-		err = d.Replace(path+sealSuffix, filepath.Dir(path), 0o600, sealed)
-	}
-	return err
+	return d.Replace(path, filepath.Dir(path), 0o600, head, s.unused[:min(s.Next/8+1, span/8)])
 }
