@@ -12,13 +12,17 @@ import (
 // To close an idle connection races with its client's next call, and stock ACME clients repeat a
 // POST only if it gets badNonce. So that answer goes ahead of the close. A client whose call is on its way
 // takes it for the call's, and sends that again on a new connection. Any other drops it with the old one.
+// Its status is a redirect to the call's own URL, whatever that was, which has a GET or a HEAD sent again too.
 
 // headerNonce marks an answer to an ACME client.
 const headerNonce = "Replay-Nonce"
 
 // acme.sh tries again only if it finds the first words of the detail.
-const unread = `{"type":"urn:ietf:params:acme:error:badNonce","status":400,` +
+const unread = `{"type":"urn:ietf:params:acme:error:badNonce",` +
 	`"detail":"JWS has an invalid anti-replay nonce: the connection was closed before the call arrived; send it again"}`
+
+// SameURL is a Location that leads back to the call's own URL.
+const SameURL = "#"
 
 // farewellTime bounds a write that the socket's buffer nearly always takes at once.
 const farewellTime = 250 * time.Millisecond
@@ -43,7 +47,7 @@ func (s stream) readOrPart(b []byte) (n int, err error) {
 		}
 	}
 	if nonce := c.nonce.Swap(nil); nonce != nil {
-		a := &Answer{status: http.StatusBadRequest, header: http.Header{"Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}}
+		a := &Answer{status: http.StatusTemporaryRedirect, header: http.Header{"Location": {SameURL}, "Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}}
 		a.WriteString(unread)
 		_, _ = s.SetWriteDeadline(time.Now().Add(farewellTime)), a.send(s.Conn, false) // or the client has gone
 		_ = c.Close()                                                                  // below TLS, whose own last word can block for seconds

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"io"
@@ -40,7 +41,7 @@ func TestAStopHasACallThatIsOnItsWaySentAgain(t *testing.T) {
 		var problem struct{ Type string }
 		must(t, json.NewDecoder(resp.Body).Decode(&problem))
 		must(t, resp.Body.Close())
-		if problem.Type != "urn:ietf:params:acme:error:badNonce" || resp.StatusCode != http.StatusBadRequest || resp.Header.Get(headerNonce) != "next" || !resp.Close {
+		if problem.Type != "urn:ietf:params:acme:error:badNonce" || resp.StatusCode != http.StatusTemporaryRedirect || resp.Header.Get(headerNonce) != "next" || !resp.Close {
 			t.Errorf("the call got %s in %+v", problem.Type, resp)
 		}
 	}
@@ -79,5 +80,48 @@ func TestAReadThatACallOvertakesDoesNotEndTheConnection(t *testing.T) {
 	must(t, c.SetReadDeadline(time.Unix(1, 0)))
 	if <-ended; c.budget.connections() != 1 {
 		t.Error("the connection was closed")
+	}
+}
+
+// A crossing loses each call after its first, as if the server had dismissed it while the call was on its way.
+type crossing struct {
+	net.Conn
+	used bool
+	stop func()
+}
+
+func (c *crossing) Write(b []byte) (int, error) {
+	if c.used {
+		c.stop()
+		return len(b), nil
+	}
+	c.used = true
+	return c.Conn.Write(b)
+}
+
+func TestAStopHasAGETOrHEADThatIsOnItsWaySentAgain(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "pair.pem")
+			writePair(t, path, 1)
+			client := http.Client{Transport: &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
+				f := start(t, Server{Certificate: path, Key: path, Linger: time.Hour, Memory: 64 << 20}, func(w http.ResponseWriter, r *http.Request) {
+					w.Header().Set(headerNonce, r.RequestURI)
+				})
+				return &crossing{Conn: tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true}), stop: f.stop}, nil
+			}}}
+			defer client.CloseIdleConnections()
+			for _, uri := range []string{"/first", "/second?query"} {
+				r, err := http.NewRequestWithContext(t.Context(), method, "https://door.test"+uri, nil)
+				must(t, err)
+				resp, err := client.Do(r)
+				must(t, err)
+				if must(t, resp.Body.Close()); resp.StatusCode != http.StatusOK || resp.Header.Get(headerNonce) != uri {
+					t.Errorf("%s got %+v", uri, resp)
+				}
+			}
+		})
 	}
 }
