@@ -142,7 +142,7 @@ func (r *run) auditEnd() {
 		r.require(o.registered, "progress", "%s was never confirmed", o.id)
 		for n := range (r.honest &^ r.slow).All() {
 			a, _ := account.ByID(r.operators[n].accounts, o.id)
-			r.require(bytes.Equal(a.Key, o.key().SPKI) || o.robbed, "copied", "%d lacks the key of %s", n, o.id)
+			r.require(bytes.Equal(a.Key, o.key().SPKI), "copied", "%d lacks the key of %s", n, o.id)
 		}
 		for _, w := range o.wishes {
 			r.auditPace(w)

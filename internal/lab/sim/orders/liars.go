@@ -189,9 +189,9 @@ func (r *run) rob(o *owner) {
 	plain.validate(2)
 	forked.validate(2)
 	r.after(r.between(time.Second, 6*time.Second), func() {
-		if o.robbed = r.chance(0.3); o.robbed {
+		if r.chance(0.3) {
 			var out packets
-			account.Offer{Record: account.Record{ID: o.id, Key: stolen.SPKI, Ends: []account.End{fork}}}.Write(&out[r.pick(r.honest)].accounts)
+			account.Offer{Record: account.Record{ID: o.id, Key: stolen.SPKI, Ends: []account.End{fork}, Backed: true}}.Write(&out[r.pick(r.honest)].accounts)
 			r.transmit(plain.liar, &out)
 		}
 		subject := ordertest.NewKey("loot", o.id)

@@ -26,9 +26,7 @@ type owner struct {
 	registered bool
 	ended      time.Duration
 	lastWord   *account.End
-	// robbed says that a liar has used the first key since.
-	robbed bool
-	wishes []*wish
+	wishes     []*wish
 }
 
 // A wish is one order of an owner's.
