@@ -32,9 +32,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -95,6 +98,7 @@ type victim struct {
 	name    string
 	account *acmeclient.Account
 	key     crypto.Signer
+	forged  []*request.Request
 }
 
 func (p *plot) newVictim(t *testing.T, name string) *victim {
@@ -155,11 +159,16 @@ func (v *victim) push(r *request.Request) slicer.Answer {
 			}
 		})()
 	}
-	return <-answers[0]
+	a := <-answers[0]
+	if a.Entry != nil && v.honestYeses(r).Len() <= v.lab.Policy.Faults() {
+		v.Error("the yeses to a request with an entry cannot be seen")
+	}
+	return a
 }
 
 // rejected pushes requests that must get no entry. Enough honest operators to bar it must have said no to each that was in date.
 func (v *victim) rejected(requests ...*request.Request) {
+	v.forged = append(v.forged, requests...)
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
 	for _, r := range requests {
@@ -171,6 +180,17 @@ func (v *victim) rejected(requests ...*request.Request) {
 			}
 		})
 	}
+}
+
+// honestYeses reads the evidence that an operator stores before each yes, so it sees one that came too late for the door.
+func (v *victim) honestYeses(r *request.Request) (yeses policy.Set) {
+	for _, n := range v.lab.Operators[len(v.liars):] {
+		seen := must(observe.ForRequest(datadir.Layout(n.Data).Observations, r.ID(v.lab.Policy)))
+		if slices.ContainsFunc(seen, func(o observe.Observation) bool { return o.Problem == "" }) {
+			yeses = yeses.With(n.Number)
+		}
+	}
+	return yeses
 }
 
 func (v *victim) log() *logclient.Client {
@@ -186,10 +206,15 @@ func (v *victim) outlast(batch uint64) {
 }
 
 // logHas checks, once everything pushed so far is settled, that the log has so
-// many entries with the victim's name, and each is just what the victim asked for.
+// many entries with the victim's name, that each is just what the victim asked for, and that no honest operator said yes to a forgery.
 func (v *victim) logHas(want int) {
 	v.Helper()
 	v.outlast(v.lab.Policy.OpenBatch(time.Now()) + 2)
+	for _, r := range v.forged {
+		if yeses := v.honestYeses(r); yeses != 0 {
+			v.Errorf("operators %v said yes to a forged request for %v", yeses, r.Names)
+		}
+	}
 	newest, got := must(v.log().View(v.Context()))[0], 0
 	for i, head := range newest.Batches {
 		check(v.T, v.log().ReadBatch(v.Context(), newest.First()+uint64(i), head, func(_ uint64, raw []byte) error {

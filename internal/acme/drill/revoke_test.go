@@ -97,7 +97,6 @@ func TestCertbotRevokes(t *testing.T) {
 		heir := newOwner(o.T, lab, 3, o.name)
 		heir.run("certbot", heir.certbot("register", "--agree-tos", "--register-unsafely-without-email")...)
 		heir.fails(heir.revoke(chain), "neither the certificate's key nor the account")
-		o.awaitWindow(lab.Policy.OpenBatch(time.Now())) // Only an order of a later batch is newer.
 		heir.run("certbot", heir.certonly(o.name)...)
 		heirs := heir.path("etc/live", o.name, "fullchain.pem")
 		time.Sleep(time.Duration(lab.Policy.Lifetime) * lab.Policy.Period) // for both owners' authorizations to expire

@@ -60,8 +60,8 @@ func TestMain(m *testing.M) {
 // TestWaitingOrders fills a batch with orders whose clients poll every second,
 // as certbot does, and reports how long the batch then takes to publish.
 func TestWaitingOrders(t *testing.T) {
-	period := 30*time.Second + time.Duration(*waiting/250)*time.Second
-	text := fmt.Sprintf("consortium = {period = %q, lifetime = 3, instant = false}\nload = {sizes = [%d], spread = [0, 0.3], acme = 1, accounts = {count = 100}}", period, *waiting)
+	period := 15*time.Second + time.Duration(*waiting/500)*time.Second
+	text := fmt.Sprintf("consortium = {period = %q, lifetime = 3, instant = false}\nload = {sizes = [%d], spread = [0, 0.6], acme = 1, accounts = {count = 100}}", period, *waiting)
 	lab := labtest.Start(t, labtest.Options{Scenario: text})
 	var crowds errgroup.Group
 	for _, n := range lab.Operators {
