@@ -260,8 +260,10 @@ func (s *Server) checkNotListed(keys ...[]byte) error {
 // awaitCurrent holds a call until this operator has all that the log had when the call came.
 func (s *Server) awaitCurrent(c *call) error {
 	for {
-		if err := s.current(c.Context()); err == nil || !c.pause() {
-			return err
+		if err := s.current(c.Context()); err == nil {
+			return nil
+		} else if !c.pause() {
+			return s.encore(c, err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -249,5 +250,51 @@ func TestAccountsChangeInAHandoverWithoutTheNewcomers(t *testing.T) {
 		time.Sleep(time.Until(closes)) // The newcomers may be in force now, and have copied the accounts.
 		w.ok(errorOf(late.Post(w.ctx, late.URL, nil, nil)))
 		w.refused(w.deactivate(late), 503, typeServerInternal, "too few")
+	})
+}
+
+func TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		for _, agent := range []string{"CertbotACMEClient/2.1.0", "lego-cli/4.9.1 xenolf-acme/4.9.1"} {
+			w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent, Timeout: 2 * time.Minute, FreshNonces: true})
+			w.catchUpFor(encoreTime + time.Millisecond)
+			a := w.owner()
+			o := w.ready(a, "a.test")
+			finalize := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
+			w.catchUpFor(encoreTime + time.Millisecond)
+			w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
+			w.refused(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)), 400, typeBadNonce)
+
+			catchUp := w.fallBehind()
+			w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 503, typeServerInternal, "behind")
+			catchUp()
+		}
+	})
+}
+
+func TestKnownBugDehydratedIsLostAtADoorThatCatchesUpForHalfAMinute(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: "dehydrated/0.7.0", Timeout: time.Hour, FreshNonces: true})
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.catchUpFor(30*time.Second + time.Millisecond)
+		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+func TestKnownBugAFormerKeyReadsAPendingOrderAtADoorThatIsCutOff(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.without(1, func() {
+			w.ok(w.changeKey(w.at(2, a), newKey()))
+			w.lost.Store(new(""))
+		})
+		w.fallBehind()
+		var failure error
+		if a.Poll(w.ctx, o) == nil {
+			failure = errors.New("it has read the order's names")
+		}
+		knownbug.Shows(t, failure)
 	})
 }

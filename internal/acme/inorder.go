@@ -138,6 +138,9 @@ func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.
 			cancel()
 		}
 	}
+	if errors.Is(err, order.ErrUnsure) {
+		return nil, s.encore(c, err)
+	}
 	return o, err
 }
 

@@ -123,6 +123,7 @@ type Server struct {
 	porch       entrance // behind it, for calls that start something while the accounts are behind
 	gates       gates
 	outage      outage
+	encores     encores
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.

@@ -76,7 +76,12 @@ func (s *Source) Knows(nonce string) bool {
 
 // Redeem reports whether nonce was recently issued here and is used for the
 // first time.
-func (s *Source) Redeem(nonce string) bool {
+func (s *Source) Redeem(nonce string) bool { return s.flip(nonce, true) }
+
+// Restore makes a redeemed nonce good again, for a call that has had no effect, and reports whether it could.
+func (s *Source) Restore(nonce string) bool { return s.flip(nonce, false) }
+
+func (s *Source) flip(nonce string, unused bool) bool {
 	n, issued := s.number(nonce)
 	if !issued {
 		return false
@@ -85,9 +90,9 @@ func (s *Source) Redeem(nonce string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	word, bit := &s.unused[n%span/8], byte(1)<<(n%8)
-	if n >= s.Next || s.Next-n > span || *word&bit == 0 {
+	if n >= s.Next || s.Next-n > span || (*word&bit != 0) != unused {
 		return false
 	}
-	*word &^= bit
+	*word ^= bit
 	return true
 }
