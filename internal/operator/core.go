@@ -46,7 +46,7 @@ func (o *Operator) runCore(ctx context.Context, start *apply.State) error {
 
 func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 	h, err := slicehost.Open(slicehost.Config{
-		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Self: o.number, Keys: o.keys,
+		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Owing: o.upgrade.Owing(), Self: o.number, Keys: o.keys,
 		Desk: o.newEndorser, Network: o.link, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
 		Stepped: func(v *slicehost.View, answers []slicer.Answer) {
 			o.standing.Store(v)

@@ -1,10 +1,13 @@
 package slicesim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -125,4 +128,36 @@ func (r *run) since(s *site) uint64 {
 		return r.heldStamp(r.open)
 	}
 	return s.Batch
+}
+
+// owing has the first batch of slices wait for every held request, however hopeless.
+func (r *run) owing() func() bool {
+	if r.firstBatch == 0 {
+		return nil
+	}
+	return func() bool {
+		return slices.ContainsFunc(r.sites, func(s *site) bool { return s.held && len(s.entries) == 0 })
+	}
+}
+
+// givenAt undoes the slowing of an endorsement's date, in a first batch that is overdue.
+func (r *run) givenAt(e *seal.Endorsement) time.Time {
+	if closes := r.policy.Close(r.firstBatch); r.firstBatch > 0 && e.Parcel.Batch == r.firstBatch && e.Clock.After(closes) {
+		return closes.Add(e.Clock.Sub(closes) * 10_000)
+	}
+	return e.Clock
+}
+
+// ageAt returns how old a proposal was at some time. In a first batch that is overdue it has
+// to be dated back, and is as old as its oldest endorsement.
+func (r *run) ageAt(t time.Time, c *apply.Proposal, batch uint64) (age time.Duration) {
+	if closes := r.policy.Close(batch); r.firstBatch == 0 || batch != r.firstBatch || !c.Time.Before(closes) || t.Before(closes) {
+		return t.Sub(c.Time)
+	}
+	for _, s := range c.Seals {
+		for _, e := range s.Endorsements {
+			age = max(age, t.Sub(r.givenAt(e)))
+		}
+	}
+	return min(age, t.Sub(c.Time))
 }

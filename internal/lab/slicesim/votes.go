@@ -36,8 +36,8 @@ func (r *run) auditVote(l *life, v *agree.Vote) {
 		}
 	case l.stepped.Add(r.policy.Tick()).Before(c.Time) || !c.Time.Before(closes) && l.stepped.Before(closes):
 		r.violate("not early", "operator %d prevotes for a slice at %v, and its clock says %v", l.number, c.Time.Sub(r.began), l.stepped.Sub(r.began))
-	case c.sent.Sub(c.Time) > staleProposal+time.Minute && !r.farOff.Has(l.number):
-		r.violate("not late", "operator %d prevotes for a slice that was %v old when it was proposed", l.number, c.sent.Sub(c.Time))
+	case r.ageAt(c.sent, c.Proposal, v.Batch) > staleProposal+time.Minute && !r.farOff.Has(l.number):
+		r.violate("not late", "operator %d prevotes for a slice that was %v old when it was proposed", l.number, r.ageAt(c.sent, c.Proposal, v.Batch))
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	switch {
 	case !passed:
 		return "it has not passed it"
-	case s.Revocation == nil && e.Clock.Sub(time.Unix(max(checked, s.atYes[l.number]), 0)) > maxCheckAge:
+	case s.Revocation == nil && r.givenAt(e).Sub(time.Unix(max(checked, s.atYes[l.number]), 0)) > maxCheckAge:
 		return "its check is too old"
 	case !f.evidence:
 		return "its evidence is not on disk"
@@ -83,7 +83,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 		return "the log has barred or granted it"
 	case fromDoor >= maxEntriesFromDoor:
 		return "it has three entries from that door"
-	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && e.Clock.After(r.began.Add(u.began+u.took)):
+	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && r.givenAt(e).After(r.began.Add(u.began+u.took)):
 		return "it has itself handed out the certificate"
 	}
 	return ""

@@ -20,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
@@ -164,13 +163,10 @@ func (b builds) outlastAPause(t *testing.T) {
 	c.start(c.Operators...)
 	o.verify(o.wantOutcomes(c.Operators, receipts))
 	o.verify(o.collect(orders...))
-	t.Run("KnownBugOverdueBatchesCloseEmpty", func(t *testing.T) {
-		s, err := client.NewOperator(c.Operator(1).URL, http.DefaultClient).Status(t.Context(), receipts[0].ID, 0)
-		if check(t, err); *s.Batch > receipts[0].Batch()+2 { // Its receipt may be of the batch after its own.
-			err = fmt.Errorf("a request of batch %d is entered in batch %d", receipts[0].Batch(), *s.Batch)
-		}
-		knownbug.Shows(t, err)
-	})
+	s, err := client.NewOperator(c.Operator(1).URL, http.DefaultClient).Status(t.Context(), receipts[0].ID, 0)
+	if check(t, err); *s.Batch > receipts[0].Batch()+2 { // Its receipt may be of the batch after its own.
+		t.Errorf("a request of batch %d is entered in batch %d", receipts[0].Batch(), *s.Batch)
+	}
 }
 
 // mendAShortEntry upgrades while some entries wait for the signature of a validator that is gone.

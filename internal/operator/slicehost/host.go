@@ -40,6 +40,7 @@ type Config struct {
 	Disk  disk.Disk       // may be nil
 	Store *logstore.Store // the caller keeps it following the peers' logs
 	Start *apply.State    // as in [slicer.Config]
+	Owing func() bool     // likewise
 	Self  int
 	Keys  message.Keyring
 
@@ -131,7 +132,7 @@ func (h *Host) openStores() (err error) {
 	if err = h.openOrigins(); err != nil {
 		return h.discardIfDamaged(err)
 	}
-	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
+	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Owing: c.Owing, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
 	if h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now()); err != nil {
 		return err
 	}

@@ -38,15 +38,43 @@ type packer struct {
 
 	mu      sync.Mutex
 	due     []request.ID
-	resting []request.ID  // until the next window
-	window  chan struct{} // closed when that is published
-	unheard []request.ID  // until the validator has room
+	resting []request.ID        // until the next window
+	window  chan struct{}       // closed when that is published
+	unheard []request.ID        // until the validator has room
+	hopeful map[request.ID]bool // those for which the first batch of slices waits
+}
+
+// Owing returns [slicer.Config.Owing]. It follows Start.
+func (u *Upgrade) Owing() func() bool {
+	if u.held.Load() == nil {
+		return nil
+	}
+	return func() bool { return !u.offered.Load() }
+}
+
+// hope has the first batch of slices wait for some more requests.
+func (k *packer) hope(ids []request.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, id := range ids {
+		if id.Batch() <= k.begun.Load().Batch {
+			k.hopeful[id] = true
+		}
+	}
+	k.offered.Store(len(k.hopeful) == 0)
+}
+
+// letGo has it wait for one no longer.
+func (k *packer) letGo(id request.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.hopeful, id)
 }
 
 // pack returns when ctx ends.
 func (u *Upgrade) pack(ctx context.Context, held *holdings, issuer Issuer, validator Validator) {
 	k := &packer{Upgrade: u, holdings: held, issuer: issuer, validator: validator, began: time.Now(), checking: semaphore.NewWeighted(maxChecking)}
-	k.window = make(chan struct{})
+	k.window, k.hopeful = make(chan struct{}), map[request.ID]bool{}
 	var turns errgroup.Group
 	turns.SetLimit(maxPacking)
 	turns.Go(func() error { k.checkAll(ctx); return nil })
@@ -54,7 +82,9 @@ func (u *Upgrade) pack(ctx context.Context, held *holdings, issuer Issuer, valid
 	seen := 0
 	for pace.For(ctx, u.Log.Policy().Tick()/4) {
 		all := held.all()
-		k.add(&k.due, k.ownShareFirst(splitIDs(all[min(seen, len(all)):]))...)
+		added := splitIDs(all[min(seen, len(all)):])
+		k.hope(added)
+		k.add(&k.due, k.ownShareFirst(added)...)
 		seen = len(all)
 		for _, id := range k.take(&k.due) {
 			if ctx.Err() == nil {
@@ -104,10 +134,13 @@ func (k *packer) turn(ctx context.Context, id request.ID) {
 		pace.For(ctx, retryPause)
 		k.add(&k.due, id)
 	case h == nil || h.state != tally.Waiting || slices.ContainsFunc(results, k.isFinal):
+		k.letGo(id)
 	case k.pass(h).Holds() || seal.Item{Request: h.Request}.IsOrder():
 		k.issue(ctx, h)
 	case !k.pass(h).Known:
 		k.add(&k.unheard, id)
+	default:
+		k.letGo(id)
 	}
 }
 
@@ -117,6 +150,7 @@ func (k *packer) issue(ctx context.Context, h *hold) {
 	p := k.Log.Policy()
 	passers := p.Everyone() &^ k.refusers(h)
 	if passers.Len() < p.Quorum {
+		k.letGo(h.id)
 		return
 	}
 	k.mu.Lock()
@@ -125,6 +159,9 @@ func (k *packer) issue(ctx context.Context, h *hold) {
 	stage := k.await(ctx, h, passers, window)
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if stage != 0 {
+		delete(k.hopeful, h.id)
+	}
 	if stage == slicer.Included && window == k.window {
 		k.resting = append(k.resting, h.id)
 	} else if !stage.Final() {
@@ -176,7 +213,9 @@ func (k *packer) check(ctx context.Context, h *hold, answered func()) {
 			return validate.Urgent
 		},
 		Done: func(v request.Verdict) {
-			answered()
+			if answered(); !v.Yes() {
+				k.letGo(h.id)
+			}
 			if k.holdings.fresh.Store(h.id, v); v.Yes() {
 				k.add(&k.due, h.id)
 			} else if v.Final && v.Problem == request.ServerInternal {

@@ -91,12 +91,14 @@ type Upgrade struct {
 
 	waiting atomic.Pointer[string]
 	current atomic.Bool
-	holds   atomic.Bool               // an earlier release has run, here or at a peer. If slices begin in batch 0, the log does not show that.
-	word    atomic.Pointer[word]      // for the peers
-	begun   atomic.Pointer[beginning] // set last by Start
-	earlier atomic.Pointer[earlier]   // nil if there is none, like the next
+	holds   atomic.Bool                   // an earlier release has run, here or at a peer. If slices begin in batch 0, the log does not show that.
+	word    atomic.Pointer[word]          // for the peers
+	decided atomic.Pointer[window.Window] // that which the word's signature is on
+	begun   atomic.Pointer[beginning]     // set last by Start
+	earlier atomic.Pointer[earlier]       // nil if there is none, like the next
 	held    atomic.Pointer[holdings]
 	adopter atomic.Pointer[adopter]
+	offered atomic.Bool // the packer has none left that the first batch of slices might take
 	history history
 	yeses   yeses
 }

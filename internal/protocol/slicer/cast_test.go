@@ -33,6 +33,7 @@ type cast struct {
 	heads   map[uint64]mtc.Hash // that were signed
 	answers map[request.ID][]Answer
 	sites   int
+	held    map[request.ID]bool // by an earlier release; nil if none ran
 
 	script strings.Builder
 	shown  policy.Set
@@ -111,6 +112,9 @@ func (a *actor) boot() {
 	a.boots++
 	keys := message.NewKeyring(a.number, policytest.Keys(a.number, 0), policytest.Keys(a.number, 1))
 	config := Config{Policy: a.file, Start: a.start, Self: a.number, Keys: keys, Boot: a.boots << 32, Log: slog.New(slog.DiscardHandler)}
+	if a.held != nil {
+		config.Owing = a.owing
+	}
 	core, err := Restore(config, a.clock.Add(a.skew), a.wal)
 	a.check(err)
 	a.core, a.tasks, a.wakeAt = core, nil, a.clock

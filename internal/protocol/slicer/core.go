@@ -10,6 +10,7 @@
 // come before it here:
 //
 //	env.go      the last slice, the time, and the Ready that is being filled
+//	linger.go   the first batch after an upgrade, which waits for held requests
 //	peers.go    who is up, and whether this operator has recovered
 //	fetch.go    asking peers for what is missing
 //	store.go    decided slices on their way to the log
@@ -50,6 +51,9 @@ type Config struct {
 	Policy *policy.Policy
 	// Start is slice 0, which the log must have reached. It is nil if the log began in format 3.
 	Start *apply.State
+	// Owing reports whether a request that an earlier release held may yet get its outcome in the first batch of slices.
+	// It must not block. It is nil if none were held.
+	Owing func() bool
 	Self  int
 	Keys  Keys
 	// Boot must not be zero, and must differ at each start.
@@ -121,6 +125,7 @@ func (c *Core) Tick(clock time.Time) {
 // Advance does all that the events so far allow, and returns the effects.
 func (c *Core) Advance() Ready {
 	c.wake = c.now.Add(time.Hour)
+	c.timeLinger()
 	c.sealer.review()
 	for moved := true; moved && c.ready.Err == nil; moved = c.conclude() {
 		c.catchup.review()
@@ -175,6 +180,9 @@ func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 	}
 	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})
 	c.endorser.waste.entered(outcome.Change)
+	if len(outcome.Change.Records) > 0 {
+		c.linger.lull = 0
+	}
 	c.enter(state, outcome.Proof, outcome.Settled)
 }
 

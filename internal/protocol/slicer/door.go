@@ -96,10 +96,10 @@ func (d *door) leapt() {
 	}
 }
 
-// isOverdue reports whether the open batch should long have closed. After an outage, an order
+// isLate reports whether the open batch should long have closed. After an outage, an order
 // that was stamped with it would end as soon as the closes caught up.
-func (d *door) isOverdue() bool {
-	return d.clock.Sub(d.newest.Close(d.state.Batch())) > min(time.Minute, d.newest.Period/2)
+func (e *env) isLate() bool {
+	return e.clock.Sub(e.newest.Close(e.state.Batch())) > min(time.Minute, e.newest.Period/2)
 }
 
 // isClosing reports whether the open batch's time is up, by this clock and an honest peer's.
@@ -118,7 +118,8 @@ func (d *door) prepare(room int) {
 	if len(d.idle) > 2*len(d.tickets) { // Requests come and go while the door cannot pack.
 		d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool { return t.ended })
 	}
-	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isOverdue() || d.peers.isFarBehind() ||
+	lingers := d.lingers()
+	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isLate() && !lingers || d.peers.isFarBehind() ||
 		d.fresh < seal.MaxItems && !d.due(d.lookAt) {
 		return
 	}
@@ -131,7 +132,8 @@ func (d *door) prepare(room int) {
 			return true
 		}
 		// No slice would list its parcel, and a stamp would cost an order one of its two batches. Its last stamp cannot wait.
-		if closing && (!t.isOrder() || !t.Request.Expired(d.newest, task.Batch+1)) {
+		onlyHeld := d.isLate() || closing && (!t.isOrder() || !t.Request.Expired(d.newest, task.Batch+1))
+		if onlyHeld && !lingers {
 			return false
 		}
 		packs := t.epoch != d.epoch || !t.spent && (!d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t))
@@ -147,7 +149,7 @@ func (d *door) prepare(room int) {
 			}
 		}
 		room -= t.Request.Size()
-		task.tickets, task.Items = append(task.tickets, t), append(task.Items, Preparing{Request: t.Request, ID: t.ID, Stamp: stamp})
+		task.tickets, task.Items = append(task.tickets, t), append(task.Items, Preparing{Request: t.Request, ID: t.ID, Stamp: stamp, OnlyHeld: onlyHeld})
 		return true
 	})
 	if d.busy = len(task.Items) > 0; d.busy {
@@ -161,6 +163,10 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 	reachable := d.peers.reachable()
 	for i, t := range task.tickets {
 		if t.ended {
+			continue
+		}
+		if found := task.Items[i]; found.OnlyHeld && !found.Held {
+			d.release(t)
 			continue
 		}
 		if task.Unstamped && t.isOrder() {

@@ -69,6 +69,7 @@ func (e *endorser) examine() {
 	}
 	for door := range (e.inForce().Members() &^ e.busy).All() {
 		t, count := &Examine{Policy: e.newest, Clock: e.clock, Slice: e.storer.stored.Number(), synced: e.notary.synced}, 0
+		t.OnlyHeld, t.date = e.isFirst() && e.isLate(), e.endorsementDate(e.clock)
 		e.queue = slices.DeleteFunc(e.queue, func(h *held) bool {
 			if h.Door != door || h.Batch != e.state.Batch() || count >= maxExamined {
 				return false
@@ -107,7 +108,7 @@ func (e *endorser) examined(t *Examine) {
 		}
 		e.pool.keep(h, t.Slice+e.newest.Lapse())
 		e.promised = true
-		e.reply(c, t.Verdicts[i], seal.Endorse(e.newest, c.Ref, e.Self, yes, t.Slice, t.Clock, e.signer()))
+		e.reply(c, t.Verdicts[i], seal.Endorse(e.newest, c.Ref, e.Self, yes, t.Slice, t.date, e.signer()))
 	}
 	e.pool.drop(func(h *held) bool { return refused[h.Name] && h.seal == nil && h.written == 0 })
 }

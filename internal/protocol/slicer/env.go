@@ -25,7 +25,8 @@ type env struct {
 	roster    policy.Set
 	tick      time.Duration
 	// floor is the first batch that may lack its window, as far as proven amendments show.
-	floor uint64
+	floor  uint64
+	linger linger
 
 	clock time.Time // the wall clock, which dates slices
 	now   time.Time // follows it, but never backwards: for timers

@@ -128,6 +128,9 @@ func (a *actor) prepare(t *Prepare) {
 	}
 	for i := range t.Items {
 		it := &t.Items[i]
+		if it.Held = a.held[it.ID]; it.OnlyHeld && !it.Held {
+			continue
+		}
 		if stamp, ok := a.stamps[it.ID]; ok {
 			it.Stamp = stamp
 		} else if it.Request.Method == request.ACME {
@@ -147,6 +150,9 @@ func (a *actor) examine(t *Examine) {
 		for j, it := range parcel.Items {
 			entries, granted := a.find(it.ID)
 			facts := verdict.Facts{Now: t.Clock, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
+			if facts.Held = a.held[it.ID]; t.OnlyHeld && !facts.Held {
+				continue
+			}
 			if !a.refuses.Yes() && cmp.Or(a.refusesOnly, it.ID) == it.ID {
 				facts.Pass = verdict.Of(a.refuses)
 			}

@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
@@ -30,7 +31,8 @@ func (v *voter) Cut() (mtc.Hash, bool) {
 
 func (v *voter) compose() *apply.Proposal {
 	closes := v.newest.Close(v.state.Batch())
-	if v.passed(closes) {
+	lingers := v.lingers()
+	if v.passed(closes) && !lingers {
 		return &apply.Proposal{Number: v.next(), Time: v.dated(v.state.Time()), Amendment: v.amender.recordable(), Proofs: v.amender.proofs()}
 	}
 	// A leader whose clock is slow goes by the time since the last decision.
@@ -38,11 +40,26 @@ func (v *voter) compose() *apply.Proposal {
 	if !earliest.Before(closes) || !v.passed(earliest) && !v.due(v.enteredAt.Add(v.tick)) {
 		return nil
 	}
-	seals, _ := v.pool.listable()
+	seals, _ := v.listable()
 	if len(seals) == 0 && v.agreement.Round() == 0 && !v.isAwaited() {
 		return nil
 	}
-	return &apply.Proposal{Number: v.next(), Time: v.dated(earliest), Seals: v.state.Fit(seals)}
+	date := v.dated(earliest)
+	if lead := closes.Add(-lingerLead); lingers && date.After(lead) {
+		if date = slices.MaxFunc([]time.Time{earliest, lead}, time.Time.Compare); !v.due(v.enteredAt.Add(v.tick)) {
+			return nil
+		}
+	}
+	return &apply.Proposal{Number: v.next(), Time: date, Seals: v.state.Fit(seals)}
+}
+
+// listable leaves out the seals that would make a slice stale which is dated back.
+func (v *voter) listable() ([]*seal.Seal, time.Time) {
+	seals, oldest := v.pool.listable()
+	if v.state.Closes(v.clock) {
+		seals = slices.DeleteFunc(seals, func(s *seal.Seal) bool { return v.ageOfSeals(s) > staleAfter-MaxDrift })
+	}
+	return seals, oldest
 }
 
 // dated returns the clock's time, or the earliest if that is later.
@@ -62,13 +79,13 @@ func (v *voter) isAwaited() bool {
 // Due goes by the time since the last decision, so that a fast clock gives up on no ordinary slice.
 func (v *voter) Due() bool {
 	closes := v.newest.Close(v.state.Batch())
-	if v.passed(closes) {
+	if v.passed(closes) && !v.lingers() {
 		return true
 	}
 	if !v.state.Earliest().Before(closes) || !v.due(v.enteredAt.Add(v.tick)) {
 		return false
 	}
-	seals, oldest := v.pool.listable()
+	seals, oldest := v.listable()
 	return len(seals) > 0 && v.due(oldest.Add(v.tick/2)) || v.isAwaited()
 }
 
@@ -92,11 +109,13 @@ func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	}
 	closes := v.state.Closes(body.Time)
 	switch {
-	case v.clock.Sub(body.Time) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
+	case v.ageOf(body) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
 		return agree.Stale
 	case closes && body.Amendment == nil && c.Round < v.newest.Faults() && v.amender.isOverdue():
 		return agree.Stale // Liars lead no more than those rounds in a row.
 	case !v.passed(body.Time.Add(-v.tick)), closes && !v.passed(v.newest.Close(v.state.Batch())):
+		return agree.Early
+	case closes && v.lingers():
 		return agree.Early
 	}
 	return agree.Timely

@@ -54,6 +54,8 @@ type Preparing struct {
 	// Stamp comes as the task's Batch, or as the log has it for another door's order. For an ACME
 	// order the host syncs that, unless the order has a stamp already, which it then puts here.
 	Stamp uint64
+	// OnlyHeld says that the batch's time is up for the request, unless it was held. If not, it gets no stamp and no results.
+	OnlyHeld bool
 	// Held is a result, as in [seal.Item].
 	Held bool
 	// Entries and Granted are as in [verdict.Facts].
@@ -73,10 +75,13 @@ type Examine struct {
 	// Slice has been appended. The facts must have all that the log had by then.
 	Slice   uint64
 	Parcels []*seal.Parcel
+	// OnlyHeld says that the batch is overdue, and takes no request that was not held.
+	OnlyHeld bool
 	// Verdicts is the result, by parcel and item. It comes filled with "not yet".
 	Verdicts [][]request.Verdict
 
 	synced synced
+	date   time.Time // of its endorsements
 }
 
 // Entries returns the [verdict.Facts.Entries] of a request that has these.

@@ -156,7 +156,7 @@ func (v *voter) conclusion() (*apply.State, *message.Outcome) {
 		return nil, nil
 	}
 	v.keep(value.Cut)
-	if first, end := v.state.Size(), c.result.State.Head().Size; len(c.parcels) > 0 && end > first && v.clock.Sub(c.body.Time) > 2*staleAfter {
+	if first, end := v.state.Size(), c.result.State.Head().Size; len(c.parcels) > 0 && end > first && v.ageOf(c.body) > 2*staleAfter {
 		v.Log.Warn("entries are issued long after their slice's time, on checks that are older still", "slice", v.next(), "dated", c.body.Time, "first_index", first, "last_index", end-1)
 	}
 	outcome := &message.Outcome{Change: c.result.Change, Head: head, Proof: proof}

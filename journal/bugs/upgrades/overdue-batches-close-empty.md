@@ -1,17 +1,11 @@
-# After an upgrade's pause, overdue batches close without what was promised for them (open)
+# After an upgrade's pause, overdue batches closed without what was promised for them
 
 **Found by** a model-run test of upgrades. A pause across two closes put a revocation in the third batch. In a handover, a pause across one close lost the leaver's yes, and a request with a receipt was rejected.
 
-**Cause.** A slice with entries must be dated before its batch's close, within five minutes of its endorsers' clocks, and of the voters'. So an overdue batch can only close.
+**Cause.** A slice with entries must be dated before its batch's close, within five minutes of its endorsers' clocks, and of the voters'. So an overdue batch could only close.
 
-**Considered, and not built.**
+**Fix.** [The first batch of slices lingers](../../decisions/the-first-batch-lingers.md) for the held requests, however overdue it is. That page has the options.
 
-| Cure | What stands against it |
-|---|---|
-| Hold a batch open while it is under five minutes overdue | It needs no new rule, and would pass a test at a period of seconds. At an hour, a pause across two closes is still late |
-| Date endorsements and the slice back | Those dates bound the time from a CAA check to issuance |
-| Date them back only for revocations, which rest on no CAA check | It looks safe. The door, the endorser, the leader and the voters each need a mode for it, and the simulator has no upgrade to try it in |
+**Tests.** `TestTheFirstBatchTakesTheHeldRequestsHoweverLateAndNoOthers` fails without it, and the two tests after it without their bounds. "A long pause" of `TestUpgrade` now asserts the batch. Both of the first runs were repeated, and had their outcomes in the receipts' own batch.
 
-The last is left to try. It would not save the leaver's yes.
-
-**Tests.** `TestUpgrade`, "a long pause", has a part that is expected to fail.
+**Cost.** The upgrade's pause lasts up to five minutes longer.

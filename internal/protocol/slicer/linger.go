@@ -1,0 +1,89 @@
+package slicer
+
+import (
+	"math"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+)
+
+// An earlier release's receipts are for the batch in which slices begin, and may need the yes of an operator that
+// leaves with it. So that batch lingers for the held requests, even if the upgrade's pause has outlasted it.
+//
+// Its slices must be dated before its close, and their endorsements within [apply.MaxSkew] of them. Yet an
+// endorsement's date is what bounds the time from a CAA check to issuance. So after that close, endorsers'
+// dates do not stop, but run slowly, and a voter reads the true time from them.
+
+const (
+	// slowdown and lingerLead leave room in MaxSkew for a pause of 13 days.
+	slowdown = 10_000
+	// lingerLead is how long before the close the slices' dates fall behind, so that some are left.
+	lingerLead = 3 * time.Minute
+	// maxLinger bounds the lingering, and maxLull that since the last entry. Only time with a quorum counts.
+	maxLinger, maxLull = 5 * time.Minute, 10 * time.Second
+)
+
+// A linger is for how long a core has waited for held requests.
+type linger struct {
+	timedAt     time.Time
+	total, lull time.Duration
+}
+
+// isFirst reports whether the open batch is that in which an upgraded log's slices began.
+func (e *env) isFirst() bool {
+	if e.Start == nil {
+		return e.Owing != nil && e.state.Batch() == 0
+	}
+	return e.Owing != nil && e.state.Batch() == e.Start.Batch()
+}
+
+func (e *env) lingers() bool {
+	return e.isFirst() && !e.state.Closes(e.state.Earliest()) &&
+		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing()
+}
+
+func (c *Core) timeLinger() {
+	l := &c.linger
+	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
+		step := min(c.now.Sub(l.timedAt), silence)
+		l.total, l.lull = l.total+step, l.lull+step
+	}
+	l.timedAt = c.now
+}
+
+// endorsementDate returns the date of an endorsement that is given at some time.
+func (e *env) endorsementDate(at time.Time) time.Time {
+	if closes := e.newest.Close(e.state.Batch()); e.isFirst() && at.After(closes) {
+		return closes.Add(at.Sub(closes) / slowdown)
+	}
+	return at
+}
+
+// offsetOf returns how far from now an endorsement was given. After the first batch's close, that is to within ten seconds.
+func (e *env) offsetOf(yes *seal.Endorsement) time.Duration {
+	at := yes.Clock
+	if closes := e.newest.Close(e.state.Batch()); e.isFirst() && at.After(closes) {
+		at = closes.Add(min(at.Sub(closes), math.MaxInt64/slowdown) * slowdown)
+	}
+	return e.clock.Sub(at).Abs()
+}
+
+// ageOfSeals returns the greatest offset of their endorsements.
+func (e *env) ageOfSeals(seals ...*seal.Seal) (age time.Duration) {
+	for _, s := range seals {
+		for _, yes := range s.Endorsements {
+			age = max(age, e.offsetOf(yes))
+		}
+	}
+	return age
+}
+
+// ageOf returns how old a proposal is. One that had to be dated back is as old as its seals.
+func (e *env) ageOf(body *apply.Proposal) time.Duration {
+	age := e.clock.Sub(body.Time)
+	if e.isFirst() && e.state.Closes(e.clock) && !e.state.Closes(body.Time) {
+		return min(age, e.ageOfSeals(body.Seals...))
+	}
+	return age
+}

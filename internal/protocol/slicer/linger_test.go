@@ -1,0 +1,78 @@
+package slicer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func (a *actor) owing() bool {
+	for id := range a.held {
+		if entries, _ := a.find(id); len(entries) == 0 && a.number != 4 { // which holds nothing
+			return true
+		}
+	}
+	return false
+}
+
+// upgraded starts operators some time after the close of batch 0, in which a request was held.
+func upgraded(t *testing.T, late time.Duration) (*cast, *request.Request) {
+	c := newIdleCast(t, hourly, 4)
+	r := c.request()
+	c.held, c.clock = map[request.ID]bool{r.ID(c.founding): true}, c.founding.Close(0).Add(late)
+	for _, a := range c.actors {
+		a.boot()
+	}
+	return c, r
+}
+
+func TestTheFirstBatchTakesTheHeldRequestsHoweverLateAndNoOthers(t *testing.T) {
+	for _, late := range []time.Duration{-time.Second, time.Second, 3 * time.Hour, 100 * time.Hour} {
+		c, r := upgraded(t, late)
+		c.wait(3 * time.Second)
+		other, order := c.request(), c.order()
+		other.Batch, order.Batch = 0, 0
+		c.op(1).submit(order)
+		unheld := c.op(1).submit(other)
+		if a := c.expect(c.op(1).submit(r), 20*time.Second, Complete); a.Entry.Batch != 0 {
+			t.Errorf("%v late, the entry is in batch %d", late, a.Entry.Batch)
+		}
+		if stamp, ok := c.op(1).stamps[order.ID(c.founding)]; ok && stamp == 0 || c.last(unheld).Entry != nil && c.last(unheld).Entry.Batch == 0 {
+			t.Errorf("%v late, batch 0 takes a request that was not held", late)
+		}
+		if open := c.op(1).summary().Batch; open != c.founding.OpenBatch(c.clock) {
+			t.Errorf("%v late, batch %d is still open", late, open)
+		}
+	}
+}
+
+func TestAHopelessHeldRequestDelaysTheCloseOnlyBriefly(t *testing.T) {
+	c, _ := upgraded(t, time.Second)
+	if c.wait(maxLull + 5*time.Second); c.op(1).summary().Batch != 1 {
+		t.Error("batch 0 is still open")
+	}
+}
+
+func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
+	c, r := upgraded(t, 3*time.Hour)
+	c.lose = func(int, int, *message.Message) bool { return c.last(r.ID(c.founding)).Stage == Sealed }
+	c.expect(c.op(1).submit(r), 3*time.Second, Sealed)
+	v := c.op(1).core.voter
+	body := &apply.Proposal{Number: v.next(), Time: c.founding.Close(0).Add(-time.Second)}
+	if body.Seals, _ = v.listable(); len(body.Seals) == 0 {
+		t.Fatal("no seal waits")
+	}
+	name := body.Name(c.founding)
+	v.candidate(name).body = body
+	for _, want := range []agree.Timing{agree.Timely, agree.Stale} {
+		seals, _ := v.listable()
+		if got := v.Timing(&agree.Proposal{Cut: name}); got != want || (len(seals) > 0) != (want == agree.Timely) {
+			t.Errorf("the proposal is %v, want %v, and a leader lists %d seals", got, want, len(seals))
+		}
+		c.op(1).core.Tick(c.clock.Add(staleAfter))
+	}
+}
