@@ -115,6 +115,9 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	} else if err != nil {
 		return verdict.Facts{Proof: verdict.Of(request.Refusal(request.Unauthorized, 0, err.Error()))}
 	}
+	if countsRetiredKeys(p, it) { // Its sender makes another, from the approvals that still count.
+		return verdict.Facts{Proof: verdict.Of(request.Verdict{Problem: request.ServerInternal, Detail: "a key that approved the decision has been retired"})}
+	}
 	f := e.desks[k].Facts(p, it)
 	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
@@ -126,6 +129,17 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 		f.Account = e.acme.Accounts.Fact(r, r.Revocation == nil && it.Related.Count() > 0) // No yes comes unless the log has those entries.
 	}
 	return f
+}
+
+// countsRetiredKeys reports whether a decision's proof fails in the batch that is to grant it. The
+// approvals do not sign the request's own batch, so anyone can date that back.
+func countsRetiredKeys(p *policy.Policy, it seal.Item) bool {
+	if it.Request.Method != request.Approval || it.Held || p.At(it.Stamp).First() <= it.Request.Batch {
+		return false
+	}
+	redated := *it.Request
+	redated.Batch = it.Stamp
+	return request.NewVerifier(p).Verify(&redated, redated.ID(p)) != nil
 }
 
 func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
