@@ -10,7 +10,8 @@
 //  3. A quorum of pledges makes the point slice 0, for whoever sees them and whatever it had voted.
 //
 // A pledge for one point does not bar one for a later. An empty disk cannot tell a new log from
-// one that it has forgotten, so a founding takes the same steps. One who comes later takes the word of f+1.
+// one that it has forgotten, so a founding takes the same steps. One who comes later takes the word of f+1,
+// once a quorum is at that point.
 package pledge
 
 import (
@@ -146,11 +147,12 @@ func (m *Machine) sign(s Signatures, label string) (Signatures, error) {
 	return s.with(m.Self, signature), err
 }
 
-// attested returns the point at which more members have begun than can be lying.
+// attested returns the point at which more members have begun than can be lying. The policy may
+// be out of date, and list keys that have left, so all but f of its members must be there.
 func (m *Machine) attested() (Point, bool) {
 	begun := map[Point]int{}
 	for member := range m.policy.Members().All() {
-		if s := m.heard[member]; s.Begun {
+		if s := m.heard[member]; s.Begun && m.elsewhere(s.Point) <= m.policy.Faults() {
 			if begun[s.Point]++; begun[s.Point] > m.policy.Faults() {
 				return s.Point, true
 			}
@@ -163,11 +165,16 @@ func (m *Machine) attested() (Point, bool) {
 // do not go away, nor does what was signed on an empty disk, so signatures alone could make a quorum
 // for a point that the log has long passed. All but f of the newest members must be there too.
 func (m *Machine) isCurrent() bool {
-	elsewhere := 0
+	elsewhere := m.elsewhere(m.own.Point)
+	return elsewhere <= m.policy.Faults() && m.own.Batch+policy.Delay > m.policy.First()
+}
+
+// elsewhere counts the other members that have not said that they are at a point.
+func (m *Machine) elsewhere(at Point) (count int) {
 	for member := range m.policy.Members().All() {
-		if s, heard := m.heard[member]; member != m.Self && (!heard || s.Point != m.own.Point) {
-			elsewhere++
+		if s, heard := m.heard[member]; member != m.Self && (!heard || s.Point != at) {
+			count++
 		}
 	}
-	return elsewhere <= m.policy.Faults() && m.own.Batch+policy.Delay > m.policy.First()
+	return count
 }

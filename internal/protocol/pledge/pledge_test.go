@@ -88,6 +88,7 @@ func TestALatecomerTakesPledgesOrTheWordOfThree(t *testing.T) {
 	}
 
 	emptied := machine(p, 7, 0)
+	emptied.Receive(4, pledge.Statement{Point: point(9)})
 	for i, peer := range []int{1, 1, 8, 2, 3} {
 		emptied.Receive(peer, pledge.Statement{Point: point(9), Begun: true})
 		if s := say(emptied); s.Begun != (i == 4) || s.Begun && s.Point != point(9) {
