@@ -40,7 +40,18 @@ func marshal(r apply.Record) []byte { return apply.MarshalRecords([]apply.Record
 
 func lacks(g apply.Gap, e *entry) bool { return g.From <= e.batch && e.batch < g.To && e.index < g.End }
 
-func (origins) MayRepeat(uint64) bool { return true }
+func (o origins) Parted(list *revocation.List) (indexes []uint64) {
+	for index := range list.Indexes() {
+		var known *revocation.List
+		if e := o.run.entries[index]; e != nil {
+			known, _ = o.Repeats(e.site.id)
+		}
+		if !o.gap.Hides(index) || known != nil && !list.Includes(known) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
 
 func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
 	if o.gap.Hides(index) {

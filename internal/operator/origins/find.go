@@ -3,6 +3,7 @@ package origins
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -62,11 +63,22 @@ func (o *Origins) Repeats(id request.ID) (*revocation.List, error) {
 	return list, nil
 }
 
-// MayRepeat reports whether an entry's request may have another. It reads no disk.
-func (o *Origins) MayRepeat(index uint64) bool {
+// Parted returns, in order, a list's entries whose requests are known to have another that it lacks. It reads no disk.
+func (o *Origins) Parted(list *revocation.List) (indexes []uint64) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return o.repeated[index] != nil || o.gap.Hides(index)
+	candidates := list.Indexes()
+	if list.Count() > uint64(len(o.repeated)) {
+		candidates = maps.Keys(o.repeated)
+	}
+	lacks := func(index uint64) bool { return !list.HasIndex(index) }
+	for index := range candidates {
+		if r := o.repeated[index]; r != nil && list.HasIndex(index) && slices.ContainsFunc(r.indexes, lacks) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
 }
 
 // Repeated returns the indexes of each request that has several entries.

@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -143,8 +144,9 @@ func (s *story) checkRepeats(o *origins.Origins, id request.ID, upTo uint64) {
 	got, err := o.Repeats(id)
 	all := s.entries[id]
 	for _, index := range all {
-		if o.MayRepeat(index) != (got.HasIndex(index) || o.Gap().Hides(index)) {
-			s.Fatalf("entry %d of %v is said to repeat: %t", index, all, o.MayRepeat(index))
+		alone, upToIt := revocation.New([]revocation.Range{revocation.One(index)}, nil), revocation.New([]revocation.Range{{End: index + 1}}, nil)
+		if (len(o.Parted(alone)) > 0) != got.HasIndex(index) || slices.Contains(o.Parted(upToIt), index) != (got.HasIndex(index) && index+1 < got.End()) {
+			s.Fatalf("of %v, entry %d alone is parted in %v, and with all before it in %v", all, index, o.Parted(alone), o.Parted(upToIt))
 		}
 	}
 	due := slices.DeleteFunc(slices.Clone(all), func(index uint64) bool { return index > upTo })

@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -77,7 +78,11 @@ func (q *inquiry) check(r *request.Request) error {
 			return q.noEntry(r.Batch, list.End()-1)
 		}
 	}
-	if r.Method != request.Approval { // whose proof is all its authority
+	if listing := proof.Listing(q.policy, r); listing != nil {
+		if err := q.checkFollows(listing); err != nil {
+			return err
+		}
+	} else if r.Method != request.Approval { // whose proof is all its authority
 		if err := q.checkOwner(r); err != nil {
 			return err
 		}
@@ -126,6 +131,9 @@ func (q *inquiry) checkOwner(r *request.Request) error {
 		return refuse(request.Malformed, "the certificate has expired")
 	}
 	origin, err := q.recorded(indexes[len(indexes)-1])
+	if errors.Is(err, origins.ErrGap) && q.checkUnrecorded(r, indexes) == nil { // Its authority needs no record.
+		return nil
+	}
 	if err != nil {
 		return err
 	} else if origin == nil {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,7 @@ type Judge struct {
 	Options
 	queues     *queues
 	complaints rate.Sometimes
+	unusual    sync.Map // by key, the encoded listings whose usual form may be owed
 	negations  atomic.Pointer[[]negation]
 }
 
@@ -140,6 +142,7 @@ func (j *Judge) decide(job validate.Job) error {
 	case job.Request.Method.IsChallenge():
 		j.Validate(job)
 	default:
+		j.noteListing(job.Request)
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err

@@ -103,3 +103,17 @@ func TestAClosedCoreDeniesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheOrderersAuthorityWaitsForTheCopyOfOldRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		byKey, others := w.revocation("site", site, index), []*request.Request{w.revocation("owner", site, index), w.revocation("thief", site, index)}
+		w.Leap()
+		w.want(byKey, "")
+		for _, r := range others {
+			if v := w.Screen(r); v.Yes() || v.Final {
+				t.Errorf("with no record of who ordered it: %+v", v)
+			}
+		}
+	})
+}

@@ -16,10 +16,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The core revokes a request's other entries with those that a list names, except for a list
-// of more than request.MaxListSize entries, and for those of format 2 whose records are lost.
-// The operators' decision
-// has the others that exist at its draft, but can be hours old when it is carried out. So once one
+// The core revokes a request's other entries with those that a list names, unless they are
+// thousands, or their records are lost or have yet to be copied. So once one
 // entry of a request is revoked, anyone may have the rest revoked. Each operator looks for them
 // at its start and after every window or revocation, so the duty follows from the log alone.
 
@@ -83,7 +81,7 @@ func (j *Judge) sweep(ctx context.Context, submit Submitter, last swept) (swept,
 		requests = append(requests, more...)
 	}
 	err = cmp.Or(err, request.Sign(q.policy, sweepKey, requests...))
-	for some := range slices.Chunk(requests, api.MaxBulk) {
+	for some := range slices.Chunk(append(requests, q.usualListings()...), api.MaxBulk) {
 		if err == nil {
 			_, err = submit(ctx, some)
 		}

@@ -18,6 +18,8 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		it := &t.Items[i]
 		if stamp, held := with.held(it.ID, t.Batch); held {
 			it.Stamp, it.Held = stamp, true
+		} else if it.OnlyHeld {
+			continue
 		} else if it.Request.Method == request.ACME && it.Request.Revocation == nil {
 			it.Stamp, orders = with.Desk.Stamp(it.Request, it.Stamp), true
 		}
@@ -53,6 +55,9 @@ func (with Tools) examine(t *slicer.Examine) error {
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
 			stamp, held := with.held(it.ID, parcel.Batch)
+			if t.OnlyHeld && !held {
+				continue
+			}
 			if held != it.Held && !it.IsOrder() && it.CountsIn(t.Policy, parcel.Batch) {
 				// Operators can differ on whether a request with no receipt was held. Each judges it as it knows it.
 				it.Stamp, it.Held = stamp, held
@@ -122,34 +127,29 @@ func (with Tools) logged(r *request.Request, id request.ID) (entries []slicer.En
 	return entries, false, err
 }
 
-// maxLookups bounds the work for one revocation. Only the operators' own lists name more
-// entries, and then as ranges, after which they sweep for any that were repeated.
-const maxLookups = request.MaxListSize
+// maxAdded is how many entries surely fit a [seal.Item.Related].
+const maxAdded = request.MaxListSize / revocation.MaxRangeSize
 
 // unnamed returns the other entries of the requests whose entries a list names. Only their indexes are set.
+// A large decision is never refused for having too many: the sweep takes those that do not fit.
 func (with Tools) unnamed(list *revocation.List) (others []slicer.Entry, _ error) {
-	if list.Count() > maxLookups {
-		return nil, nil
-	}
 	seen := map[request.ID]bool{}
-	for r := range list.Ranges() {
-		for index := r.Start; index < r.End; index++ {
-			if !with.Origins.MayRepeat(index) {
-				continue
-			}
-			id, ok, err := with.Origins.RequestOf(index)
-			if err != nil {
-				return nil, err
-			}
-			if !ok || seen[id] {
-				continue
-			}
-			seen[id] = true
-			repeats, err := with.Origins.Repeats(id)
-			if err != nil {
-				return nil, err
-			}
-			others = append(others, without(repeats, list)...)
+	for _, index := range with.Origins.Parted(list) {
+		id, ok, err := with.Origins.RequestOf(index)
+		if err != nil {
+			return nil, err
+		}
+		if !ok || seen[id] {
+			continue
+		}
+		seen[id] = true
+		repeats, err := with.Origins.Repeats(id)
+		if err != nil {
+			return nil, err
+		}
+		others = append(others, without(repeats, list)...)
+		if len(others) >= maxAdded && list.Count() > request.MaxListSize {
+			return others[:maxAdded], nil
 		}
 	}
 	return others, nil

@@ -2,6 +2,7 @@ package slicedriver_test
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func (*index) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false
 func (x *index) Listed(key mtc.Hash) (bool, error)           { return key == x.listed, nil }
 func (x *index) Whole() uint64                               { return x.whole }
 
-func (*index) MayRepeat(uint64) bool { return true }
+func (*index) Parted(list *revocation.List) []uint64 { return slices.Collect(list.Indexes()) }
 
 func (x *index) RequestOf(uint64) (request.ID, bool, error) {
 	x.lookups++

@@ -76,8 +76,9 @@ type Origins interface {
 	Last() uint64
 	// Whole returns the first batch of whose requests Find knows all. It never goes down.
 	Whole() uint64
-	// MayRepeat is false if RequestOf and Repeats would lead to no other entry. It is far quicker than they are.
-	MayRepeat(index uint64) bool
+	// Parted returns, in order, a list's entries for which RequestOf and Repeats may lead to one that it lacks. It is far quicker
+	// than they are. It misses the repeats that only the gap has: peers that know them refuse, and else a sweep follows the copy.
+	Parted(*revocation.List) []uint64
 	// RequestOf returns the request of an entry, if the index has one. It fails for one that the gap hides.
 	RequestOf(index uint64) (_ request.ID, ok bool, _ error)
 	// Repeats returns every entry of a request that RequestOf has given, or nil if it has only the one.

@@ -59,7 +59,7 @@ func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ erro
 	return entries, found.Granted, err
 }
 
-func (x index) MayRepeat(index uint64) bool { return x.origins.MayRepeat(index) }
+func (x index) Parted(list *revocation.List) []uint64 { return x.origins.Parted(list) }
 
 func (x index) RequestOf(index uint64) (request.ID, bool, error) {
 	record, err := x.origins.RequestOf(index)

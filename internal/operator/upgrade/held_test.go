@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 func TestWhatIsOwed(t *testing.T) {
@@ -153,7 +154,7 @@ func TestEarlierEntriesAreARequestsEntries(t *testing.T) {
 		repeats, err := index.Repeats(h.ID)
 		w.must(err)
 		for i, want := range indexes {
-			if id, _, err := index.RequestOf(want); id != h.ID || len(entries) != 2 || entries[i].Index != want || !repeats.HasIndex(want) || !index.MayRepeat(want) {
+			if id, _, err := index.RequestOf(want); id != h.ID || len(entries) != 2 || entries[i].Index != want || !repeats.HasIndex(want) || len(index.Parted(revocation.New([]revocation.Range{revocation.One(want)}, nil))) != 1 {
 				t.Errorf("entry %d: %v, %v; the request has %v", want, id, err, entries)
 			}
 		}

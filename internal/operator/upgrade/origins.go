@@ -15,14 +15,14 @@ import (
 
 // Origins adds the entries of formats 1 and 2 to the core's index.
 func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins {
-	return &origins{sliced, u, sync.OnceValue(u.mayRepeat)}
+	return &origins{sliced, u, sync.OnceValues(u.reentered)}
 }
 
 // origins takes any failure of the archive for a gap: that mends itself, and must not stop the core.
 type origins struct {
 	slicedriver.Origins
 	upgrade   *Upgrade
-	mayRepeat func() *revocation.List
+	reentered func() ([][]uint64, uint64)
 }
 
 func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
@@ -53,28 +53,41 @@ func (o *origins) findEarlier(id request.ID) (entries []slicer.Entry, granted bo
 	return entries, granted, nil
 }
 
-func (o *origins) MayRepeat(index uint64) bool {
-	b := o.upgrade.begun.Load()
-	return o.Origins.MayRepeat(index) || b != nil && b.window != nil && index < b.window.Size && o.mayRepeat().HasIndex(index)
+func (o *origins) Parted(list *revocation.List) []uint64 {
+	indexes := o.Origins.Parted(list)
+	if b := o.upgrade.begun.Load(); b == nil || b.window == nil {
+		return indexes
+	}
+	groups, unsure := o.reentered()
+	lacks := func(index uint64) bool { return !list.HasIndex(index) }
+	for _, group := range groups {
+		if slices.ContainsFunc(group, list.HasIndex) && slices.ContainsFunc(group, lacks) {
+			indexes = append(indexes, slices.DeleteFunc(slices.Clone(group), lacks)...)
+		}
+	}
+	for index := range list.Indexes() {
+		if index >= unsure || list.Count() > request.MaxListSize { // Each costs a reading.
+			break
+		}
+		indexes = append(indexes, index)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
-// mayRepeat returns the entries from before the upgrade, less those that the archive shows to be their request's only one.
-func (u *Upgrade) mayRepeat() *revocation.List {
+// reentered returns the entries of each request that had several before the upgrade. Below the index unsure, there may be more.
+func (u *Upgrade) reentered() (groups [][]uint64, unsure uint64) {
 	w, reader := u.begun.Load().window, u.archive.NewReader()
 	defer reader.Close()
 	groups, unread, err := reader.Reentered(w, w.First())
 	if err != nil {
-		return revocation.New([]revocation.Range{{End: w.Size}}, nil)
+		return nil, w.Size
 	}
-	var ranges []revocation.Range
 	for _, n := range unread { // Any earlier entry may have a second one there.
 		head, _ := w.Batch(n)
-		ranges = append(ranges, revocation.Range{End: head.End})
+		unsure = max(unsure, head.End)
 	}
-	for _, index := range slices.Concat(groups...) {
-		ranges = append(ranges, revocation.One(index))
-	}
-	return revocation.New(ranges, nil)
+	return groups, unsure
 }
 
 func (o *origins) RequestOf(index uint64) (request.ID, bool, error) {

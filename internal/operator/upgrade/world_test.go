@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -202,7 +203,13 @@ func (w *world) decide(outcomes ...tally.Outcome) {
 			entries++
 		}
 	}
-	bundles := w.bundles(window.Format2, entries)
+	subject, err := mtc.AppendSubject(nil, lanetest.Request(0, 0).Key, []string{"any.test"})
+	w.must(err)
+	var bundles []bundle.Bundle
+	entry := w.Policy.Template(w.open()).AppendEntry(nil, subject, uint64(w.Policy.Members()))
+	for some := range slices.Chunk(slices.Repeat([][]byte{entry}, entries), bundle.Width) {
+		bundles = append(bundles, new(bundle.Builder).Encode(some))
+	}
 	outline := bundle.OutlineOf(bundles)
 	edge, head := window.Format2.AppendBatch(w.edge, outline.Full, outline.Last)
 	list := tally.NewList(w.Policy, tally.Header{Format: window.Format2, Batch: w.open(), Edge: edge}, outcomes)
@@ -354,9 +361,9 @@ func (sliced) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false
 func (sliced) Repeats(request.ID) (*revocation.List, error)  { return nil, nil }
 func (sliced) Gap() apply.Gap                                { return apply.Gap{} }
 
-func (sliced) MayRepeat(uint64) bool         { return false }
-func (sliced) Whole() uint64                 { return 0 }
-func (sliced) Listed(mtc.Hash) (bool, error) { return false, nil }
+func (sliced) Parted(*revocation.List) []uint64 { return nil }
+func (sliced) Whole() uint64                    { return 0 }
+func (sliced) Listed(mtc.Hash) (bool, error)    { return false, nil }
 
 func (s sliced) RequestOf(index uint64) (request.ID, bool, error) {
 	found, _ := s.world.entered.Load(index)

@@ -83,6 +83,15 @@ func (s *Script) Close() {
 	s.must(s.Store.Publish(&window.Signed{Window: s.State.Window(), Signatures: signed.Signatures}))
 }
 
+// Leap follows Close. It leaves the origins of a rebuilt operator, which has yet to copy any request.
+func (s *Script) Leap() {
+	rebuilt, err := origins.Open(s.Policy, wal.Dir(s.t.TempDir()), wal.Dir(s.t.TempDir()))
+	s.must(err)
+	s.must(rebuilt.Skip(s.State.Window(), s.State.Opening()))
+	s.must(s.Slices.Close())
+	s.Slices = rebuilt
+}
+
 func (s *Script) step(at time.Time, records ...apply.Record) *window.SignedSlice {
 	change := &apply.Change{Number: s.State.Number() + 1, Batch: s.State.Batch(), Time: at, Records: records}
 	after, err := s.State.Next(change)
