@@ -2,6 +2,8 @@ package logstore
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -28,6 +30,31 @@ func (s *Store) Stage(w *window.Window, bundles []bundle.Bundle) error {
 		return fmt.Errorf("staging batch %d: %w", n, err)
 	}
 	return s.installed(n, head.Hash, holdsEntries)
+}
+
+// WriteStaged writes the outline of the batch that is staged for w, and then a frame for each of its bundles.
+func (s *Store) WriteStaged(out io.Writer, w *window.Window) error {
+	f, err := os.Open(s.batchPath(w.Number, w.Head().Hash))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	outline, err := readOutline(f, w.Head())
+	if err != nil {
+		return err
+	}
+	slots, err := readSlots(f, w.Head())
+	if err == nil {
+		_, err = out.Write(outline.Marshal())
+	}
+	for i := 0; i < len(slots) && err == nil; i++ {
+		var data []byte
+		_, root := outline.Bundle(i)
+		if data, err = slots[i].read(f, root, nil); err == nil {
+			_, err = out.Write(append(bundle.AppendFrameHeader(nil, len(data)), data...))
+		}
+	}
+	return err
 }
 
 // batchFile returns the parts of a batch's file.

@@ -2,9 +2,14 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/policy"
@@ -22,11 +27,13 @@ type agreement struct {
 	old     *earlier     // may be nil
 	signed  []byte       // this operator's signature on old.decided, if the log lacked that
 
-	calls   sync.WaitGroup
-	asked   policy.Set
-	heard   policy.Set
-	level   policy.Set // the peers that have shown no later window
-	answers chan answer
+	complaints rate.Sometimes
+	calls      sync.WaitGroup
+	asked      policy.Set
+	heard      policy.Set
+	level      policy.Set     // the peers that have shown no later window
+	shown      map[int][]byte // the signature in each peer's last word, if it had one
+	answers    chan answer
 }
 
 type answer struct {
@@ -34,6 +41,8 @@ type answer struct {
 	*word // nil after a failure
 	// level says that it serves no later window, though it gave no word.
 	level bool
+	// decided is a window that it has signed, and that this operator may sign too.
+	decided *window.Signed
 }
 
 // agree returns a statement that has slice 0.
@@ -42,7 +51,8 @@ func (u *Upgrade) agree(ctx context.Context, old *earlier) (pledge.Statement, er
 	if err != nil {
 		return pledge.Statement{}, err
 	}
-	a := &agreement{Upgrade: u, old: old, answers: make(chan answer, policy.MaxOperator)}
+	a := &agreement{Upgrade: u, old: old, shown: map[int][]byte{}, answers: make(chan answer, policy.MaxOperator)}
+	a.complaints.Interval = time.Minute
 	a.machine = pledge.New(pledge.Config{Self: u.Self, Keys: u.Keys, Past: old.past(), Kept: kept.Statement}, u.Log.Policy(), a.end)
 	ctx, stop := context.WithCancel(ctx)
 	defer a.calls.Wait()
@@ -108,9 +118,19 @@ func (a *agreement) askAll(ctx context.Context) {
 	for peer := range (a.peers() &^ a.asked).All() {
 		a.asked = a.asked.With(peer)
 		own, unsure := a.end.Batch, a.Served != nil && a.end.Batch > 0 && !a.level.Has(peer) && !a.current.Load()
+		last, shown := a.Log.Latest(), slices.Collect(maps.Values(a.shown))
+		joins := a.old != nil && a.unfinished() == nil && a.shown[peer] != nil && len(shown) > a.Log.Policy().Faults()
 		a.calls.Go(func() {
 			w, _ := a.ask(ctx, peer, pathPledges) // It is down, or has not upgraded.
-			a.answers <- answer{peer, w, w == nil && unsure && a.servesAtMost(ctx, peer, own)}
+			got := answer{peer: peer, word: w, level: w == nil && unsure && a.servesAtMost(ctx, peer, own)}
+			if joins {
+				if decided, err := a.joinDecision(ctx, peer, a.old, last, shown); err == nil {
+					got.decided = decided
+				} else if !errors.Is(err, errPublished) {
+					a.complaints.Do(func() { a.Logger.Warn("cannot sign the batch that a peer has decided", "peer", peer, "error", err) })
+				}
+			}
+			a.answers <- got
 		})
 	}
 }
@@ -134,8 +154,14 @@ func (a *agreement) receive(got answer) {
 	if a.heard = a.heard.With(got.peer); got.holds {
 		a.holds.Store(true)
 	}
+	if delete(a.shown, got.peer); len(got.signature) > 0 && got.Point == a.end {
+		a.shown[got.peer] = got.signature
+	}
+	if got.decided != nil && a.unfinished() == nil && got.decided.Number == a.Log.Count() {
+		a.old.decided, a.signed = got.decided, nil
+	}
 	if w := a.unfinished(); w != nil && !w.Signers().Has(got.peer) {
-		if s, err := window.ParseSignature(got.signature); err == nil && s.Verify(a.old.policy, w.Window) == nil {
+		if s, err := window.ParseSignature(got.signature); err == nil && s.Verify(a.newest(), w.Window) == nil {
 			a.old.decided = w.Merge(s)
 		}
 	}
@@ -152,19 +178,28 @@ func (a *agreement) unfinished() *window.Signed {
 	return a.old.decided
 }
 
+// newest returns the earlier release's last policy, or the log's if that has since gone further.
+func (a *agreement) newest() *policy.Policy {
+	if p := a.Log.Policy(); p.Extends(a.old.policy) {
+		return p
+	}
+	return a.old.policy
+}
+
 // finishWindow signs that window, and publishes it once a quorum has. Its entries were staged before the decision.
 func (a *agreement) finishWindow() error {
 	w, now := a.unfinished(), time.Now()
 	if w == nil {
 		return nil
 	}
-	p := a.old.policy
+	p := a.newest()
 	if a.signed == nil && a.Keys.Serves(p.At(w.Number)) && now.After(p.Close(w.Number)) {
 		s, err := a.Keys.Cosign(p, w.Window, now)
 		if err != nil {
 			return err
 		}
 		a.signed, a.old.decided = s.Append(nil), w.Merge(s)
+		a.decided.Store(w.Window)
 	}
 	if len(a.old.decided.Signatures) < p.Quorum {
 		return nil

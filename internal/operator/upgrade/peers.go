@@ -15,10 +15,12 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// What peers ask for. The first two are answered with a word.
+// What peers ask for. The first three are answered with a word.
 const (
 	pathPledges  = "/upgrade/pledges"
 	pathStart    = "/upgrade/start"
+	pathDecided  = "/upgrade/decided"
+	pathStaged   = "/upgrade/staged"
 	pathHeld     = "/upgrade/held"     // all IDs
 	pathRequests = "/upgrade/requests" // the holds that have the IDs in the call
 	pathStances  = "/upgrade/stances"  // a byte for each ID in the call
@@ -76,6 +78,8 @@ func (u *Upgrade) Register(mux *http.ServeMux) {
 			_, _ = out.Write(w.marshal()) // likewise
 		}
 	})
+	mux.HandleFunc("POST "+pathDecided, u.serveDecided)
+	mux.HandleFunc("POST "+pathStaged, u.serveStaged)
 	mux.HandleFunc("POST "+pathHeld, u.serveHeld)
 	mux.HandleFunc("POST "+pathRequests, u.serveRequests)
 	mux.HandleFunc("POST "+pathStances, u.serveStances)
@@ -91,7 +95,7 @@ func (u *Upgrade) ask(ctx context.Context, peer int, path string) (*word, error)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	limit := maxPledges
-	if path == pathStart {
+	if path != pathPledges {
 		limit = maxStart
 	}
 	data, err := u.call(ctx, peer, path, nil, limit)
@@ -103,6 +107,15 @@ func (u *Upgrade) ask(ctx context.Context, peer int, path string) (*word, error)
 
 // call returns the first limit bytes of a peer's answer.
 func (u *Upgrade) call(ctx context.Context, peer int, path string, body []byte, limit int) ([]byte, error) {
+	answer, err := u.open(ctx, peer, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(io.LimitReader(answer, int64(limit)))
+}
+
+func (u *Upgrade) open(ctx context.Context, peer int, path string, body []byte) (io.ReadCloser, error) {
 	call, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://peer"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -111,9 +124,8 @@ func (u *Upgrade) call(ctx context.Context, peer int, path string, body []byte, 
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return nil, errors.New(resp.Status)
+		return nil, errors.Join(errors.New(resp.Status), resp.Body.Close())
 	}
-	return io.ReadAll(io.LimitReader(resp.Body, int64(limit)))
+	return resp.Body, nil
 }

@@ -156,10 +156,7 @@ func (u *Upgrade) gather(ctx context.Context, s pledge.Statement) *word {
 	}
 	u.wait("fetching the outcome list of batch %d", s.Batch-1)
 	if w, err := u.Log.Window(s.Batch - 1); err == nil {
-		own.window = w.Window.Marshal()
-		if own.header, err = u.earlier.Load().read(w.Outcomes); err != nil {
-			own.header, _ = u.archive.Header(w.Number) // The peers are next.
-		}
+		own.window, own.header = w.Window.Marshal(), u.headerOf(w.Window)
 	}
 	if _, err := beginningOf(p, s.Point, own); err == nil {
 		return own
@@ -172,6 +169,15 @@ func (u *Upgrade) gather(ctx context.Context, s pledge.Statement) *word {
 		}
 	}
 	return nil
+}
+
+// headerOf returns that of a window's outcome list, or nil.
+func (u *Upgrade) headerOf(w *window.Window) []byte {
+	header, err := u.earlier.Load().read(w.Outcomes)
+	if err != nil {
+		header, _ = u.archive.Header(w.Number) // Others have it.
+	}
+	return header
 }
 
 // load returns an empty word for a file that is missing or damaged. The peers have what it had.

@@ -1,7 +1,6 @@
 package upgrade_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -148,15 +146,33 @@ func TestThoseThatHaveNotUpgradedShowThatALogIsCurrent(t *testing.T) {
 	}
 }
 
-func TestKnownBugADecidedBatchWaitsForAllItsDeciders(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.leave(1)
-		w.decide()
-		w.leave(2, 3, 4)
-		var failure error
-		if w.start(w.operators[:3]...); w.operators[1].first.Load() == nil {
-			failure = errors.New("a quorum has upgraded, and is " + w.operators[1].Waiting())
-		}
-		knownbug.Shows(w, failure)
-	})
+func TestOneThatUpgradedEarlySignsADecidedBatchIfItsOwnYesesAreTrue(t *testing.T) {
+	for name, c := range map[string]struct {
+		passer  int
+		started []int
+		signs   bool
+	}{
+		"its yes":             {1, []int{1, 2, 3}, true},
+		"another's yes":       {2, []int{1, 2, 3}, false},
+		"only one's decision": {1, []int{1, 2, 4}, false},
+	} {
+		inWorld(t, func(w *world) {
+			w.decide(w.hold("old", 1, 2, 3).as(tally.Included))
+			w.publish(1, 2, 3)
+			time.Sleep(w.Policy.Period + time.Second)
+			h := w.pass(w.hold("any", 1, 2, 3), c.passer)
+			w.leave(1, 4)
+			all := w.operators
+			w.operators = all[1:3]
+			w.decide(h.as(tally.Included))
+			w.operators = all
+			w.leave(2, 3)
+			for _, number := range c.started {
+				w.start(all[number-1])
+			}
+			if begun := all[0].first.Load() != nil && all[1].first.Load() != nil; begun != c.signs || (all[0].log.Count() == 2) != c.signs {
+				t.Errorf("with %s: begun is %t, with %d windows; %s", name, begun, all[0].log.Count(), all[1].Waiting())
+			}
+		})
+	}
 }

@@ -1,10 +1,14 @@
-# A batch that five had decided is not published by any five upgraded operators (open)
+# A batch that five had decided was not published by any five upgraded operators
 
 **Found by** a model-run test of upgrades. Two operators upgraded early. The other five decided a batch and were killed before their signatures left. The log stood still until all five had upgraded.
 
-**Cause.** An operator signs only a window that its own earlier log has as decided.
+**Cause.** An operator signed only a window that its own earlier log had as decided.
 
-**Considered, and not built.** The early two could sign on three signatures, of which one is honest. But a signature also vouches for each entry that names its signer, so three faulty operators could then forge a certificate, where today it takes five.
-They must first fetch the staged batch and check those entries against their own lanes. That is left to try. Going back to the earlier release is open to all, since nobody has pledged; that was not run for this case.
+**Fix.** Three signatures show the decision, since one is honest. But a signature also vouches for each entry that names its signer, so on those alone three faulty operators could forge a certificate.
+So the operator first fetches the staged batch. It checks that the window extends its own log by just those entries, and that its earlier log has its yes to each that names it.
 
-**Tests.** `TestKnownBugADecidedBatchWaitsForAllItsDeciders` is expected to fail.
+It still does not sign without that log, or if the window records an amendment that it lacks. The runbook has it go back then.
+
+**Tests.** `TestOneThatUpgradedEarlySignsADecidedBatchIfItsOwnYesesAreTrue`, which failed before.
+
+**Cost.** Two more calls between peers. A batch is in memory while it is checked, once for each peer that is asked.
