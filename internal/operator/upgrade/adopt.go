@@ -1,13 +1,17 @@
 package upgrade
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"errors"
+	"hash/maphash"
 	"io"
+	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -33,17 +37,26 @@ const (
 type adopter struct {
 	*Upgrade
 	holdings *holdings
-	members  policy.Set                          // The keys of those that have left do not count among the f.
-	slow     [policy.MaxOperator + 1]atomic.Bool // the peers that are too slow to be asked only for verdicts
+	members  policy.Set // The keys of those that have left do not count among the f.
+	seed     maphash.Seed
 
-	mu      sync.Mutex
-	holders map[request.ID]policy.Set // of the requests that too few are known to hold
-	heard   policy.Set                // to the end of their lists
+	mu    sync.Mutex
+	lists map[int][]uint64 // each peer's last, as sorted hashes, until all have been heard
+	heard policy.Set       // to the end of their lists
+	paces map[int]peerPace
 }
+
+// A peerPace is how long a peer has taken over some calls.
+type peerPace struct {
+	took  time.Duration
+	calls int
+}
+
+func (p peerPace) mean() time.Duration { return p.took / time.Duration(max(p.calls, 1)) }
 
 // adopt returns once every peer has answered, or ctx ends.
 func (u *Upgrade) adopt(ctx context.Context, held *holdings) {
-	a := &adopter{Upgrade: u, holdings: held, holders: map[request.ID]policy.Set{}}
+	a := &adopter{Upgrade: u, holdings: held, seed: maphash.MakeSeed(), lists: map[int][]uint64{}, paces: map[int]peerPace{}}
 	a.members = u.Log.Policy().At(u.published()).Members() &^ policy.Set(0).With(u.Self)
 	u.adopter.Store(a)
 	var peers sync.WaitGroup
@@ -69,8 +82,9 @@ func (u *Upgrade) mayAdopt(id request.ID) bool {
 	stored, unread := a.holdings.find(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	possible := a.members&^a.heard | a.holders[id] | cmp.Or(stored, new(hold)).holders
-	return unread != nil || possible.Len() > u.Log.Policy().Faults() || a.holders[id] != 0 && !passed
+	listers := a.listers(id)
+	possible := a.members&^a.heard | listers | cmp.Or(stored, new(hold)).holders
+	return unread != nil || possible.Len() > u.Log.Policy().Faults() || listers != 0 && !passed
 }
 
 // disowns reports whether a request that this operator does not hold can get its yes no longer.
@@ -85,43 +99,89 @@ func (u *Upgrade) hasOutlived(id request.ID, batch uint64) bool {
 }
 
 func (a *adopter) hear(ctx context.Context, peer int) (failure error) {
-	listing, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	list, err := a.call(listing, peer, pathHeld, nil, lanesHeld*idSize*int(a.Log.Policy().At(a.begun.Load().Batch).Capacity))
+	list, err := a.copyList(ctx, peer)
 	if err != nil {
 		return err
 	}
+	defer list.Close()
 	var doubted []request.ID
-	for some := range slices.Chunk(list, fetchSize*idSize) {
+	for at := int64(0); ; at += int64(fetchSize * idSize) {
+		some, err := io.ReadAll(io.NewSectionReader(list, at, int64(fetchSize*idSize)))
+		if len(some) == 0 || err != nil {
+			failure = cmp.Or(failure, err)
+			break
+		}
 		wanted, err := a.count(peer, splitIDs(some))
 		if err == nil && len(wanted) > 0 {
 			said := hearsay{}
-			err = a.fetch(ctx, peer, wanted, said)
-			doubted = append(doubted, said.doubted(a.Log.Policy())...)
+			var skipped []request.ID
+			skipped, err = a.fetch(ctx, peer, wanted, said)
+			doubted = append(append(doubted, skipped...), said.doubted(a.Log.Policy())...)
 		}
 		failure = cmp.Or(failure, err)
 	}
 	if failure != nil {
-		a.forget(peer)
 		return failure
 	}
 	a.mu.Lock()
 	if a.heard = a.heard.With(peer); a.heard == a.members {
-		a.holders = map[request.ID]policy.Set{}
+		clear(a.lists)
 	}
 	a.mu.Unlock()
 	return a.confirm(ctx, doubted)
 }
 
-// forget takes back a peer's list, since its next may be all new.
-func (a *adopter) forget(peer int) {
+// copyList returns a peer's list in a file with no name. A liar's is as long as it may be, so memory has only hashes.
+func (a *adopter) copyList(ctx context.Context, peer int) (*os.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	body, err := a.open(ctx, peer, pathHeld, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	file, err := os.CreateTemp(a.Data, "list")
+	if err != nil {
+		return nil, err
+	}
+	size, err := int64(0), os.Remove(file.Name())
+	if err == nil {
+		size, err = io.Copy(file, io.LimitReader(body, int64(lanesHeld*idSize)*int64(a.Log.Policy().At(a.begun.Load().Batch).Capacity)))
+	}
+	hashes, ids, id := make([]uint64, size/int64(idSize)), bufio.NewReader(io.NewSectionReader(file, 0, size)), make([]byte, idSize)
+	for i := 0; i < len(hashes) && err == nil; i++ {
+		_, err = io.ReadFull(ids, id)
+		hashes[i] = maphash.Bytes(a.seed, id)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	slices.Sort(hashes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for id, holders := range a.holders {
-		if a.holders[id] = holders &^ policy.Set(0).With(peer); a.holders[id] == 0 {
-			delete(a.holders, id)
+	a.lists[peer] = hashes
+	return file, nil
+}
+
+// listers returns the peers whose lists have a request. It needs mu.
+func (a *adopter) listers(id request.ID) (peers policy.Set) {
+	hash := maphash.Bytes(a.seed, id[:])
+	for peer, hashes := range a.lists {
+		if _, found := slices.BinarySearch(hashes, hash); found {
+			peers = peers.With(peer)
 		}
 	}
+	return peers
+}
+
+// isSlow reports whether a peer's verdicts are left for later: it takes over a second, or has in all
+// taken a second more than it would have at a pace that only f others fall short of.
+func (a *adopter) isSlow(peer int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	paces := slices.SortedFunc(maps.Values(a.paces), func(p, q peerPace) int { return cmp.Compare(q.mean(), p.mean()) })
+	own, f := a.paces[peer], a.Log.Policy().Faults()
+	return own.mean() > retryPause || len(paces) > f && own.took-paces[f].mean()*time.Duration(own.calls) > retryPause
 }
 
 // count adds a holder to some requests. It returns empty holds for those that have enough only
@@ -137,11 +197,9 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 		case h == nil:
 			h = &hold{id: id}
 		case a.isOwed(h) && (h.inherited || h.holders.Has(peer)) && !a.mayLackYeses(h):
-			delete(a.holders, id)
 			continue
 		}
-		a.holders[id] = a.holders[id].With(peer)
-		unasked := (a.holders[id] &^ h.holders).With(peer)
+		unasked := (a.listers(id) &^ h.holders).With(peer)
 		if h.holders |= unasked; a.isOwed(h) {
 			wanted = append(wanted, &hold{id: id, Request: h.Request, holders: unasked})
 		}
@@ -149,18 +207,27 @@ func (a *adopter) count(peer int, ids []request.ID) (wanted []*hold, _ error) {
 	return wanted, nil
 }
 
-// fetch asks the holders for the requests and their own verdicts, and stores the holds.
-func (a *adopter) fetch(ctx context.Context, first int, holds []*hold, said hearsay) error {
+// fetch asks the holders for the requests and their own verdicts, and stores the holds. It returns those of which it has not asked a slow holder.
+func (a *adopter) fetch(ctx context.Context, first int, holds []*hold, said hearsay) (skipped []request.ID, _ error) {
+	var slow policy.Set
 	for _, peer := range slices.AppendSeq([]int{first}, (a.members &^ policy.Set(0).With(first)).All()) {
+		if a.isSlow(peer) {
+			slow = slow.With(peer)
+		}
 		a.fetchFrom(ctx, peer, slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool {
-			return !h.holders.Has(peer) || (a.slow[peer].Load() || a.wasPassed(h)) && h.Request != nil
+			return !h.holders.Has(peer) || (slow.Has(peer) || a.wasPassed(h)) && h.Request != nil
 		}), said)
 	}
 	whole := slices.DeleteFunc(slices.Clone(holds), func(h *hold) bool { return h.Request == nil })
-	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
-		return err
+	for _, h := range whole {
+		if h.holders&slow != 0 {
+			skipped = append(skipped, h.id)
+		}
 	}
-	return io.ErrUnexpectedEOF
+	if err := a.holdings.put(whole...); err != nil || len(whole) == len(holds) {
+		return skipped, err
+	}
+	return nil, io.ErrUnexpectedEOF
 }
 
 func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold, said hearsay) {
@@ -171,8 +238,10 @@ func (a *adopter) fetchFrom(ctx context.Context, peer int, holds []*hold, said h
 		}
 		said.add(p, h, theirs)
 	})
-	if took > retryPause {
-		a.slow[peer].Store(true)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if was := a.paces[peer]; len(holds) > 0 {
+		a.paces[peer] = peerPace{was.took + took, was.calls + 1}
 	}
 }
 

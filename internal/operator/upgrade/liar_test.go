@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net/http"
 	"runtime"
@@ -82,13 +83,26 @@ func TestALiarCannotSpoilAProof(t *testing.T) {
 	})
 }
 
+// heap is in MiB.
+func heap() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc >> 20)
+}
+
+func TestALiarsLongListTakesLittleMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const madeUp = 300_000
+		h, before := w.hold("good", 1, 2, 3), 0
+		o := w.hearLiarLast(h, madeUp, func() { before = heap() })
+		if grown := heap() - before; grown > madeUp*idSize/2>>20 || !o.Owes(h.ID) {
+			t.Errorf("the heap has grown by %d MiB, and the list's last request is adopted: %t", grown, o.Owes(h.ID))
+		}
+	})
+}
+
 func TestALiarsListsDoNotAddUp(t *testing.T) {
-	heap := func() int {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return int(m.HeapAlloc >> 20)
-	}
 	inWorld(t, func(w *world) {
 		// The one honest holder goes down, so the liar is asked again and again.
 		w.hearLiarLast(held{w.hold("good", 1, 2, 3).Outcome, w.hold("other").request}, 5000, func() { w.peers[1].Store(nil) })
@@ -127,6 +141,34 @@ func TestALiarsListDoesNotMakeAReceiptUnknown(t *testing.T) {
 		h, never := w.hold("good", 1, 2, 3), w.hold("never")
 		if o := w.hearLiarLast(w.hold("other"), 0, func() {}); o.says(h) == unknown || o.says(never) != unknown {
 			t.Errorf("of a request that one peer lists: %s; of another: %s", o.says(h), o.says(never))
+		}
+	})
+}
+
+func TestALiarJustWithinASecondDoesNotSlowAnAdoption(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var all []held
+		for i := range 8 * 256 {
+			all = append(all, w.hold(fmt.Sprint("a", i), 1, 2, 3))
+		}
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		liar, slow := w.peers[2].Load(), http.NewServeMux()
+		slow.Handle("/", liar)
+		slow.HandleFunc("/upgrade/requests", func(out http.ResponseWriter, r *http.Request) {
+			time.Sleep(900 * time.Millisecond)
+			liar.ServeHTTP(out, r)
+		})
+		w.delay("held", 100*time.Millisecond)
+		w.peers[2].Store(slow)
+		o, took := w.operators[3], time.Duration(0)
+		for o.start(); slices.ContainsFunc(all, func(h held) bool { return !o.Owes(h.ID) }); took += time.Second {
+			if time.Sleep(time.Second); took > time.Minute {
+				t.Fatal("they are never adopted")
+			}
+		}
+		if took > 3*time.Second {
+			t.Errorf("with two holders that answer at once, eight calls' worth take %v", took)
 		}
 	})
 }
