@@ -38,7 +38,7 @@ func TestKnownBugAnRSAKeyThatWasListedBeforeARestartLeavesItsUsualFormFree(t *te
 		if w.ScreenKey(must(x509.MarshalPKIXPublicKey(usual.Public()))).Yes() {
 			failure = errors.New("the same modulus passes with the usual exponent")
 		}
-		knownbug.Shows(w, failure)
+		knownbug.Shows(w.T, failure)
 	})
 }
 

@@ -21,3 +21,6 @@ Any five validators would include an honest one of five renouncers. So that sile
 **Afterwards.** The same scenario and seed ran once more, starved: it shared three cores with `upgrade`. Again the first entries came in batch 11. No acknowledged request was rejected, and all 149 good native requests of batches 0 to 3 got certificates.
 The run was still not clean. Six revocations that the earlier release had acknowledged were in no list up to batch 9, which is the checker's deadline. The three that it printed are in the list of batch 11, and the others were not looked for.
 The checker also counted 430 good native requests with no certificate when the run ended, all made in later batches.
+
+**The 430, looked for again.** That run's driver and record were not kept, so they cannot be traced. A new script had seven operators of `7b43e8ed` hold 100 requests, pause across five closes at a period of 6 s, and upgrade while 14 good requests came each second, each sent until it was answered.
+On one core, also beside ten busy loops, all 420 got certificates. So they did with `3e43c57d`, so this does not reproduce the count. The held ones were in batch 7 there, and are now [in their own batch](overdue-batches-close-empty.md), which was 1.
