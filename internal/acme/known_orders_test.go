@@ -68,3 +68,17 @@ func TestABackupRevivesNoAuthorizationDeactivatedAfterItsFinalize(t *testing.T) 
 		}
 	})
 }
+
+func TestKnownBugAnOrderThatOnlyFivePassedWaitsForEachOfThem(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.stop(7)
+		o := w.ready(a, "a.test")
+		w.sitesShow(w.policy.Members(), timedOut, 0) // The response has been taken down.
+		w.start(6)
+		w.start(7)
+		w.stop(5)
+		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -303,5 +304,21 @@ func TestTheLargestStandaloneCertificateCanBeRevoked(t *testing.T) {
 		w.ready(a, names[50:]...)
 		w.ok(revoke(der))
 		w.refused(revoke(make([]byte, 4*len(der))), 413, typeMalformed, "longer than")
+	})
+}
+
+// After an order that fails, lego gives up each authorization that is not valid.
+func TestKnownBugLegoCannotRevokeWhatCAAForbidsItToOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		issued := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, issued))[0])}
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.caaForbids(w.policy.Members())
+		if o := must(heir.NewOrder(w.ctx, "a.test")); heir.Validate(w.ctx, o, request.DNS01) != nil {
+			must(heir.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		}
+		knownbug.Shows(t, errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)))
 	})
 }
