@@ -247,3 +247,12 @@ func TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature(t *testing
 		}
 	})
 }
+
+func TestADoorWhoseDiskHangsRefusesAnOrderInTime(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, thawed := w.owner(), make(chan struct{})
+		defer close(thawed)
+		w.hung.Store(&thawed)
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cannot write to its disk")
+	})
+}

@@ -57,6 +57,7 @@ type world struct {
 
 	room atomic.Pointer[serve.Room] // if it is set, calls come from a worker that has so much
 
+	hung      atomic.Pointer[chan struct{}] // writes of orders wait for it
 	slowLinks atomic.Pointer[slowLinks]
 	lost      atomic.Pointer[string] // packets that have it do not arrive
 
@@ -210,6 +211,9 @@ type orderFile struct {
 }
 
 func (f orderFile) WriteAt(b []byte, at int64) (int, error) {
+	if hung := f.w.hung.Load(); hung != nil {
+		<-*hung
+	}
 	if f.w.full.Load() {
 		return 0, syscall.ENOSPC
 	}

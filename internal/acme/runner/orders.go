@@ -142,8 +142,16 @@ func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) err
 	if err != nil {
 		return err
 	}
-	return stored.wait(ctx)
+	ctx, cancel := context.WithTimeoutCause(ctx, hungAfter, ErrFailing)
+	defer cancel()
+	if err = stored.wait(ctx); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
+
+// hungAfter is within the patience of a client.
+const hungAfter = 25 * time.Second
 
 func (s *Orders) change(id mtc.Hash, f func(*order.Machine) error) (stored *promise, err error) {
 	s.warm(id)
