@@ -256,3 +256,13 @@ func TestADoorWhoseDiskHangsRefusesAnOrderInTime(t *testing.T) {
 		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cannot write to its disk")
 	})
 }
+
+func TestAHeldPollDoesNotSayReadyOnceTheLogCannotBeRead(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.without(2, func() { w.ok(a.Finalize(w.ctx, o, newKey())) })
+		time.AfterFunc(5*time.Second+time.Millisecond, func() { w.unindexed.Store(new(error(&api.RetryError{}))) })
+		w.refused(errorOf(w.pollAt(2, a, o)), 503, typeServerInternal, "cannot tell")
+	})
+}

@@ -93,6 +93,9 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		if err != nil {
 			return response{}, err
 		}
+		if !o.IsOwn() && !o.IsFinalized() { // It came from the log, which cannot tell any more.
+			return response{}, order.ErrUnsure
+		}
 		changed, next := s.Issuer.Changed(), s.published() // before looking, so that no change is missed
 		known := s.outcome(context.Background(), o)
 		out := s.showOutcome(base, o, known)
