@@ -4,10 +4,10 @@
 
 **Cause.** Only its age told a copy of `acme/nonces` from the original, and the counter went on from the saved number.
 
-**Fix.** A second file records when the first one's inode changed, which no copy keeps. Each nonce also has a random tag of the process that issued it, so no two lives issue the same one. A file with no seal is an earlier release's, and is used.
+**Fix.** A stop leaves a random token both beside the file and in `/dev/shm`, and a start uses that up. Each nonce also has a random tag of the process that issued it, so no two lives issue the same one. A file with no token is an earlier release's, and is used.
 
-**Tests.** `TestARestoredBackupTakesNoSpentNonce`.
+**What failed.** The first fix recorded when the file's inode had changed, which no copy keeps. A snapshot of the block device does, and nothing on that disk can tell.
 
-**Cost.** Moving the data directory, or changing its owner, between a stop and a start gives clients one `badNonce`.
+**Tests.** `TestARestoredBackupTakesNoSpentNonce`, `TestASnapshotOfTheDiskTakesNoSpentNonce`.
 
-**Limit.** A snapshot of the block device keeps inodes. If it was taken while the door was stopped, and is started within ten minutes of that stop, nonces from before the stop are good once more. Nothing on that disk can tell. The inode number would not do in place of the time: a restored file often gets the same one.
+**Cost.** A reboot, a new container or a moved data directory between a stop and a start gives clients one `badNonce`. A snapshot that includes the machine's memory still brings its nonces back.

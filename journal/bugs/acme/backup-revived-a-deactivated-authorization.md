@@ -7,8 +7,9 @@
 **Fix.** Five operators now store it before the client gets its 200, by a new message. It outranks an operator's own pass: merely dropping the results would not do, since the backup has each operator's `Pass`.
 A door that asks about an order after a start is reminded, and believes three peers.
 
-An authorization that is deactivated after its order was finalized, or has failed, is still stored only by the door. A backup can so give its account back the right to revoke by it, until the order expires.
+That at first left out orders that were finalized or had failed, so a backup gave their accounts back the right to revoke. Five now store those too. Beside a finalized order it is only a mark, since the pass may yet be needed for its entry.
+The door must say that it is finalized: a first form let the message overtake the request, and the order was refused. A door asks its peers before it shows such an authorization from an earlier life.
 
-**Tests.** `TestADeactivationOutlastsItsDoorsDisk`.
+**Tests.** `TestADeactivationOutlastsItsDoorsDisk`, `TestABackupRevivesNoAuthorizationDeactivatedAfterItsFinalize`.
 
 **Cost.** A deactivation takes 200 ms more, and gets 503 without five operators. `3e43c57d` drops the message, which has packets of its own, so that also holds until five are upgraded.

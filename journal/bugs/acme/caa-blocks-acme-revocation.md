@@ -24,3 +24,6 @@ begins with fixed words, and five such noes count as a valid authorization does,
 **Tests.** `TestCAADoesNotKeepANamesOwnerFromRevoking`, `TestValidAuthorizationsShowControl`, and with certbot `TestCertbotRevokes/forbidden`.
 
 **Cost.** An ACME order that CAA forbids takes as many visits as any other, where it took none. If its response is wrong too, it hears of CAA only when that check has failed. lego gives up every authorization that has failed, so its users still need `lantern revoke`.
+
+**Tried for lego.** We showed such an authorization as `valid`, and gave the CAA problem at finalize. A client with lego's habit could then revoke. But real certbot with `--allow-subset-of-names` got no certificate for its other name, which it gets today, and could not print the reason.
+That was undone: `TestKnownBugLegoCannotRevokeWhatCAAForbidsItToOrder`.

@@ -19,3 +19,18 @@ One check at a new order does read the slices: whether the account's key has bee
 That run's 69 refusals at finalize and 25 losses at challenges were not traced.
 
 **Tests.** `TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges` and `TestAnAccountKeyThatTheDoorFindsListedOnceItHasCaughtUpFinalizesNothing`.
+
+## A redirect in place of the 503
+
+A new account, and the finalize of a ready order, must wait until the door has caught up, and a call can be held for only 25 s. certbot and lego follow redirects.
+So at that deadline they get a 307 to the same URL, and the call's nonce is good again, for up to 90 s. Real certbot 2.1 and lego 4.9 repeated their calls at a mock that did so.
+
+| Not chosen | Why |
+|---|---|
+| Answer finalize with `processing` | That promises a certificate |
+| `badNonce` | certbot repeats only once |
+| Redirect every client | dehydrated does not follow, and others repeat after a 503 by themselves |
+
+**Test.** `TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute`.
+
+**Cost.** The two are known by their `User-Agent`. Each repeat counts against the limit of new accounts. Others still get 503: `TestKnownBugDehydratedIsLostAtADoorThatCatchesUpForHalfAMinute`.

@@ -25,3 +25,5 @@ Three honest operators have signed any acknowledged entry, so four can never den
 
 **A mistake on the way.** At first a door that was still recovering answered 503 at once to the finalize of an order from before its start, and `bare-quorum` lost a Caddy client.
 The call is now held while the client can wait: `TestAFinalizeOutwaitsItsDoorsRecovery`.
+
+**The 404 has no fix at the poll.** Every disk is then the same as if the order had never been made, and an order's URL does not give its names or its account. Only copying every finalized order at each rebuild would keep it. That was not built: the order was promised nothing, and either answer ends its client.

@@ -4,11 +4,18 @@
 
 **Cause.** The order failed only for a request that was `rejected`, and a short entry is `included`.
 
-**Fix.** The log's status says which revocation bars a short entry. The operator stores that with the order, and only then says `invalid`. An operator that is first asked after the late signature still says `valid`: its log no longer shows which came first.
+**Fix.** The log's status says which revocation bars a short entry. The operator stores that with the order, and only then says `invalid`.
 
 **Tests.** `TestAnOrderThatIsRevokedWhileShortFailsForGood`.
 
 **Cost.** One write for such an order.
 
 **A mistake on the way.** A model-run test of the fix polled a door in its first second on an empty disk. It had a certificate's revocation and not yet its signatures, and failed a `valid` order for good.
-An entry must now stay short for 15 s after it is first found revoked: `TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched`. That is a wait and no proof, so a slower fetch could still do it.
+A wait of 15 s came next. It proved nothing, and an operator that was first asked after the late signature said `valid`.
+
+**The rest of it.** Each operator that is asked while it finds the entry revoked and short stores that for good. A revoked order is `invalid` if five have, and `valid` if five have not.
+Five store a certificate's signatures before it is given, so an order that was `valid` cannot fail.
+
+**Tests.** `TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature`. In `TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched`, two operators now lack the signatures for 100 s, where all seven did for 5.
+
+**Cost.** A new message and stored part. The first poll of a revoked order asks the peers, and gets 503 with no quorum. If the last signature splits the operators three to four, the order is `processing` until it expires.

@@ -10,11 +10,4 @@
 
 **Cost.** A liar can delay a key change by 6 s. The key of a failed change gets 409 for a new account, or 503 at a door that gave no promise. No message changes.
 
-**What remains.** A change that only a few operators have stored, for longer than that wait, still closes the account if the owner makes another: `TestKnownBugAFailedChangeClosesTheAccountAfterAnother`. These were worked through, and not built:
-
-| Option | Against it |
-|---|---|
-| Promise the old key for good | Only the new key signs a claim, so one liar could stop every key change. And an owner whose client has thrown the failed key away could never change again |
-| Have the old key sign the claim | That signature is the change itself, which any operator can then spread |
-| The end that a quorum stored first counts | A liar with a stolen former key gives its own end first to each operator that rebuilds. After three new disks it has the account, which today it can only close |
-| Numbered ballots, with signed promises kept beside each end | Sound, as far as we can see. It is agreement on accounts, with new messages and a new record |
+**What that left.** [A change that only a few had stored](failed-key-change-closed-the-account.md), for longer than that wait, still closed the account.

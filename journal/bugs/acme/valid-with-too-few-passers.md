@@ -11,3 +11,6 @@ Waiting for the challenge's whole 72 s was not taken: the source of Apache's mod
 **Tests.** `TestValidWaitsForTheRestWhileAClientWould`, `TestOneSlowCheckBesideTwoWithholdersLosesNoOrder`. Three tests and the simulator's rule `waited` bounded the wait at two seconds from the first order. They now do so once the door has seen the habit, and bound the wait before that.
 
 **Cost.** A slow site's order takes its slowest visit. When an operator turns slow, the orders of the first two seconds, or the first six names, wait up to 20 s.
+
+**No fix is possible** for an order that only five passed, whose response is gone, while one of them is down: `TestKnownBugAnOrderThatOnlyFivePassedWaitsForEachOfThem`.
+A certificate needs five that each saw the response. To withhold `valid` until a sixth has passed would stop all issuance while two are down.

@@ -36,5 +36,14 @@ For a HEAD, net/http begins a read before the handler runs, and ends it with a d
 
 **Tests.** `TestAStopHasACallThatIsOnItsWaySentAgain`, `TestAProvidersConnectionsAreKeptUntilACrowdNeedsTheRoom`, and real certbot in `TestADoorChangesItsLimitsRestartsAndDies`.
 
-**What is left.** dehydrated, which keeps no connection of its own, can still meet a stop on a proxy's. A connection that has carried only GETs is closed after 750 ms with no answer. If the call on its way is a GET or a HEAD, it gets the 400, where Go's client would have repeated it by itself.
+**What is left.** dehydrated, which keeps no connection of its own, can still meet a stop on a proxy's. A connection that has carried only GETs is closed after 750 ms with no answer.
 Go's client also logs a line about the answer that it did not ask for.
+
+## A GET or a HEAD
+
+No client repeats those at a 400. The answer that goes ahead now has the status 307 and `Location: #`, which leads to the call's own URL, whatever that was. Its body is still `badNonce`, for a client that follows no redirect.
+Real certbot 2.1 and lego 4.9 repeated a GET, a HEAD and a POST at a mock that answered so.
+
+**Test.** `TestAStopHasAGETOrHEADThatIsOnItsWaySentAgain`. **Cost.** A client that follows no redirect, and heeds `badNonce` only with status 400, no longer repeats its POST.
+
+dehydrated repeats nothing, and a server cannot know that a call is on its way, so only its proxy can help it.

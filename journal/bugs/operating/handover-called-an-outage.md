@@ -6,6 +6,6 @@
 
 **Fix.** Reads and leases rest on the policy in force, which every write reaches. Silent peers are a problem that names them, once it has lasted 5 s. Only unreadable or unwritable accounts are `failing`.
 
-**Tests.** `TestOrderGetsItsEntryInAHandoverWithoutOneThatStays`, `TestAnAccountIsReadInAHandoverWithoutTheNewcomers`, `TestOnlyALastingFaultOfTheAccountsIsTold`.
+**Tests.** `TestOrderGetsItsEntryInAHandoverWithoutOneThatStays`, `TestAccountsChangeInAHandoverWithoutTheNewcomers`, `TestOnlyALastingFaultOfTheAccountsIsTold`.
 
 **Cost.** A fault of the accounts shows 5 s after health is first asked for.

@@ -1,0 +1,16 @@
+# A key change that had failed closed the account after another
+
+**Found by** a model-run test of accounts under cuts. A change got 503 at a door that was cut off with one peer. The owner changed to another key elsewhere, and was deactivated when the cut ended.
+
+**Cause.** Nothing recorded which of two changes had been confirmed.
+
+**Fix.** [Operators back one change](../../decisions/one-change-of-a-key.md), and drop the others once five do. One that still has two asks a quorum before it calls the account deactivated.
+A liar with a stolen former key can no longer close the account by a change, so the simulator's rule `copied` has lost that excuse.
+
+**A mistake on the way.** The dropped key spread through the feeds, and became an account of its own. A successor is now copied only with the change that names it.
+
+**Tests.** `TestAFailedChangeDoesNotCloseTheAccountAfterAnother`, `TestAConfirmedChangeOutlastsEveryDiskAndAThiefsChanges`, `TestADeactivationIsNeverDropped`.
+
+**Cost.** A key change takes two more round trips, 84 more messages, and a few more writes at each operator. Records have a new bit, and a new tail on disk.
+
+**What remains.** Two changes that both left their doors, and both got 503, close the account: `TestKnownBugTwoChangesThatBothFailedCloseTheAccount`. That takes two cuts, each just after a change's promises.
