@@ -34,6 +34,7 @@
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
 - [An evicted operator held a finalize until its owner gave up](acme/evicted-door-holds-a-finalize.md)
 - [Failed finalizes of one order spent a domain's whole limit of certificates](acme/failed-calls-spent-the-limits.md)
+- [A key change that had failed closed the account after another](acme/failed-key-change-closed-the-account.md)
 - [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
 - [A change of contacts that had failed undid a newer one](acme/failed-update-undoes-contacts.md)
 - [A P-256 account key was refused because it "must be P-256"](acme/false-reason-for-a-key.md)
@@ -46,6 +47,8 @@
 - [A door whose disk was full named itself in the consortium's directory](acme/full-door-named-itself.md)
 - [Going back to `e9294e5` lost finalized orders](acme/going-back-loses-orders.md)
 - [A dead door's acknowledged orders got no certificate](acme/heirs-dropped-their-duty.md)
+- [A held poll called an acknowledged order `ready`](acme/held-poll-said-ready.md)
+- [A door whose disk hung did not answer a new order](acme/hung-disk-gives-no-answer.md)
 - [A revocation that a hung worker had sat on got 503 at the next](acme/hung-worker-fails-revocations.md)
 - [An order that was called `invalid` was issued](acme/invalid-order-is-issued.md)
 - [A key change failed a challenge that had been answered and still waited](acme/key-change-failed-an-answered-challenge.md)
@@ -69,6 +72,7 @@
 - [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
 - [A customer's new key left bound the accounts that a leaked key had bound](acme/new-key-leaves-accounts-bound.md)
+- [In a handover, accounts could not change while certificates were issued](acme/no-account-changes-in-a-handover.md)
 - [One operator down stopped ACME in a handover](acme/no-acme-in-a-handover.md)
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
 - [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
@@ -114,6 +118,7 @@
 - [Two accounts could change to the same key](acme/two-accounts-one-key.md)
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
 - [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
+- [An order was `invalid` at one operator, and then `valid`](acme/two-stamps-two-ends.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
 - [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
