@@ -42,4 +42,4 @@ A start reads every order whose request is kept. With `instant = false` and an o
 
 If under five passers can sign, or an outage outlasts the batch after the stamp, the entry waits for its validator. The order then fails at its expiry, and names that operator.
 
-An operator that goes back to `3e43c57d` takes each kept request for its own door's, and submits it. With `instant = false`, 20 of 20 orders so got a second entry in a model-run test. Going back is not supported.
+An operator that went back to `3e43c57d` [took each kept request for its own door's](../bugs/upgrades/going-back-enters-orders-twice.md), so those now have a mark of their own.

@@ -97,12 +97,15 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 		return nil, err
 	}
 	ids, err := s.scan(unsentKind, nil, 0, -1)
-	for _, id := range ids {
-		if o, err := s.Order(id); err == nil && (s.Resume == nil || s.Resume(o)) {
+	kept, unread := s.scan(keptKind, nil, 0, -1)
+	seen := map[mtc.Hash]bool{} // An order can have both marks, or one that is out of date: 8ae4f6ed had only the first.
+	for _, id := range append(ids, kept...) {
+		if o, err := s.Order(id); err == nil && !seen[id] && len(o.Unsent) > 0 && (s.Resume == nil || s.Resume(o)) {
 			unsent = append(unsent, o)
 		}
+		seen[id] = true
 	}
-	return unsent, err
+	return unsent, errors.Join(err, unread)
 }
 
 // Damage returns what damage the store has met and not yet got past, or nil.

@@ -483,3 +483,22 @@ func TestAStartUndoesHalfADowngrade(t *testing.T) {
 		t.Errorf("it started with no orders: %v", err)
 	}
 }
+
+// That release submits each order which has the mark, so going back gave it a second entry.
+func TestAnotherDoorsRequestLacksTheMarkThatTheLastReleaseReads(t *testing.T) {
+	dir, own, kept := t.TempDir(), placedIn(1), placedIn(2)
+	own.Unsent, kept.Unsent, kept.Authzs = []byte("own"), []byte("kept"), nil
+	s, _ := open(t, dir)
+	must(t, s.put(own, kept))
+	s.Close()
+	s, unsent := open(t, dir)
+	if marked, err := s.scan(unsentKind, nil, 0, -1); err != nil || len(marked) != 1 || marked[0] != own.ID || len(unsent) != 2 {
+		t.Errorf("that release would submit %v, and this one resumes %d: %v", marked, len(unsent), err)
+	}
+	released := *kept
+	released.Unsent = nil
+	must(t, s.put(&released))
+	if left, err := s.scan(keptKind, nil, 0, -1); err != nil || len(left) > 0 {
+		t.Errorf("marks are left: %v, %v", left, err)
+	}
+}

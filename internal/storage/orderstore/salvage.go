@@ -74,7 +74,7 @@ func (s *Store) salvage() error {
 		}
 		if k == orderKind {
 			if o, err := unmarshal(mtc.Hash(name), value); err == nil && len(o.Unsent) > 0 {
-				b.Set(sh.key(unsentKind, name), name)
+				b.Set(sh.key(markOf(o), name), name)
 			}
 		}
 		b.Set(key, value)
