@@ -56,6 +56,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [signing-beside-the-stores](decisions/signing-beside-the-stores.md) | A head is signed while the stores take its entries | Current |
 | [simulating-both-doors](decisions/simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | Current |
 | [the-switch](decisions/the-switch.md) | The switch to slices | Current |
+| [the-first-batch-lingers](decisions/the-first-batch-lingers.md) | Held requests enter an overdue batch, within the bound on CAA checks | Current |
 | [upgrade-to-slices](decisions/upgrade-to-slices.md) | Moving a running consortium to slices | Current |
 | [yesterdays-verdict](decisions/yesterdays-verdict.md) | What an upgrade does not judge again | Current |
 
