@@ -45,6 +45,8 @@ type Evidence struct {
 	Windows [][]byte `json:"windows,omitempty"`
 	// Answers holds the wrong answer, and those that tie it to a window, by path.
 	Answers map[string][]byte `json:"answers,omitempty"`
+	// Rival is a checkpoint that the one in Answers does not extend, for a fork within the open batch.
+	Rival []byte `json:"rival,omitempty"`
 }
 
 func (e *Evidence) isFork() bool { return e.Path == "" && len(e.Windows) == 2 }
@@ -132,7 +134,7 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 		return "", err
 	}
 	x := &exam{Options: &Options{Policy: p, Timeout: time.Minute}, client: client}
-	err = x.replay(ctx, e.Path, windows)
+	err = x.replay(ctx, e.Path, e.Rival, windows)
 	if e.Path == api.PathCheckpoint && errors.Is(err, window.ErrNoQuorum) && mayBeOfLaterKeys(p, e.Answers[e.Path], windows) {
 		return "", errors.New("the checkpoint cannot be judged: its signatures may be by keys of an amendment that the evidence leaves out")
 	}
@@ -151,7 +153,7 @@ func mayBeOfLaterKeys(p *policy.Policy, note []byte, windows []*window.Signed) b
 }
 
 // replay makes the check that reads path, given the windows that it needs.
-func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed) (err error) {
+func (e *exam) replay(ctx context.Context, path string, rival []byte, windows []*window.Signed) (err error) {
 	// The auditor knew these amendments. The last may itself be the wrong answer.
 	for err == nil {
 		_, err = e.client.Extend(ctx, e.client.Chain())
@@ -169,7 +171,7 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 	case path == api.SlicePath(0):
 		err = e.checkSlice(ctx, windows...)
 	case path == api.PathCheckpoint, noCheckpoint == nil:
-		err = e.replayCheckpoint(ctx, windows)
+		err = e.replayCheckpoint(ctx, rival, windows)
 	case path == api.PathLandmarks:
 		err = e.checkLandmarks(ctx)
 	case strings.HasPrefix(path, api.PathUpdate):
@@ -185,7 +187,7 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 }
 
 // replayCheckpoint checks a checkpoint, and the open batch's tiles if it has those.
-func (e *exam) replayCheckpoint(ctx context.Context, windows []*window.Signed) error {
+func (e *exam) replayCheckpoint(ctx context.Context, rival []byte, windows []*window.Signed) error {
 	note, err := e.client.UncheckedCheckpoint(ctx)
 	if err != nil {
 		return err
@@ -194,7 +196,11 @@ func (e *exam) replayCheckpoint(ctx context.Context, windows []*window.Signed) e
 	if err != nil || log.End == 0 || len(windows) > 0 && log.End <= windows[0].Size {
 		return err
 	}
-	return e.checkOpen(ctx, note, log, windows...)
+	t := &tree{exam: e, log: log, checkpoint: note, windows: windows}
+	if other, err := e.client.CheckCheckpoint(rival, windows...); err == nil {
+		return t.checkExtends(ctx, rival, other)
+	}
+	return t.checkOpen(ctx)
 }
 
 // replayEntries checks a tile against top, and what is of w's own batch against

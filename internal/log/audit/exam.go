@@ -234,10 +234,7 @@ func (e *exam) checkCheckpoint(ctx context.Context) error {
 	if err != nil || c.log.End == c.newest.Size {
 		return err
 	}
-	if err := e.checkOpen(ctx, c.note, c.log, c.newest); err != nil {
-		return err
-	}
-	return e.checkSlice(ctx, c.newest)
+	return e.checkOpenBatch(ctx, c.note, c.log, c.newest)
 }
 
 // A checkpoint is one that a quorum has signed, and its source's newest window.

@@ -11,23 +11,22 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// checkOpen takes a verified checkpoint that is ahead of the source's newest window, if it has one. It
+// checkOpen is for a verified checkpoint that is ahead of the source's newest window, if it has one. It
 // checks that the source has the tiles of the last entry, and that they extend that window's log.
-func (e *exam) checkOpen(ctx context.Context, note []byte, log mtc.Subtree, newest ...*window.Signed) error {
-	t := &tree{exam: e, log: log, checkpoint: note, windows: newest}
-	c, err := t.checkEntries(ctx, (log.End-1)/bundle.Width)
-	if err != nil || len(newest) == 0 {
+func (t *tree) checkOpen(ctx context.Context) error {
+	c, err := t.checkEntries(ctx, (t.log.End-1)/bundle.Width)
+	if err != nil || len(t.windows) == 0 {
 		return err
 	}
-	w := newest[0]
+	w := t.windows[0]
 	before, err := t.nodes(ctx, c).Subtree(0, w.Size)
 	if err == nil && before.Hash != w.Root {
-		err = &logclient.WrongError{Path: api.PathCheckpoint, Served: note, Err: fmt.Errorf("a quorum cosigned it, but it does not extend window %d", w.Number)}
+		err = &logclient.WrongError{Path: api.PathCheckpoint, Served: t.checkpoint, Err: fmt.Errorf("a quorum cosigned it, but it does not extend window %d", w.Number)}
 	}
-	return e.accuse(err, c, w)
+	return t.exam.accuse(err, c, w)
 }
 
-// checkFirstBatch is checkOpen for a source with no window, which may have no checkpoint either.
+// checkFirstBatch is checkOpenBatch for a source with no window, which may have no checkpoint either.
 func (e *exam) checkFirstBatch(ctx context.Context) error {
 	var note []byte
 	var log mtc.Subtree
@@ -42,10 +41,19 @@ func (e *exam) checkFirstBatch(ctx context.Context) error {
 	if err != nil || log.End == 0 {
 		return err
 	}
-	if err := e.checkOpen(ctx, note, log); err != nil {
+	return e.checkOpenBatch(ctx, note, log)
+}
+
+// checkOpenBatch is checkOpen, and the checks that ask for more than the checkpoint's own tiles.
+func (e *exam) checkOpenBatch(ctx context.Context, note []byte, log mtc.Subtree, newest ...*window.Signed) error {
+	t := &tree{exam: e, log: log, checkpoint: note, windows: newest}
+	if err := t.checkOpen(ctx); err != nil {
 		return err
 	}
-	return e.checkSlice(ctx)
+	if err := t.checkRivals(ctx); err != nil {
+		return err
+	}
+	return e.checkSlice(ctx, newest...)
 }
 
 // checkSlice verifies the slice that follows the source's newest window, if it has one. By now the batch may have closed.

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
@@ -39,4 +40,26 @@ func TestACheckpointThatDoesNotExtendTheWindowIsFlagged(t *testing.T) {
 	mux.Handle(api.PathCheckpoint, fork.Handler)
 	mux.Handle(api.PathTiles+"/", fork.Handler)
 	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.Wrong, "does not extend window 1")
+}
+
+func TestAForkWithinTheOpenBatchIsFlagged(t *testing.T) {
+	for _, closed := range [][]int{nil, {5}} {
+		for _, entries := range []int{2, 300, 700} {
+			l := logtest.NewDense(t, mtc.Draft5, closed...)
+			fork := l.Fork()
+			l.Grow(300, logtest.Everyone)
+			behind := httptest.NewRecorder()
+			l.Handler.ServeHTTP(behind, httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.PathCheckpoint, nil))
+			fork.Grow(entries, logtest.Everyone)
+			expect(t, l, run(t, l, audit.Options{}, fork.URL), audit.Wrong, "has forked")
+
+			l.Grow(600, logtest.Everyone)
+			lagging := altering(t, l.Handler, api.PathCheckpoint, func([]byte) []byte { return behind.Body.Bytes() })
+			expect(t, l, run(t, l, audit.Options{}, lagging), audit.OK, "")
+			expect(t, l, run(t, l, audit.Options{References: []string{lagging}}, l.URL), audit.OK, "")
+
+			l.Append(800, logtest.Everyone)
+			expect(t, l, run(t, l, audit.Options{}, fork.URL), audit.Wrong, "has forked")
+		}
+	}
 }

@@ -23,6 +23,7 @@ type knowledge struct {
 	windows   []*window.Signed // one for each number seen; all agree
 	view      window.View      // of all that agree
 	witnesses []*witness
+	rivals    []witness // the references, whether or not they have a view
 	// wrong holds, by URL, what is proven against the views. It is not left to
 	// the exams, since a source may show its other face there.
 	wrong    map[string]*Evidence
@@ -62,6 +63,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 		})
 	}
 	_ = calls.Wait() // The errors are in errs.
+	k.rivals = seen[:len(references)]
 	for i, c := range clients {
 		if seen[i].reference {
 			k.answered[c.URL()] = errs[i] == nil
@@ -96,6 +98,11 @@ func (w *witness) hear(ctx context.Context, o *Options) error {
 			w.tip, _, err = w.client.Tip(ctx, "", 0)
 			return err
 		})
+	}
+	if w.reference && (err == nil || isGone(err)) {
+		limited, cancel := context.WithTimeout(ctx, o.Timeout)
+		defer cancel()
+		w.checkpoint, _ = w.client.UncheckedCheckpoint(limited) // likewise
 	}
 	return err
 }

@@ -17,6 +17,8 @@ type witness struct {
 	reference bool
 	view      window.View
 	tip       *api.Tip // nil if it gave none
+	// checkpoint is a reference's, unchecked, or nil.
+	checkpoint []byte
 }
 
 // signersOf returns the signatures that the witness says it has on window n.

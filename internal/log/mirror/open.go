@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // openPause is the time between two looks at the open batch. A slice's signatures are as large as
@@ -76,9 +77,25 @@ func (c *openCopy) catchUp(ctx context.Context) error {
 	if slice == nil {
 		return err
 	}
+	if err = c.copySlice(ctx, slice, before); errors.Is(err, logstore.ErrConflict) {
+		c.log.Error("a quorum has signed two logs within the open batch", "batch", batch, "slice", slice.Number, "error", err)
+		return local(c.store.KeepRival(slice))
+	}
+	return err
+}
+
+func (c *openCopy) copySlice(ctx context.Context, slice *window.SignedSlice, before mtc.Subtree) error {
+	if batch, log, ok := c.into.Head(); ok && batch == slice.Batch && slice.Size <= log.End {
+		if held, err := c.store.Nodes().Subtree(0, slice.Size); err == nil && held.Hash != slice.Root {
+			return logstore.ErrConflict
+		}
+	}
 	var open *logclient.Open
-	err = c.sources.ask(ctx, need{open: true}, func(ctx context.Context, s *source) (err error) {
+	err := c.sources.ask(ctx, need{open: true}, func(ctx context.Context, s *source) (err error) {
 		open, err = s.client.Open(ctx, slice, before, c.known)
+		if c.known != nil && errors.As(err, new(*logclient.WrongError)) { // What is known may be of a fork's other side.
+			open, err = s.client.Open(ctx, slice, before, nil)
+		}
 		return err
 	})
 	if err == nil {

@@ -217,3 +217,25 @@ func TestABatchThatClosesWithOtherEntriesIsAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkWithinTheOpenBatchIsKept(t *testing.T) {
+	t.Parallel()
+	for _, other := range []int{2, 256, 300, 900} {
+		l := instantLog(t)
+		fork, c := l.Fork(), emptyCopy(t, l)
+		var source atomic.Pointer[logtest.Log]
+		source.Store(l)
+		url := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { source.Load().Handler.ServeHTTP(w, r) }))
+		_, stop := follow(t, c, withOpen, url)
+		grow(t, l, 300, c)
+		fork.Grow(other, logtest.Everyone)
+		if source.Store(fork); other <= 300 { // One that runs asks only for a larger log.
+			stop()
+			follow(t, c, withOpen, url)
+		}
+		logtest.Eventually(t, "it has kept the fork", func() bool { return c.Progress().Forks > 0 })
+		if c.Shown().Hash() != l.Shown().Hash() {
+			t.Errorf("it has taken a slice of %d", other)
+		}
+	}
+}
