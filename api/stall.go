@@ -27,3 +27,21 @@ func Stall(p *policy.Policy, reports []*Health) time.Duration {
 func BatchIsFull(p *policy.Policy, reports []*Health) bool {
 	return len(slices.DeleteFunc(slices.Clone(reports), func(h *Health) bool { return !h.BatchFull })) > p.Faults()
 }
+
+// Spare returns how many of the operators that are ready can surely be lost, and those of them that
+// report a link to another as down. One that lies can only make it less.
+func Spare(p *policy.Policy, ready policy.Set, reports []*Health) (spare int, unlinked policy.Set) {
+	spare = ready.Len() - p.Quorum
+	for _, h := range reports {
+		reached := ready
+		for _, peer := range h.Peers {
+			if !peer.Up {
+				reached &^= policy.Set(0).With(peer.Operator)
+			}
+		}
+		if ready.Has(h.Operator) && reached != ready {
+			spare, unlinked = min(spare, max(reached.Len()-p.Quorum, 0)), unlinked.With(h.Operator)
+		}
+	}
+	return spare, unlinked
+}

@@ -57,25 +57,33 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	}
 	count := map[State]int{}
 	var reports []*api.Health
+	var ready policy.Set
 	for i := range r.Operators {
 		o := &r.Operators[i]
 		if o.Health != nil {
 			reports = append(reports, o.Health)
 		}
-		if r.appraise(o, view, next); o.State == Behind && o.Serves != nil && *o.Serves+1 == next && api.Late(p, next, r.Time) {
-			count[OK]++ // it lacks only what all lack, which is a problem already
-		} else {
-			count[o.State]++
+		r.appraise(o, view, next)
+		state := o.State
+		if state == Behind && o.Serves != nil && *o.Serves+1 == next && api.Late(p, next, r.Time) {
+			state = OK // it lacks only what all lack, which is a problem already
+		}
+		if count[state]++; state == OK || state == Impaired || state == Stalled {
+			ready = ready.With(o.Number)
 		}
 	}
-	switch ready, stall := count[OK]+count[Impaired]+count[Stalled], api.Stall(p, reports); {
-	case ready < p.Quorum:
-		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, ready, count[Isolated]+count[Recovering])
+	spare, unlinked := api.Spare(p, ready, reports)
+	if unlinked != 0 {
+		r.warn("links between operators are down, at %v", unlinked)
+	}
+	switch stall := api.Stall(p, reports); {
+	case spare < 0:
+		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, ready.Len(), count[Isolated]+count[Recovering])
 	case stall > 0:
 		r.problem("issuance has stalled: requests have waited %v for a slice", stall.Round(time.Second))
 	case count[OK] < p.Quorum:
 		r.problem("it takes %d operators, and only %d have nothing broken", p.Quorum, count[OK])
-	case ready == p.Quorum:
+	case spare == 0:
 		r.warn("no spare operator: one more failure stops issuance")
 	}
 	if api.BatchIsFull(p, reports) {

@@ -101,6 +101,7 @@ func TestReports(t *testing.T) {
 		"all well":      {0, func(*stage) {}, true, 0, "signed by 1, 2, 3, 4, 5, 6, 7"},
 		"late":          {11 * time.Minute, func(*stage) {}, false, 7, "batch 4 closed 11m"},
 		"two out":       {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
+		"links down":    {0, func(s *stage) { s.health[1].Peers[0].Up, s.health[1].Peers[1].Up = false, false }, true, 2, "no spare"},
 		"all restarted": {0, func(s *stage) { s.restart(4) }, false, 7, "Next    batch 4 closed"},
 		"all rebuilt":   {0, func(s *stage) { s.restart(0) }, false, 7, "no operator can say which batches are published"},
 		"three out": {0, func(s *stage) {

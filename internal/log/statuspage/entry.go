@@ -93,7 +93,7 @@ func (l *lookUp) place(cert *mtc.Certificate) (_ *result, contradicted bool) {
 func (l *lookUp) entry(index uint64) *result {
 	lacking := &result{code: http.StatusServiceUnavailable, Heading: "Log entry"}
 	batch, head, ok := l.subtreeOf(index)
-	if w := l.Store.Latest(); !ok && l.now.behind() && (w == nil || index >= w.Size) {
+	if w := l.Store.Latest(); !ok && (l.now.behind() || l.now.outdated) && (w == nil || index >= w.Size) {
 		return l.cannotTell(lacking, l.now.lag())
 	} else if !ok {
 		return failure(http.StatusNotFound, fmt.Sprintf("No live batch has an entry %d", index), l.unseen()...)
@@ -155,6 +155,9 @@ func (l *lookUp) awaitClose(r *result, batch uint64) {
 func (l *lookUp) unseen() []string {
 	if l.Operator != nil || !l.now.policy.Instant {
 		return nil
+	}
+	if l.now.outdated {
+		return []string{l.now.lag() + " Newer entries do not show here."}
 	}
 	return []string{"A certificate of the last minute may not show at a mirror yet. An operator's page has it at once."}
 }

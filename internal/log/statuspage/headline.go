@@ -17,7 +17,7 @@ type headline struct {
 }
 
 func (now *situation) headline() *headline {
-	p, spare := now.policy, now.those(up, impaired).Len()-now.policy.Quorum
+	p, spare := now.policy, now.spare
 	waited := now.time.Sub(p.Close(now.published))
 	h := new(headline)
 	switch {
@@ -41,7 +41,7 @@ func (now *situation) headline() *headline {
 	case now.those(up).Len() < p.Quorum:
 		h.state = state{"bad", "Issuance is at risk"}
 		h.Why = append([]string{fmt.Sprintf("It takes %d operators, and only %d have nothing broken.", p.Quorum, now.those(up).Len())}, now.faults()...)
-	case now.those(up).Len() < p.Seats():
+	case now.those(up).Len() < p.Seats() || now.unlinked != 0:
 		h.state = state{"wait", "Issuing, with no operator to spare"}
 		last := "If one more is lost, issuance stops."
 		if spare > 0 {
@@ -84,7 +84,11 @@ func (now *situation) age(since time.Time) string {
 }
 
 func (now *situation) faults() []string {
-	return now.name(unreachable, cutOff, recovering, failing, impaired)
+	sentences := now.name(unreachable, cutOff, recovering, failing, impaired)
+	if now.unlinked != 0 {
+		sentences = append(sentences, fmt.Sprintf("Links between operators are down, at %v.", now.unlinked))
+	}
+	return sentences
 }
 
 // name says which operators are in each of the conditions.

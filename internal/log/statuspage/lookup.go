@@ -83,7 +83,7 @@ func (l *lookUp) name(ctx context.Context) *result {
 	}
 	r := &result{code: http.StatusOK, Heading: l.query.name, Search: found}
 	switch {
-	case l.now.behind():
+	case l.now.behind(), l.now.outdated && l.query.before == nil && len(found.Hits) == 0:
 		return l.cannotTell(r, l.now.lag()+" Newer entries and revocations do not show here.")
 	case found.Unread > 0:
 		return l.cannotTell(r, fmt.Sprintf("It has yet to copy %s, whose entries do not show here.", plural(found.Unread, "live batch", "live batches")))

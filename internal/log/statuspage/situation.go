@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -50,7 +51,11 @@ type situation struct {
 	// unconfirmed says that no quorum has told this operator that it has every slice, and
 	// overtaken that one of them says that it has a later one.
 	unconfirmed, overtaken bool
-	answered               policy.Set
+	// outdated says that a mirror may lack a slice that is over a minute old.
+	outdated bool
+	answered policy.Set
+	spare    int // see [api.Spare]
+	unlinked policy.Set
 	// since is from when this server has found issuance stopped, or no operator answering.
 	since time.Time
 	stall time.Duration // see [api.Stall]
@@ -88,10 +93,28 @@ func (s *Page) survey(since time.Time) *situation {
 			now.level++
 		}
 	}
+	now.outdated = s.Operator == nil && now.policy.Instant && s.mayLackSlices(now, reports, recent)
 	now.weigh(reports)
 	now.weighSubmitted(reports)
 	now.since = s.outages.stoppedSince(now)
 	return now
+}
+
+// mayLackSlices reports whether a mirror's newest slice is over a minute old, and too few operators have just said that it is the last.
+func (s *Page) mayLackSlices(now *situation, reports map[int]*api.Health, recent bool) bool {
+	last := &window.Slice{Time: now.policy.Opening(now.held).UnixMilli()}
+	if shown := s.Store.Shown(); shown != nil {
+		last = shown.Slice
+	} else if w := s.Store.Latest(); w != nil {
+		last = cmp.Or(w.Slice(), last)
+	}
+	level := 0
+	for _, h := range reports {
+		if recent && !h.Recovering && h.Slice <= last.Number {
+			level++
+		}
+	}
+	return level <= now.policy.Faults() && now.time.Sub(time.UnixMilli(last.Time)) > time.Minute
 }
 
 // A poll is the operators' answers to one round of asking.
@@ -148,6 +171,7 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 			now.conditions[number] = hearsay(number, reports)
 		}
 	}
+	now.spare, now.unlinked = api.Spare(now.policy, now.those(up, impaired), all)
 }
 
 // diagnose puts an operator's faults as the page does. A batch that most of them lack, or a stall

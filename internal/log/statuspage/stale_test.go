@@ -70,3 +70,25 @@ func TestAnEntryIsFoundAsThePagePrintsIt(t *testing.T) {
 		wantText(t, submit(operatorPage(f.Issuer), asking(q)), 200, "signed by its validators")
 	}
 }
+
+func TestAMirrorThatLacksASliceDeniesNothing(t *testing.T) {
+	f := newFixture(t, policy.Policy{Instant: true})
+	later := func() time.Time { return f.Policy.Opening(f.Store.Count()).Add(2 * time.Minute) }
+	pageIn := func(world *consortium) *Page {
+		return New(Options{Store: f.Store, HTTP: &http.Client{Transport: world}, Now: later})
+	}
+	for _, world := range []*consortium{{Issuer: f.Issuer, slice: 1000}, {Issuer: f.Issuer, down: everyone}} {
+		wantText(t, submit(pageIn(world), asking("nobody.test")), 200, "This mirror is behind", "!No entry for this name")
+		wantText(t, submit(pageIn(world), asking("1000000")), 503, "This mirror is behind")
+	}
+	level := pageIn(&consortium{Issuer: f.Issuer})
+	wantText(t, submit(level, asking("nobody.test")), 200, "No entry for this name")
+	wantText(t, submit(level, asking("1000000")), 404, "No live batch")
+}
+
+func TestLinksThatAreDownLeaveFewerToSpare(t *testing.T) {
+	f := newFixture(t, policy.Policy{})
+	for unlinked, want := range map[policy.Set]string{0: "2 can be lost", issuertest.Set(1, 2): "1 more can be lost", issuertest.Set(1, 2, 5): "no operator to spare"} {
+		wantText(t, submit((&consortium{Issuer: f.Issuer, unlinked: unlinked}).page(f.Store, 0), nil), 200, want)
+	}
+}

@@ -37,6 +37,8 @@ type consortium struct {
 	offering policy.Set // these have taken amendment 1
 	full     policy.Set // these say so of the open batch
 	noQuorum time.Duration
+	slice    uint64
+	unlinked policy.Set // these do not reach each other
 	empty    policy.Set // these are recovering, from an empty disk
 }
 
@@ -62,7 +64,7 @@ func (m member) Health() api.Health {
 	if m.waiting.Has(m.number) {
 		h.OldestSeal = api.StallAfter + time.Second
 	}
-	h.NoQuorum, h.BatchFull = m.noQuorum, m.full.Has(m.number)
+	h.NoQuorum, h.BatchFull, h.Slice = m.noQuorum, m.full.Has(m.number), m.slice
 	if m.short.Has(m.number) {
 		h.Problems = []string{"short of disk"}
 	}
@@ -76,7 +78,8 @@ func (m member) Health() api.Health {
 		h.Submitted = &api.Submitted{Number: 1, Changes: []string{"Operator 7 (operator-7) leaves."}}
 	}
 	for peer := range (everyone &^ issuertest.Set(m.number)).All() {
-		h.Peers = append(h.Peers, api.Peer{Operator: peer, Up: !m.down.Has(peer) && m.apart.Has(peer) == m.apart.Has(m.number)})
+		cut := m.unlinked.Has(peer) && m.unlinked.Has(m.number)
+		h.Peers = append(h.Peers, api.Peer{Operator: peer, Up: !cut && !m.down.Has(peer) && m.apart.Has(peer) == m.apart.Has(m.number)})
 	}
 	return h
 }
