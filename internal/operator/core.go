@@ -125,7 +125,7 @@ func (o *Operator) follow(old, now *slicehost.View) {
 	if now.Closed() != nil && old.Closed() == nil {
 		o.desk.Shut()
 	}
-	if now.Confirmed != old.Confirmed {
+	if now.Confirmed != old.Confirmed || now.Signed() != old.Signed() {
 		o.confirmed.notify()
 	}
 	if now.Windows != old.Windows || now.Policy != old.Policy || now.At.IsZero() != old.At.IsZero() {

@@ -14,8 +14,13 @@ const gatePatience = 3 * time.Second
 
 // Current is the one gate for answers that do not prove themselves: pass it, and then read. It returns nil
 // once a quorum has confirmed that this operator has every slice that was signed before the call, and the
-// log has their windows. Otherwise its error is an *api.RetryError.
-func (o *Operator) Current(ctx context.Context) error {
+// log has their signatures and windows. Otherwise its error is an *api.RetryError.
+func (o *Operator) Current(ctx context.Context) error { return o.current(ctx, true) }
+
+// Current waits for no signatures. What ACME asks after it is in the index, and a stock client exits at a 503.
+func (c clerk) Current(ctx context.Context) error { return c.current(ctx, false) }
+
+func (o *Operator) current(ctx context.Context, withSignatures bool) error {
 	ctx, cancel := context.WithTimeout(ctx, gatePatience)
 	defer cancel()
 	var barrier uint64
@@ -25,6 +30,9 @@ func (o *Operator) Current(ctx context.Context) error {
 	}
 	if !until(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier }) {
 		return &api.RetryError{Reason: "too few operators are reachable to tell whether this one has missed anything", After: time.Second}
+	}
+	if stored := h.View().Stored; withSignatures && !until(ctx, o.confirmed.wait, func() bool { return o.view().Signed() >= stored }) {
+		return slicehost.ErrCatchingUp()
 	}
 	if windows := h.View().Windows; !until(ctx, o.store.Changed, func() bool { return o.store.Count() >= windows }) {
 		return slicehost.ErrCatchingUp()

@@ -43,8 +43,8 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*ap
 	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.Current}.all(ctx, ids)
 }
 
-// status is what the log says of a request, or else this operator's doors. A status that a slice
-// from another door would overturn comes with api.ErrUnknown, and so holds only after the gate.
+// status is what the log says of a request, or else this operator's doors. A status that a slice or a
+// signature from elsewhere would overturn comes with api.ErrUnknown, and so holds only after the gate.
 func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, error) {
 	status, err := o.Logged(ctx, id)
 	if errors.Is(err, api.ErrUnknown) {
@@ -56,7 +56,7 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 // provisional takes the log's status and error, or a door's status if the log has none.
 func provisional(id request.ID, status *api.Status, err error) (*api.Status, error) {
 	switch {
-	case status != nil && status.State == api.Pending:
+	case status != nil && (status.State == api.Pending || status.MissingSigners != 0):
 		return status, api.ErrUnknown
 	case errors.Is(err, slicehost.ErrUnsigned):
 		return &api.Status{ID: id, State: api.Pending}, api.ErrUnknown
@@ -76,26 +76,27 @@ type described struct {
 	err    error
 }
 
-// afterBarrier takes a request that the log lacks, with the barrier's outcome for its error.
-func (a described) afterBarrier() described {
-	if a.status != nil && errors.Is(a.err, api.ErrUnknown) {
+// afterBarrier takes an answer that does not prove itself, and the barrier's error.
+func (a described) afterBarrier(refusal error) described {
+	if a.status != nil && refusal == nil {
 		return described{status: a.status}
 	}
-	return described{err: a.err}
+	return described{err: cmp.Or(refusal, a.err)}
 }
 
-// all calls a request unknown, pending or rejected only after the barrier, for which it waits once.
+// all calls a request unknown, expired, pending, short or rejected only after the barrier, for which it waits once.
 func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
-		var unknown error // the answer for such a request, once the barrier has ended
+		var waited bool
+		var refusal error
 		for rest := ids; len(rest) > 0; {
 			for _, a := range l.turn(ctx, rest) {
-				if errors.Is(a.err, api.ErrUnknown) {
-					if a.err = unknown; unknown == nil {
-						unknown = cmp.Or(l.barrier(ctx), api.ErrUnknown)
+				if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
+					if !waited {
+						waited, refusal = true, l.barrier(ctx)
 						break
 					}
-					a = a.afterBarrier()
+					a = a.afterBarrier(refusal)
 				}
 				if rest = rest[1:]; !yield(a.status, a.err) {
 					return

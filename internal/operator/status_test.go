@@ -95,6 +95,38 @@ func TestARequestIsPendingOnlyAfterTheBarrier(t *testing.T) {
 	}
 }
 
+// Only a certificate or a revocation proves itself. A complete entry says nothing that can turn false.
+func TestAnOperatorThatIsCutOffGivesOnlyStatusesThatProveThemselves(t *testing.T) {
+	cutOff := errors.New("cut off")
+	for known, given := range map[described]bool{
+		{status: &api.Status{State: api.Included, Certificate: []byte{1}}}: true,
+		{status: &api.Status{State: api.Revoked}}:                          true,
+		{status: &api.Status{State: api.Included}}:                         true,
+		{status: &api.Status{State: api.Included, MissingSigners: 2}}:      false,
+		{err: slicehost.ErrNeverEntered}:                                   false,
+		{err: api.ErrExpired}:                                              false,
+	} {
+		for _, refusal := range []error{nil, cutOff} {
+			l := lookup{
+				queue:   func(_ context.Context, f func()) error { f(); return nil },
+				barrier: func(context.Context) error { return refusal },
+				status: func(_ context.Context, id request.ID) (*api.Status, error) {
+					return provisional(id, known.status, known.err)
+				},
+			}
+			want := known
+			if refusal != nil && !given {
+				want = described{err: refusal}
+			}
+			for status, err := range l.all(t.Context(), []request.ID{{1}}) {
+				if (described{status, err}) != want {
+					t.Errorf("when the barrier gives %v: %+v, %v", refusal, status, err)
+				}
+			}
+		}
+	}
+}
+
 func TestAnOrdersLookUpDoesNotWaitForThePublics(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := open(t, configure(t, p))

@@ -242,9 +242,7 @@ func (r *run) momentOf(l *life, m *message.Message) moment {
 
 // auditStatement checks what an honest operator says of its own.
 func (r *run) auditStatement(l *life, m *message.Message) {
-	if m.Kind != message.SliceSigned { // A peer may have given it back an old one. auditCosign sees each that is new.
-		r.auditRecovered(l)
-	}
+	r.auditRecovered(l)
 	switch b := m.Body.(type) {
 	case *seal.Parcel:
 		r.auditParcel(l, b)

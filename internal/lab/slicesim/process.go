@@ -125,7 +125,7 @@ func (p *process) start() {
 	var lacking uint64
 	if needed := core.Summary().Stored; r.Bare && p.indexed < needed {
 		r.count("stand-ins")
-		lacking, c.StandIn, c.Decided = needed, true, core.Summary().Applied
+		lacking, c.StandsFor = needed, core
 		core, _ = slicer.Restore(c, p.clock(), nil) // It fails only on a write.
 	}
 	if p.doubted == math.MaxUint64 {

@@ -18,8 +18,7 @@ func (h *Host) standInIfBehind(config slicer.Config) (err error) {
 	last, _ := h.origins.Last()
 	if needed := h.core.Summary().Stored; last < needed {
 		h.config.Logger.Warn("the index of requests is lost or old; fetching it from the peers", "has_slice", last, "had_slice", needed)
-		h.lacking, config.StandIn = needed, true
-		config.Decided = h.core.Summary().Applied
+		h.lacking, config.StandsFor = needed, h.core
 		h.core, err = slicer.Restore(config, h.config.Now(), nil)
 	}
 	return err

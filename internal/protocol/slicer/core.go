@@ -59,10 +59,9 @@ type Config struct {
 	// Boot must not be zero, and must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
-	// StandIn says that the core only fetches the past, for an operator whose write-ahead log it has not read.
-	// It takes no part. Decided is the last slice of that log.
-	StandIn bool
-	Decided uint64
+	// StandsFor makes the core a stand-in, which takes no part and only fetches the past. It is the core
+	// that has read the operator's write-ahead log, and that gets no more events.
+	StandsFor *Core
 }
 
 // Keys signs with the operator's peer key. The key that signs heads is out of the core's reach: see [Sign].

@@ -48,7 +48,7 @@ func (e *env) inForce() *policy.Policy { return e.newest.At(e.state.Batch()) }
 
 // serves reports whether this operator may pack, endorse, vote and sign in a batch.
 func (e *env) serves(batch uint64) bool {
-	return !e.StandIn && batch >= e.floor && e.Keys.Serves(e.newest.At(batch))
+	return e.StandsFor == nil && batch >= e.floor && e.Keys.Serves(e.newest.At(batch))
 }
 
 // horizon returns the oldest batch that can have entries of a request which counts in the given one.

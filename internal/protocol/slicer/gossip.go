@@ -55,7 +55,7 @@ func (g *gossip) beat() {
 
 func (g *gossip) pulse() message.Pulse {
 	s := message.Pulse{
-		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Recovering: !g.peers.acts(), Waiting: g.peers.acts() && g.pool.isWaiting(),
+		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Recovering: !g.peers.acts(), Waiting: g.peers.acts() && g.voter.needsSlice(),
 		Next: g.next(), Published: g.notary.published, Amendments: g.amender.chain.Len(), Offer: g.amender.offerName(),
 		Clock: g.clock, Windows: g.notary.storer.closed,
 	}
@@ -70,14 +70,17 @@ func (g *gossip) pulse() message.Pulse {
 
 // sendPulse encloses votes whenever the pulse may end a recovery.
 func (g *gossip) sendPulse(p *remote, s message.Pulse, full, announces bool) {
-	if !g.StandIn {
-		s.Echo = p.pulse.Stamp
-	} else if p.pulse.Next > g.Decided+1 { // It can speak for its operator only to a peer that is past all of that one's votes.
-		s.Echo, s.Next = p.pulse.Stamp, max(s.Next, g.Decided+1)
+	speaker, own := g, g.StandsFor
+	// A stand-in echoes only with its operator's slice and votes. It tells other peers its own, to get the decision that it lacks.
+	if own == nil || p.pulse.Recovering || p.pulse.Next > own.next() {
+		if own != nil && own.next() >= g.next() {
+			speaker = own.gossip
+		}
+		s.Echo, s.Next = p.pulse.Stamp, speaker.next()
 	}
 	s.Lag, s.Load = p.lag, g.peers.load.For[p.number]
 	if p.pulse.Recovering || full && g.peers.isUp(p) {
-		for _, raw := range g.missedBy(p) {
+		for _, raw := range speaker.missedBy(p) {
 			s.Enclosed = append(s.Enclosed, &message.Message{Raw: raw})
 		}
 		s.Enclosed = s.Enclosed[max(0, len(s.Enclosed)-message.MaxEnclosed):]
@@ -140,7 +143,8 @@ func (g *gossip) named(name mtc.Hash) []byte {
 	if g.amender.offered != nil && name == g.amender.offerName() {
 		return frame(message.SliceOffer, g.amender.offered)
 	}
-	if s := g.notary.named(name); s != nil {
+	// A signature of this operator's alone may have come back from a peer. It leaves only after the recovery, as a new one would.
+	if s := g.notary.named(name); s != nil && (g.peers.recovered || s.Signers() != only(g.Self)) {
 		return frame(message.SliceSigned, s)
 	}
 	return nil

@@ -1,11 +1,8 @@
 package slicer
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 func TestAPeerIsUpOnlyIfTheLinksWorkBothWays(t *testing.T) {
@@ -30,17 +27,16 @@ func TestNobodyWaitsForAPeerThatHearsNothing(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnIdleLogLeavesARebuiltOperatorForgetfulForAThirdClose(t *testing.T) {
+func TestInAnIdleLogARebuiltOperatorIsForgetfulForTwoCloses(t *testing.T) {
 	c := newCast(t, instant, 4)
-	c.op(1).issue()
+	for range 3 { // The others then need no slice.
+		c.op(1).issue()
+	}
 	c.op(4).restart(newDisk())
-	for range 2 {
+	for closes := 1; closes <= 3; closes++ {
 		c.passClose()
-		c.wait(2 * time.Second)
+		if c.wait(2 * time.Second); c.op(4).summary().Forgetful != (closes < 2) {
+			t.Errorf("after %d closes, forgetful is %t", closes, closes >= 2)
+		}
 	}
-	var failure error
-	if c.op(4).summary().Forgetful {
-		failure = errors.New("it is forgetful after two closes")
-	}
-	knownbug.Shows(t, failure)
 }

@@ -70,10 +70,15 @@ func (v *voter) dated(earliest time.Time) time.Time {
 	return earliest
 }
 
+// needsSlice reports whether this operator does. In an idle log, it would otherwise stay forgetful for a third close.
+func (v *voter) needsSlice() bool {
+	return v.pool.isWaiting() || v.notary.fresh == 1 && v.state.Head().Closes()
+}
+
 // isAwaited reports whether any operator needs a slice, though it may be empty. They share that, since
 // one that waited alone would only give up on the leader.
 func (v *voter) isAwaited() bool {
-	return v.pool.isWaiting() || v.peers.where(func(s *message.Pulse) bool { return s.Waiting && s.Next == v.next() })&v.inForce().Members() != 0
+	return v.needsSlice() || v.peers.where(func(s *message.Pulse) bool { return s.Waiting && s.Next == v.next() })&v.inForce().Members() != 0
 }
 
 // Due goes by the time since the last decision, so that a fast clock gives up on no ordinary slice.

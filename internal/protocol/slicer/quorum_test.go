@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,11 +46,13 @@ func (a *actor) loseIndex() {
 }
 
 func (a *actor) standIn() {
-	decided := a.summary().Applied
+	a.crash()
+	a.boot()
+	own := a.core
 	a.crash()
 	a.disk = newDisk()
 	a.boot()
-	a.core.StandIn, a.core.Decided = true, decided
+	a.core.StandsFor = own
 }
 
 func TestABareQuorumGoesOnAfterOneLosesItsIndex(t *testing.T) {
@@ -136,5 +139,41 @@ func TestAStandInAnswersPeersThatAreAheadOfItsOperator(t *testing.T) {
 	c.op(1).boot()
 	if c.wait(3 * time.Second); c.op(1).summary().Recovering {
 		t.Error("operator 1 has not recovered")
+	}
+}
+
+// Its stores wait for the log, which peers of an earlier release serve only once they have recovered.
+func TestPeersRecoverBesideAStandInThatCanFetchNothing(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.op(1).issue()
+	c.op(4).crash()
+	c.op(3).standIn()
+	c.lose = dropping(everyone, set(3), message.SliceChanges)
+	for _, a := range c.actors[:2] {
+		a.restart(a.disk)
+	}
+	if c.wait(3 * time.Second); c.op(1).summary().Recovering || c.op(2).summary().Recovering {
+		t.Error("the peers have not recovered")
+	}
+}
+
+func TestAStandInGivesAPeerItsVotesBack(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.op(4).crash()
+	c.lose = func(_, _ int, m *message.Message) bool {
+		votes, ok := m.Body.(agree.Votes)
+		return ok && votes[0].Step == agree.Precommit
+	}
+	c.op(2).submit(c.request())
+	c.wait(c.founding.Tick() / 2)
+	c.op(1).crash()
+	c.op(3).standIn()
+	c.op(2).restart(newDisk())
+	c.op(4).boot()
+	c.mail, c.lose = nil, func(_, _ int, m *message.Message) bool { return m.Kind != message.SlicePulse }
+	c.wait(c.founding.Tick() / 2)
+	_, all := c.op(2).core.voter.agreement.Gossip(2)
+	if !slices.ContainsFunc(slices.Concat(all...), func(v *agree.Vote) bool { return v.Operator == 2 && !v.Value.IsNil() }) || c.op(2).summary().Recovering {
+		t.Errorf("recovering is %t, with the votes %v", c.op(2).summary().Recovering, all)
 	}
 }
