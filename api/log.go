@@ -17,6 +17,7 @@ const (
 	PathView    = "/v1/view"    // GET an encoded window.View
 	PathUpdate  = "/v1/update"  // GET ?have={window.Summary} for what the view adds to that
 	PathSlice   = "/v1/slice"   // GET ?after={size} for the open batch's newest window.SignedSlice, if its log is larger
+	PathSlices  = "/v1/slices"  // GET the signed slices of closed batches that have signers which the windows lack
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
 	PathBatches = "/v1/batches" // GET /{n}/outline, /{n}/edge, /{n}/bundles and /{n}/revocations
 

@@ -34,6 +34,8 @@ type Builder struct {
 	leaves  map[uint64][]mtc.Hash // by the bundle's number in the log
 	view    window.View           // as last fetched
 	viewed  time.Time
+	slices  []*window.SignedSlice // likewise
+	sliced  time.Time
 }
 
 // gathered is what the sources have given of one batch.
@@ -58,7 +60,7 @@ func NewBuilder(p *policy.Policy, options Options) (*Builder, error) {
 
 // Standalone returns the standalone form of a DER certificate whose batch has closed. The
 // error is [window.ErrNoQuorum] if too few of its validators have signed that batch's window
-// or, in format 3, one of a view's, and [window.ErrNoStandalone] if it is of format 1.
+// or, in format 3, one of a view's or a slice, and [window.ErrNoStandalone] if it is of format 1.
 func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
 	c, batch, err := b.parse(der)
 	if err != nil {
@@ -84,6 +86,13 @@ func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
 		if i := slices.IndexFunc(view, vouches); i >= 0 && view[i].Number > batch {
 			return b.onLaterWindow(ctx, c, view[i].Number, vouches)
 		}
+		p := g.signed.Newest(b.policy)
+		if len(view) > 0 {
+			p = view[0].Newest(p)
+		}
+		if slice := b.sliceFor(ctx, p, c); slice != nil {
+			return b.onSlice(ctx, p, c, slice)
+		}
 	}
 	closing := g.signed.SignedSlice()
 	path, err := b.path(ctx, g, c.Index, closing.Log())
@@ -108,18 +117,44 @@ func (b *Builder) onLaterWindow(ctx context.Context, c *mtc.Certificate, n uint6
 	if err != nil {
 		return nil, err
 	}
-	closing := g.signed.SignedSlice()
+	return b.onSlice(ctx, g.signed.Under(b.policy), c, g.signed.SignedSlice())
+}
+
+// sliceFor returns one that has an entry, and that a quorum of its validators have signed, or nil. It needs mu.
+func (b *Builder) sliceFor(ctx context.Context, p *policy.Policy, c *mtc.Certificate) *window.SignedSlice {
+	vouches := func(s *window.SignedSlice) bool {
+		return s.Size > c.Index && (s.Signers()&policy.Set(c.Validators)).Len() >= p.Quorum
+	}
+	if !slices.ContainsFunc(b.slices, vouches) && time.Since(b.sliced) >= askAgainAfter {
+		b.slices = nil
+		for kept := range fromEach(ctx, b.sources, func(ctx context.Context, source *logclient.Client) ([]*window.SignedSlice, error) {
+			return source.Slices(ctx, p)
+		}) {
+			if b.slices = append(b.slices, kept...); slices.ContainsFunc(kept, vouches) {
+				break
+			}
+		}
+		b.sliced = time.Now()
+	}
+	if i := slices.IndexFunc(b.slices, vouches); i >= 0 {
+		return b.slices[i]
+	}
+	return nil
+}
+
+// onSlice returns the standalone form with the signatures on a head.
+func (b *Builder) onSlice(ctx context.Context, p *policy.Policy, c *mtc.Certificate, head *window.SignedSlice) ([]byte, error) {
 	path, err := fromAny(ctx, b.sources, func(ctx context.Context, source *logclient.Client) ([]mtc.Hash, error) {
-		path, err := source.Nodes(ctx).Path(c.Index, 0, closing.Size)
+		path, err := source.Nodes(ctx).Path(c.Index, 0, head.Size)
 		if err == nil {
-			_, err = c.WithPath(closing.Log(), path)
+			_, err = c.WithPath(head.Log(), path)
 		}
 		return path, err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%w a path to window %d:\n%w", ErrNoSource, n, err)
+		return nil, fmt.Errorf("%w a path to slice %d:\n%w", ErrNoSource, head.Number, err)
 	}
-	return closing.Standalone(g.signed.Under(b.policy), c, path)
+	return head.Standalone(p, c, path)
 }
 
 // Compact returns the compact form of a DER certificate, which is the only one that a

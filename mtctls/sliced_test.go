@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -60,16 +61,28 @@ func TestBuilderFallsBackOnALaterWindow(t *testing.T) {
 	}
 }
 
-// The fifth validator has signed only a slice, and the log does not keep the others' signatures on that.
-func TestKnownBugNoStandaloneFormWhileAValidatorIsGone(t *testing.T) {
+// The fifth validator has signed only a slice.
+func TestAStandaloneFormIsMadeWhileAValidatorIsGone(t *testing.T) {
 	l := logtest.NewUpgraded(t, mtc.Draft5)
-	l.AppendStranded(600)
+	plain := *l.Author
+	l.Author.Sites = func(batch uint64, i int) (history.Site, bool) {
+		site := plain.Site(batch, i)
+		site.Validators = 0b111110
+		return site, true
+	}
+	plan := l.Plan(600)
+	plan.Grow(300, logtest.Everyone)
+	plan.Grow(600, logtest.Everyone&^(1<<5))
+	plan.Close(logtest.Everyone &^ (1 << 5))
 	b, err := mtctls.NewBuilder(l.Policy().Founding(), mtctls.Options{})
 	check(t, err)
-	if _, err = b.Standalone(t.Context(), l.Certificate(5, 0)); !errors.Is(err, window.ErrNoQuorum) {
-		check(t, err)
+	der, err := b.Standalone(t.Context(), l.Certificate(5, 299))
+	check(t, err)
+	v := verify.New(l.Policy())
+	check(t, errors.Join(v.Verify(der, "", time.Now()), v.Update(l.View()), v.Verify(der, "", time.Now())))
+	if _, err = b.Standalone(t.Context(), l.Certificate(5, 300)); !errors.Is(err, window.ErrNoQuorum) {
+		t.Errorf("beyond the slice: %v", err)
 	}
-	knownbug.Shows(t, err)
 }
 
 func TestAnUpdaterKeepsASignatureOnASlice(t *testing.T) {

@@ -95,6 +95,35 @@ func ParseSignedSlice(p *policy.Policy, b []byte) (*SignedSlice, error) {
 	return &SignedSlice{Slice: head, Signatures: signatures}, nil
 }
 
+// MaxSlices is the length of the longest list of signed slices.
+const MaxSlices = 64
+
+// MarshalSlices encodes a list: each after its length, in four bytes.
+func MarshalSlices(list []*SignedSlice) (b []byte) {
+	for _, s := range list {
+		encoded := s.Marshal()
+		b = append(binary.BigEndian.AppendUint32(b, uint32(len(encoded))), encoded...)
+	}
+	return b
+}
+
+// ParseSlices is [ParseSignedSlice] for a list.
+func ParseSlices(p *policy.Policy, b []byte) (list []*SignedSlice, _ error) {
+	for rest := cryptobyte.String(b); !rest.Empty(); {
+		var size uint32
+		var encoded []byte
+		if len(list) == MaxSlices || !rest.ReadUint32(&size) || !rest.ReadBytes(&encoded, int(size)) {
+			return nil, errors.New("list of slices is cut short, or too long")
+		}
+		s, err := ParseSignedSlice(p, encoded)
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, s)
+	}
+	return list, nil
+}
+
 // IsSignedSlice reports whether b starts as a signed slice does.
 func IsSignedSlice(b []byte) bool { return len(b) > 1 && b[0] == signedSliceV1 && b[1] == sliceV1 }
 

@@ -52,3 +52,24 @@ func TestOrderWaitsInAHandoverForThoseWhoStay(t *testing.T) {
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 	})
 }
+
+// Operators 6 and 7 take their passes with them, and only four of those who stay have one.
+func TestNewcomersAreAskedForAnOrderThatPassedBeforeTheyCame(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(2)
+		closes := w.handOver()
+		w.policy = w.ca.Policy
+		w.desk.set(func() { w.desk.joined = operators(8, 9) })
+		for _, n := range []int{8, 9} {
+			w.dirs[n] = w.t.TempDir()
+			w.start(n)
+		}
+		time.Sleep(time.Until(closes) - 30*time.Second)
+		o := w.ready(a, "a.test", "b.test")
+		time.Sleep(time.Until(closes))
+		w.publish()
+		time.Sleep(10 * time.Second)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+	})
+}

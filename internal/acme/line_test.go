@@ -35,6 +35,7 @@ type desk struct {
 	standings  map[string]line.Standing // by account
 	// stopped has when each operator that is down was last heard from.
 	stopped map[int]time.Time
+	joined  policy.Set
 }
 
 // with returns what f reads, or does, under the lock.
@@ -93,7 +94,7 @@ func (d *desk) Lag(names int)                  { d.set(func() { d.lag += names }
 
 func (d *desk) Up() policy.Set {
 	return with(d, func() policy.Set {
-		up := operators(1, 2, 3, 4, 5, 6, 7)
+		up := operators(1, 2, 3, 4, 5, 6, 7) | d.joined
 		for n, at := range d.stopped {
 			if time.Since(at) >= 2*time.Second {
 				up &^= operators(n)

@@ -50,17 +50,12 @@ func order(t *testing.T, lab *rig.Rig, account crypto.Signer, good bool, names .
 	return r
 }
 
-// submit has a good request acknowledged. If one expires while the machine stalls, it makes another.
+// submit has a good request acknowledged.
 func submit(t *testing.T, lab *rig.Rig, names ...string) request.ID {
 	t.Helper()
-	for tries := 1; ; tries++ {
-		r := order(t, lab, issuertest.NewKey(), true, names...)
-		err := client.New(lab.Policy, client.Options{}).Submit(t.Context(), 1, r)[0].Err
-		if err == nil || tries == 3 || time.Now().Before(lab.Policy.Close(r.Batch+lab.Policy.Lifetime-2)) {
-			must(t, err)
-			return r.ID(lab.Policy)
-		}
-	}
+	r := order(t, lab, issuertest.NewKey(), true, names...)
+	must(t, client.New(lab.Policy, client.Options{}).Submit(t.Context(), 1, r)[0].Err)
+	return r.ID(lab.Policy)
 }
 
 // refusal returns why a request is rejected.

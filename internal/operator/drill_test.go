@@ -16,7 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// An owner at the flooded door is timed against one at another door, so a stall of the machine counts for neither.
+// An owner at the flooded door is timed against one at another door, and against the clock, since a flood could slow all doors alike.
 func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 	const callers, patience, owners = 800, 2 * time.Second, 10
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '10s', lifetime = 12, cores = 2 }"})
@@ -41,6 +41,7 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 	for owner := range owners {
 		var served [2]time.Time
 		var both sync.WaitGroup
+		began := time.Now()
 		for i := range served {
 			r := order(t, lab, account, true, fmt.Sprintf("owner%d-%d.test", owner, i))
 			both.Go(func() {
@@ -53,6 +54,9 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 		both.Wait()
 		if late := served[0].Sub(served[1]); late > patience {
 			t.Errorf("owner %d waited %v longer at the flooded door", owner, late)
+		}
+		if took := served[0].Sub(began); took > patience {
+			t.Errorf("owner %d waited %v", owner, took)
 		}
 	}
 }

@@ -2,22 +2,27 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // cutOffOperator returns one that has recovered, and has heard nothing since.
@@ -91,4 +96,41 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 			t.Errorf("%s answers from stale state: %d %.300s", name, w.Code, body)
 		}
 	}
+}
+
+// Others may have a quorum's signatures on it, and have acknowledged its requests.
+func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
+	o := cutOffOperator(t)
+	var following sync.WaitGroup
+	following.Go(func() { _ = o.followCore(t.Context()) })
+	t.Cleanup(following.Wait)
+	p, h := o.policy, o.host.Load()
+	body := &apply.Proposal{Number: 1, Time: p.Start.Add(p.Tick())}
+	result, err := apply.Slice(apply.Found(p), body, nil, o.keys)
+	logtest.Must(t, err)
+	signed := &window.SignedSlice{Slice: result.State.Head()}
+	var precommits agree.Votes
+	for from := 2; from <= 4; from++ {
+		keys := policytest.Keys(from, 0)
+		vote := &agree.Vote{Operator: from, Slice: 1, Step: agree.Precommit, Value: agree.Value{Cut: body.Name(p), Window: signed.Hash()}}
+		vote.Signature, err = message.NewKeyring(from, keys).Sign(p, vote.Message(p))
+		signature, unsigned := window.SignSlice(p, signed.Slice, from, keys.Cosign, body.Time)
+		logtest.Must(t, errors.Join(err, unsigned))
+		precommits, signed = append(precommits, vote), signed.Merge(signature)
+	}
+	h.Do(func(c *slicer.Core) {
+		c.Receive(2, &message.Message{Body: body})
+		c.Receive(2, &message.Message{Body: precommits, Raw: message.Join(message.SliceVotes, precommits.Marshal())})
+		for from := 2; from <= 4; from++ {
+			c.Receive(from, &message.Message{Body: &message.Pulse{Next: 2, Echo: message.Stamp{Boot: c.Boot, Serial: 1 << 40}}})
+		}
+	})
+	logtest.Eventually(t, "it has the slice", func() bool { return clerk{o}.Current(t.Context()) == nil })
+	ctx, giveUp := context.WithTimeout(t.Context(), time.Second)
+	defer giveUp()
+	if o.Current(ctx) == nil {
+		t.Error("it passes with no signatures but its own")
+	}
+	h.Do(func(c *slicer.Core) { c.Receive(2, &message.Message{Body: signed}) })
+	logtest.Eventually(t, "it passes", func() bool { return o.Current(t.Context()) == nil })
 }

@@ -24,7 +24,7 @@ import (
 func awaitAnswer(t *testing.T, url string, code int, text string) {
 	t.Helper()
 	var body []byte
-	for range 600 {
+	for range 200 {
 		if resp, err := http.Get(url); err == nil {
 			body, _ = io.ReadAll(resp.Body)
 			if resp.Body.Close(); resp.StatusCode == code && strings.Contains(string(body), text) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -100,4 +101,14 @@ func (c *Client) Slice(ctx context.Context, p *policy.Policy, batch, size uint64
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
+}
+
+// Slices returns those that the source keeps of closed batches, and that verify under the amendments which p has.
+func (c *Client) Slices(ctx context.Context, p *policy.Policy) ([]*window.SignedSlice, error) {
+	data, err := fetch(ctx, c, api.PathSlices, window.MaxSlices*(4+window.MaxSignedSliceSize(p)), unchecked)
+	if err != nil {
+		return nil, err
+	}
+	list, err := window.ParseSlices(p, data)
+	return slices.DeleteFunc(list, func(s *window.SignedSlice) bool { return s.Verify(p) != nil }), err
 }

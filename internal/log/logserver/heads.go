@@ -142,6 +142,12 @@ func (s *Server) serveSlice(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
+func (s *Server) serveSlices(w http.ResponseWriter, r *http.Request) error {
+	return serve(w, r, s.fresh, requestCost, func() (*document, error) {
+		return mutable(window.MarshalSlices(s.store.Slices()), typeBinary), nil
+	})
+}
+
 func (s *Server) serveWindow(w http.ResponseWriter, r *http.Request) error {
 	n, from, err := s.number(r)
 	if err != nil {

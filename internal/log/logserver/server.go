@@ -72,6 +72,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))
 	s.handle(api.PathCheckpoint, s.serveHead(func(now *snapshot) *document { return now.checkpoint }))
 	s.handle(api.PathSlice, s.serveSlice)
+	s.handle(api.PathSlices, s.serveSlices)
 	s.handle(api.PathUpdate, s.serveUpdate)
 	s.handle(api.PathAmendments+"/{k}", s.serveRecord)
 	s.handle(api.PathLandmarks, s.serveLandmarks)

@@ -23,6 +23,7 @@ const (
 	edgesDir         = "edges"
 	openDir          = "open"
 	cosignaturesFile = "cosignatures"
+	slicesFile       = "slices"
 	amendmentsDir    = "amendments"
 	revocationsDir   = "revocations"
 	forksDir         = "forks"

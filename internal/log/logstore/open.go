@@ -102,7 +102,7 @@ func (s *Store) prepare() error {
 	fresh := errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(s.dir) // what matters of its errors recurs below
 	for _, f := range files {
-		if fresh && !slices.Contains(folders, f.Name()) && !slices.Contains([]string{cosignaturesFile, "lost+found", "names"}, f.Name()) {
+		if fresh && !slices.Contains(folders, f.Name()) && !slices.Contains([]string{cosignaturesFile, slicesFile, "lost+found", "names"}, f.Name()) {
 			return fmt.Errorf("it is neither empty nor a log store: it holds %q", f.Name())
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Store) load() error {
 	if err := s.loadEdges(); err != nil {
 		return err
 	}
-	if err := s.loadCosignatures(); err != nil {
+	if err := errors.Join(s.loadCosignatures(), s.loadSlices()); err != nil {
 		return err
 	}
 	if err := s.loadWindows(numbers, outlines); err != nil {

@@ -24,11 +24,11 @@ func (s *Shown) Has(index uint64) bool { return s != nil && s.Start <= index && 
 func (s *Shown) Bundles() int { return int((s.Size - s.Start + bundle.Width - 1) / bundle.Width) }
 
 // PublishSlice takes a quorum's verified signatures on a slice that the store's [Log] has, and that
-// closes no batch. It keeps them as [Store.Cosign] does, and from then on readers see the slice if
+// closes no batch. It keeps them as [Store.Cosign] and [Store.KeepSlices] do, and from then on readers see the slice if
 // its policy is instant. That lasts until the store is opened again, and does not count for [Store.Changed].
 func (s *Store) PublishSlice(slice *window.SignedSlice) error {
 	signatures := slice.Cosignatures()
-	if err := s.Cosign(signatures...); err != nil || signatures == nil {
+	if err := errors.Join(s.KeepSlices(slice), s.Cosign(signatures...)); err != nil || signatures == nil {
 		return err
 	}
 	s.mu.Lock()

@@ -84,6 +84,8 @@ type Store struct {
 	amending sync.Mutex // held while chain grows
 	chain    atomic.Pointer[window.Chain]
 
+	slices keptSlices
+
 	cosigning sync.Mutex                // held while cosigned and its file change. Take it before mu
 	cosigned  map[seat]cosigned         // changed under both
 	unsaved   bool                      // cosigned has more than its file

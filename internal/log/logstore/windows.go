@@ -26,7 +26,7 @@ func (s *Store) Publish(w *window.Signed) error {
 	if err != nil {
 		return err
 	}
-	return s.keepCosigned(nil, true)
+	return errors.Join(s.keepCosigned(nil, true), s.KeepSlices())
 }
 
 // keepFork saves a conflicting head as evidence. The first few are enough.

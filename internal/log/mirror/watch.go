@@ -30,6 +30,7 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 	idle := min(f.store.Policy().Period/4, 10*time.Second)
 	var etag string
 	var last *api.Tip
+	var sliced []api.TipCosignature // when its slices were last taken
 	for ctx.Err() == nil {
 		next := time.Now().Add(idle)
 		tip, tag, err := f.poll(ctx, s, etag)
@@ -39,6 +40,11 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 		if tip != nil {
 			if last, err = tip, f.takeNews(ctx, s, tip); err == nil {
 				err = f.takeCosignatures(ctx, s, tip)
+			}
+			if err == nil && len(tip.Cosigned) > 0 && !slices.Equal(tip.Cosigned, sliced) {
+				if err = f.takeSlices(ctx, s); err == nil {
+					sliced = tip.Cosigned
+				}
 			}
 		}
 		if etag = tag; err != nil {
@@ -65,6 +71,17 @@ func (f *Follower) poll(ctx context.Context, s *source, etag string) (tip *api.T
 		f.sources.update(func() { s.tip = tip })
 	}
 	return tip, tag, err
+}
+
+// takeSlices fetches the slices behind a source's cosignatures. An export or an earlier release has none.
+func (f *Follower) takeSlices(ctx context.Context, s *source) error {
+	return f.sources.try(ctx, s, 0, func(ctx context.Context, s *source) error {
+		kept, err := s.client.Slices(ctx, f.store.Policy())
+		if err != nil && !errors.Is(err, logclient.ErrMissing) && !errors.Is(err, logclient.ErrForbidden) {
+			return err
+		}
+		return local(f.store.KeepSlices(kept...))
+	})
 }
 
 // blameMissing makes a failure of the absence of what a source must have.

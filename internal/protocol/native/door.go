@@ -150,6 +150,13 @@ func (m *Machine) decide(in *inquiry) bool {
 		if awaited != 0 && !m.isBlamed(in) { // With a seat empty, it is lost before enough have said why.
 			return true
 		}
+		// Those that refuse may all be lying, so it is not rejected. While it is pending, its owner can read their reasons.
+		if !m.isBlamed(in) && in.Request.Method.IsChallenge() && m.now-in.began < keepTime {
+			if in.failing == nil {
+				in.failing = m.failing.PushBack(in)
+			}
+			return true
+		}
 		m.giveUp(in)
 		return false
 	case passes.Valid:

@@ -444,6 +444,13 @@ func TestWithASeatEmptyADoorWaitsForTheThirdNo(t *testing.T) {
 		b.Open(b.a.ID, b.a.Request)
 		b.say(finalNo, 1, 2)
 		b.say(rest, 3, 4, 5, 6)
+		if want == Abandoned { // Two liars could have said that.
+			b.Advance(keepTime - time.Second)
+			if s := b.Status(b.a.ID); s == nil || s.Rejected || s.Verdicts[1].Verdict != finalNo || b.UnderWay() != 0 {
+				t.Fatalf("its owner is told %+v, and %d are under way", s, b.UnderWay())
+			}
+			b.Advance(keepTime + failingAskGap)
+		}
 		b.want("after all six", want)
 	}
 }

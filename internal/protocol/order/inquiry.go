@@ -365,8 +365,10 @@ func (m *Machine) lostTo(o *Order) policy.Set {
 }
 
 // lateTo returns the operators that have joined since a name of an order passed.
-func (m *Machine) lateTo(o *Order) (late policy.Set) {
-	for operator := range (m.members &^ m.Policy.Founding().Members()).All() {
+func (m *Machine) lateTo(o *Order) policy.Set { return m.lateOf(o, m.members) }
+
+func (m *Machine) lateOf(o *Order, operators policy.Set) (late policy.Set) {
+	for operator := range (operators &^ m.Policy.Founding().Members()).All() {
 		if o.Has(Valid) && o.Passes.of(m.Policy, operator) == nil {
 			late = late.With(operator)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // Until an order has its certificate, its front door asks the operators that missed a valid name to try
-// that now, as soon as they are up. That works for as long as the client leaves its responses up.
+// that now, as soon as they are up and in force. That works for as long as the client leaves its responses up.
 
 // A muster is that effort for one order.
 type muster struct {
@@ -32,7 +32,7 @@ type recruit struct {
 
 // enlist brings an order's muster up to date.
 func (m *Machine) enlist(o *Order) {
-	u, wanted := m.door.musterOf[o.ID], o.Missed&^o.Failed
+	u, wanted := m.door.musterOf[o.ID], (o.Missed|m.lateOf(o, m.members|m.Policy.Members()))&^o.Failed
 	if o.Has(Invalid) || o.Has(Deactivated) || o.IsFinalized() && len(o.Unsent) == 0 {
 		wanted = 0
 	}
@@ -41,7 +41,7 @@ func (m *Machine) enlist(o *Order) {
 		m.door.musters, m.door.musterOf[o.ID] = append(m.door.musters, u), u
 	}
 	if u != nil {
-		u.lost, u.wanted = m.lostTo(o), wanted
+		u.lost, u.wanted = m.lostTo(o)|wanted, wanted
 	}
 }
 

@@ -194,7 +194,9 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			e, _, missing := d.bestOf(t)
 			d.tell(t, Answer{Stage: Stranded, Entry: &e, Missing: missing})
 		case !t.spent && d.peers.acts() && d.isPackable(t, reachable):
-			packed = append(packed, t)
+			if packed = append(packed, t); t.spares > 0 {
+				t.spared++
+			}
 		default:
 			d.release(t)
 		}

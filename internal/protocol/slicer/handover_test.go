@@ -67,7 +67,7 @@ func TestARestartNeedsNoMoreAnswersThanSafetyDoes(t *testing.T) {
 }
 
 // The newcomer is late, and one that stays is down. A quorum of the old policy is up.
-func TestARestartInAHandoverDoesNotWaitForTheNewcomer(t *testing.T) {
+func TestKnownBugARestartInAHandoverWaitsForTheNewcomer(t *testing.T) {
 	c := newHandover(t, 4, policytest.Evict(4), policytest.Admit(5))
 	c.op(3).crash()
 	var failure error
@@ -98,9 +98,16 @@ func TestTheOnlyOperatorToPublishLosesItsDisk(t *testing.T) {
 
 // Operator 3 has been cut off since before the handover, and operator 4's keys go on as they were then. Once the new
 // policy has published, operator 1 comes back from an old disk, and hears only those two.
-func TestEvictedKeysMakeNoSecondHeadWithAnOldDisk(t *testing.T) {
+func TestEvictedKeysMakeNoSecondHeadWithAnOldDisk(t *testing.T) { returnWithAnOldDisk(t, false) }
+
+// Operator 1 then sees just what it does after a restart in the handover, with the newcomer late and operator 2 down.
+func TestEvictedKeysMakeNoSecondHeadWithAnOldDiskAndOldClocks(t *testing.T) {
+	returnWithAnOldDisk(t, true)
+}
+
+func returnWithAnOldDisk(t *testing.T, oldClocks bool) {
 	c := newHandover(t, 4, policytest.Evict(4), policytest.Admit(5))
-	old, ghost := c.op(1).backup(), c.op(4).backup()
+	old, ghost, then := c.op(1).backup(), c.op(4).backup(), c.clock
 	c.op(3).crash()
 	c.hire().boot()
 	c.op(1).issue()
@@ -109,6 +116,11 @@ func TestEvictedKeysMakeNoSecondHeadWithAnOldDisk(t *testing.T) {
 	}
 	c.op(2).crash()
 	c.op(5).crash()
+	for _, a := range c.actors {
+		if oldClocks {
+			a.skew = then.Sub(c.clock)
+		}
+	}
 	c.op(1).restart(old)
 	c.op(4).crash()
 	c.op(4).disk = ghost

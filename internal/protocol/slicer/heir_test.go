@@ -2,13 +2,11 @@ package slicer
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -184,7 +182,7 @@ func TestOrphansLeaveADoorHalfItsRoom(t *testing.T) {
 	}
 }
 
-func TestKnownBugAValidatorThatStopsAtAnOrdersLastCloseLeavesItShort(t *testing.T) {
+func TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose(t *testing.T) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
 	order := c.order()
 	c.op(1).stamps[order.ID(c.founding)] = order.Batch
@@ -195,9 +193,5 @@ func TestKnownBugAValidatorThatStopsAtAnOrdersLastCloseLeavesItShort(t *testing.
 	c.op(6).refuses, c.op(7).refuses, c.op(3).stalls = request.Verdict{}, request.Verdict{}, is[*Sign]
 	c.passClose()
 	c.passClose()
-	var failure error
-	if c.wait(time.Second); c.last(id).Stage != Complete {
-		failure = errors.New("six passers sign, and the order has no certificate")
-	}
-	knownbug.Shows(t, failure)
+	c.expect(id, time.Second, Complete)
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// spareTries bounds the parcels that a passer which never endorses can cause for an order that has its entry.
+const spareTries = 3
+
 // A ticket is one request at its door.
 type ticket struct {
 	seal.Item // as it was last prepared
@@ -35,6 +38,8 @@ type ticket struct {
 	parked  bool       // it waits for the close
 	asleep  bool       // it is parked, and would otherwise be idle
 	missing policy.Set // the validators that have left an entry short
+	spares  int        // how many validators beyond a quorum another entry must have
+	spared  int        // how often it has been packed for those
 	shortAt time.Time  // since when all its entries have been short; zero if they are not known to be
 }
 
@@ -79,23 +84,25 @@ func (t *ticket) objectors() (set policy.Set) {
 // gains reports whether an entry with those validators is worth having. A door gets only a few
 // for a request, so none rests on an operator that has already left one short.
 func (t *ticket) gains(p *policy.Policy, validators policy.Set) bool {
-	return (validators &^ t.missing).Len() >= p.Quorum
+	return (validators &^ t.missing).Len() >= p.Quorum+t.spares
 }
 
 // measure takes a request with no complete entry, and returns one that is still to be signed. If there is none, it notes that all are short.
 func (d *door) measure(t *ticket) (awaited *Entry) {
 	last := d.notary.synced[len(d.notary.synced)-1]
-	t.missing = 0
+	t.missing, t.spares = 0, 0
 	for i, e := range t.entries {
 		switch signed, missing := d.notary.synced.best(d.newest, e); {
 		case signed != nil:
 			t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
 		case d.awaitsClose(e) && t.isLastChance(e) && !t.gains(d.newest, e.Validators&d.reachable):
 			t.missing |= e.Validators &^ d.reachable // The close would show that too late.
+		case d.awaitsClose(e) && t.isLastChance(e) && !t.adopted && (e.Validators&d.reachable).Len() < (t.passers&d.reachable).Len():
+			t.spares = max(t.spares, (e.Validators&d.reachable).Len()+1-d.newest.Quorum) // A validator may yet fail to sign.
 		case e.Door != d.Self && !t.adopted && t.passers&^e.Validators != 0:
 			// A lying door could have the request wait for each close in vain.
 		default:
-			t.shortAt = time.Time{}
+			t.shortAt, t.spares = time.Time{}, 0
 			return &t.entries[i]
 		}
 	}
@@ -111,7 +118,7 @@ func (t *ticket) isLastChance(e Entry) bool { return !t.Held && e.Batch > t.Stam
 
 // isPackable reports whether a parcel could get the request an entry that it needs.
 func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
-	if t.granted || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
+	if t.granted || t.spares > 0 && !d.seeksSpares(t) || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
 		return false
 	}
 	own := 0
@@ -121,6 +128,11 @@ func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
 		}
 	}
 	return len(t.entries) == 0 || own < verdict.MaxEntries && !t.shortAt.IsZero() && d.due(t.shortAt.Add(d.signingTime(t, reachable)))
+}
+
+// seeksSpares reports whether it is time to get an order more validators. Those that were late have had half the batch.
+func (d *door) seeksSpares(t *ticket) bool {
+	return t.spared < spareTries && d.env.passed(d.newest.Close(d.state.Batch()).Add(-d.newest.Period/2))
 }
 
 // signingTime is how long a short entry's validators have. If they are down, it is for signatures that are on their way.
