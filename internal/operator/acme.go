@@ -81,7 +81,11 @@ func (s screen) Screen(r *request.Request) request.Verdict {
 	if r.Revocation != nil {
 		return s.judge.Screen(r)
 	}
-	if v := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenSubject(r.Key), s.validator.Screen(r)); !v.Yes() {
+	ended := s.acme.Accounts.Refusal(r)
+	if !ended.Yes() && s.hasEntry(r.ID(s.policy)) { // Its entry may need mending.
+		ended = s.acme.Accounts.Fact(r, true).Verdict
+	}
+	if v := cmp.Or(ended, s.judge.ScreenSubject(r.Key), s.validator.Screen(r)); !v.Yes() {
 		return v
 	}
 	if v := refusalOfAccount(s.validator.Rules, s.acme.Accounts, r); v.Final { // Otherwise its check looks again.

@@ -135,6 +135,8 @@ func (o *Operator) describeFailing(health *api.Health) {
 	case health.Failing != "":
 	case last != nil && time.Since(last.at) < 10*reopenPause:
 		health.Failing = last.cause()
+	case o.disk.hangs():
+		health.Failing = "disk"
 	case o.lacksKeys():
 		health.Failing = "signing key"
 	case unchecked:

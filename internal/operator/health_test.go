@@ -80,3 +80,23 @@ func TestAPeerThatCanEndorseNothingIsNoSpare(t *testing.T) {
 		return h.Active().Has(2) && h.Active().Has(3) && h.Peers[2].Up && !h.Active().Has(4)
 	})
 }
+
+func TestADiskThatHangsIsFailingThoughTheCoreIsIdle(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	runAccounts(t, o)
+	logtest.Must(t, o.touchDisk())
+	synctest.Test(t, func(t *testing.T) {
+		thawed := make(chan struct{})
+		expect := func(hung bool) {
+			time.Sleep(healthPatience + 2*probePause)
+			if failing := o.currentHealth().Failing; (failing == "disk") != hung || o.isUnable() != hung {
+				t.Errorf("with a disk that hangs (%t), health names %q, and unable is %t", hung, failing, o.isUnable())
+			}
+		}
+		go o.disk.run(t.Context(), func() error { <-thawed; return nil })
+		expect(true)
+		close(thawed)
+		expect(false)
+	})
+}

@@ -96,6 +96,7 @@ type Operator struct {
 	confirmed signal // the core has passed another barrier
 	amended   signal // the policy, or which is in force, may have changed
 	health    healthCache
+	disk      diskProbe
 	// logCurrent is set once the log has caught up with the core, after a start.
 	logCurrent  atomic.Bool
 	lastFailure atomic.Pointer[failure]
@@ -197,6 +198,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	serving, stopServing := context.WithCancel(ctx)
 	defer stopServing()
 	defer context.AfterFunc(asked, stopServing)()
+	go o.disk.run(ctx, o.touchDisk)
 	g.Go(func() error {
 		if err := o.servePublic(serving); err != nil {
 			return err

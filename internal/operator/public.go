@@ -54,6 +54,7 @@ func (o *Operator) publicHandler() http.Handler {
 			return
 		}
 		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Cache-Control", "no-store")
 		http.Error(w, "this operator is catching up with the others", http.StatusServiceUnavailable)
 	})
 	return mux
@@ -82,6 +83,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 		}
 		w.Header().Set("Retry-After", "1")
 		w.Header().Set("Content-Type", "application/problem+json")
+		w.Header().Set("Cache-Control", "no-store")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_ = json.NewEncoder(w).Encode(problem) // It fails only if the caller has gone.
 	})

@@ -40,6 +40,9 @@ func TestARecoveringOperatorServesItsAmendmentsAndDeniesNone(t *testing.T) {
 		if o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != want {
 			t.Errorf("%s: status %d, want %d", path, answer.Code, want)
 		}
+		if want != http.StatusOK && answer.Header().Get("Cache-Control") != "no-store" {
+			t.Errorf("%s: a cache may keep the error", path)
+		}
 	}
 }
 

@@ -20,8 +20,14 @@ func (o *Operator) newJudge() *revoke.Judge {
 	}
 	return revoke.New(revoke.Options{
 		Log: o.store, Names: o.names, Origins: revoke.Origins{Slices: sliced, Archive: o.upgrade.Archive()},
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders.Store, Validate: o.acme.Submit, Board: o.board, Now: o.parts.Now, Logger: o.log,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders.Store, Validate: o.validate, Board: o.board, Now: o.parts.Now, Logger: o.log,
 	})
+}
+
+// validate checks a request's site even after a key change, if the log has it. Its entry may need mending, and an endorser still refuses a closed account.
+func (o *Operator) validate(job validate.Job) {
+	job.AccountSettled = job.AccountSettled || o.hasEntry(job.ID)
+	o.acme.Submit(job)
 }
 
 // acmeRules are the validator's, and also refuse listed keys.

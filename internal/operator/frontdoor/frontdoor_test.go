@@ -153,6 +153,23 @@ func TestARequestIsNotRefusedForItsOwnSuccess(t *testing.T) {
 	}
 }
 
+type keyChanged struct{ frontdoor.Rules }
+
+func (keyChanged) Screen(*request.Request) request.Verdict {
+	return request.Refusal(request.Unauthorized, 0, "")
+}
+
+func TestAnIncludedRequestIsNotRefusedForWhatHappenedSince(t *testing.T) {
+	issuer := issuertest.NewSliced(t, policy.Policy{Instant: true})
+	reqs := issuer.Requests("other.test", "included.test")
+	issuer.Judge(issuertest.Everyone, "", reqs[1])
+	door := frontdoor.New(issuer.Policy, keyChanged{issuer.Rules()}, new(stillLine), issuer, time.Now)
+	results := decode[api.StatusResponse](t, call(door, api.PathRequests, submission(reqs...)), 200).Results
+	if results[0].Problem == nil || results[1].Status == nil || results[1].Status.State != api.Included {
+		t.Errorf("got %+v", results)
+	}
+}
+
 func TestBadCalls(t *testing.T) {
 	issuer := issuertest.New(t, policy.Policy{})
 	door, unknown := issuer.Serve(issuer), api.PathRequests+"/"+request.ID{}.String()

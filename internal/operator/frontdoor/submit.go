@@ -47,7 +47,7 @@ func (s *submission) sift(problems []*api.Problem) {
 	kept := 0
 	for n, i := range s.indices {
 		if problems[n] != nil {
-			if s.results[i].Err = problems[n]; problems[n].Type == request.AlreadyRevoked.String() {
+			if s.results[i].Err = problems[n]; problems[n].Type != api.TypeTryLater {
 				s.refused = append(s.refused, refused{s.entries[n].ID, i})
 			}
 			continue

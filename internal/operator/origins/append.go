@@ -132,7 +132,7 @@ func (c *commit) add(s Slice) error {
 		}
 		if r.Revoked != nil {
 			lists = append(lists, r.Revoked)
-			c.put(&c.recent, kindGrant, kindGrant.key(r.ID[:]), Grant{c.batch, c.last, len(r.Revoked.Keys()) > 0, r.Validators}.marshal())
+			c.addGrant(r.ID, Grant{c.batch, c.last, len(r.Revoked.Keys()) > 0, r.Validators})
 		} else {
 			entered = append(entered, r)
 		}

@@ -6,7 +6,7 @@
 //	recent    for a request's lifetime: each slice's head and change, the revocations,
 //	          and the records of an unfinished tile
 //	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
-//	          the indexes of each request that has several entries, and the hash tables of IDs
+//	          the indexes of each request that has several entries, the revocations, and the hash tables of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
 // request's lifetime grows with the number of slices.
@@ -84,6 +84,7 @@ type Origins struct {
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
+	grants  grantCount
 
 	mu sync.RWMutex
 	marks

@@ -65,6 +65,9 @@ func (r Reading) DescribeHeld(id request.ID) (*api.Status, error) {
 }
 
 func (r Reading) describe(id request.ID, found origins.Found, err error) (*api.Status, error) {
+	if err == nil && !found.Granted && len(found.Entries) == 0 && id.Batch() < r.origins.Whole() {
+		found, err = r.origins.OldGrant(id)
+	}
 	switch {
 	case err != nil:
 		return nil, indexError{err}

@@ -265,13 +265,36 @@ func TestACertificateIsNotTakenBackWhilePeersCatchUp(t *testing.T) {
 	})
 }
 
-func TestKnownBugARevocationsStatusIsForgotten(t *testing.T) {
+// revokeLongAgo returns the ID of a revocation that was granted, and is past the horizon.
+func (o *owner) revokeLongAgo() request.ID {
+	it := sealtest.Revocation(o.policy, 1, o.batch(), o.obtain(1, 1).Index, false)
+	_, err := o.ask(1, o.up(), it.Request)
+	logtest.Must(o, err)
+	time.Sleep(time.Duration(o.policy.Lifetime+8) * period)
+	return it.ID
+}
+
+func TestARevocationsStatusIsKept(t *testing.T) {
 	inCluster(t, func(t *testing.T, o *owner) {
-		it := sealtest.Revocation(o.policy, 1, o.batch(), o.obtain(1, 1).Index, false)
-		_, err := o.ask(1, o.up(), it.Request)
-		logtest.Must(t, err)
-		time.Sleep(time.Duration(o.policy.Lifetime+8) * period)
-		if _, err = o.node(1).status(it.ID); err != nil && !errors.Is(err, api.ErrExpired) {
+		id := o.revokeLongAgo()
+		o.stop(1)
+		o.start(1)
+		if s, err := o.node(1).status(id); err != nil || s.State != api.Revoked {
+			t.Errorf("it is %+v, %v", s, err)
+		}
+	})
+}
+
+func TestKnownBugARebuiltOperatorLacksAnOldRevocationsStatus(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		id := o.revokeLongAgo()
+		o.stop(1)
+		o.dirs[1] = t.TempDir()
+		o.start(1)
+		o.awaitClose()
+		o.awaitClose()
+		_, err := o.node(1).status(id)
+		if err != nil && !errors.Is(err, api.ErrExpired) {
 			t.Fatal(err)
 		}
 		knownbug.Shows(t, err)
