@@ -73,7 +73,11 @@ func (s *Server) healthyBase() string {
 	if healthy.Has(s.Self) {
 		return s.base()
 	}
-	others := p.Members() &^ policy.Set(0).With(s.Self)
+	return otherBase(p, s.Self, healthy)
+}
+
+func otherBase(p *policy.Policy, self int, healthy policy.Set) string {
+	others := p.Members() &^ policy.Set(0).With(self)
 	numbers := slices.Collect(cmp.Or(others&healthy, others, p.Members()).All())
 	return basesOf(p.Operator(numbers[rand.N(len(numbers))]))[0]
 }
@@ -105,17 +109,25 @@ func (s *Server) identities() []string {
 }
 
 // persistIssuers returns as many of the identities as a dns-persist-01 challenge may offer.
-func (s *Server) persistIssuers() []string {
-	all := s.identities()
-	return all[:min(len(all), 10)]
-}
+func (s *Server) persistIssuers() []string { return offered(s.identities()) }
+
+func offered(identities []string) []string { return identities[:min(len(identities), 10)] }
 
 func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
 	if r.Pattern == PathConsortium {
 		base = s.healthyBase()
 	}
-	return response{body: directory{
+	return response{body: directoryAt(base, s.Config, s.identities())}, s.checkPostAsGet(r)
+}
+
+// Elsewhere returns the consortium's directory, to be sent as JSON, at an operator that has no Server yet.
+func Elsewhere(p *policy.Policy, self int, c Config) any {
+	return directoryAt(otherBase(p, self, 0), c, p.CAAIdentities)
+}
+
+func directoryAt(base string, c Config, identities []string) directory {
+	return directory{
 		NewNonce:    base + pathNewNonce,
 		NewAccount:  base + pathNewAccount,
 		NewOrder:    base + pathNewOrder,
@@ -123,10 +135,10 @@ func (s *Server) directory(r *http.Request) (response, error) {
 		KeyChange:   base + pathKeyChange,
 		RenewalInfo: base + pathRenewalInfo,
 		Meta: meta{
-			TermsOfService: s.Config.TermsOfService, Website: base + "/", CAAIdentities: s.identities(), Issuers: s.persistIssuers(),
+			TermsOfService: c.TermsOfService, Website: base + "/", CAAIdentities: identities, Issuers: offered(identities),
 			Profiles: profiles,
 		},
-	}}, s.checkPostAsGet(r)
+	}
 }
 
 // newNonce has nothing to add to the nonce that comes with every response.

@@ -63,18 +63,31 @@ func (o *Operator) publicHandler() http.Handler {
 // startPatience is how long a call is held for the start. Stock ACME clients give up at a 503, and after 30 s.
 const startPatience = 20 * time.Second
 
+// ordinaryStart is how long a client is held that any operator may serve.
+const ordinaryStart = 3 * time.Second
+
 // whenStarted holds calls until slice 0 is known.
 func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		patience, anyWillDo := startPatience, r.URL.Path == acme.PathConsortium && r.Method == http.MethodGet
+		if anyWillDo {
+			patience = ordinaryStart
+		}
 		if !o.hasStarted() {
 			select {
 			case <-o.started:
 			case <-r.Context().Done():
-			case <-time.After(startPatience):
+			case <-time.After(patience):
 			}
 		}
 		if o.hasStarted() {
 			serve(w, r)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		if anyWillDo {
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(acme.Elsewhere(o.Newest(), o.number, o.config.ACME)) // It fails only if the caller has gone.
 			return
 		}
 		problem := api.NewProblem(slicehost.ErrCatchingUp())
@@ -83,7 +96,6 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 		}
 		w.Header().Set("Retry-After", "1")
 		w.Header().Set("Content-Type", "application/problem+json")
-		w.Header().Set("Cache-Control", "no-store")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		_ = json.NewEncoder(w).Encode(problem) // It fails only if the caller has gone.
 	})

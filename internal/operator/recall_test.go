@@ -2,14 +2,18 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -123,4 +127,15 @@ func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 	go func() { done <- missed.followPolicy(ctx) }()
 	defer func() { stop(); <-done; <-done; <-done; <-done }()
 	logtest.Eventually(t, "the core knows the amendment", func() bool { return missed.Summary().Policy.Revision() == 1 })
+}
+
+func TestAnOperatorThatCannotStartNamesAnother(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o, answer := open(t, configure(t, p)), httptest.NewRecorder()
+	o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, acme.PathConsortium, nil))
+	var directory struct{ NewOrder string }
+	logtest.Must(t, json.Unmarshal(answer.Body.Bytes(), &directory))
+	if base, _, _ := strings.Cut(directory.NewOrder, acme.Prefix); !slices.ContainsFunc(p.Operators[1:], func(o policy.Operator) bool { return o.URL == base }) {
+		t.Errorf("it answers %d: %s", answer.Code, answer.Body)
+	}
 }

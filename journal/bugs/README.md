@@ -73,7 +73,9 @@
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
 - [A customer's new key left bound the accounts that a leaked key had bound](acme/new-key-leaves-accounts-bound.md)
 - [In a handover, accounts could not change while certificates were issued](acme/no-account-changes-in-a-handover.md)
+- [Newcomers were not asked for an order that passed before they came](acme/newcomers-were-not-asked.md)
 - [One operator down stopped ACME in a handover](acme/no-acme-in-a-handover.md)
+- [The consortium's URL gave 503 at an operator with a new disk and no peers](acme/no-directory-before-the-start.md)
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
 - [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
 - [One flipped bit hid accounts, and passed the scrub and `doctor`](acme/one-bit-hides-accounts.md)
@@ -139,6 +141,7 @@
 - [Behind a proxy that writes ports in X-Forwarded-For, all clients were one source](doors/forwarded-address-with-a-port.md)
 - [A full listener cut off clients that were not silent](doors/full-listener-cuts-prompt-clients.md)
 - [An included request was called too old](doors/included-request-called-too-old.md)
+- [An included request that was sent again was refused for good](doors/included-request-is-refused.md)
 - [A full door closed connections that it had told clients to keep](doors/kept-connections-are-cut.md)
 - [A door that was behind called an included request rejected](doors/lagging-door-rejects-an-included-request.md)
 - [On a lossy path, late answers outlasted certbot's patience](doors/late-answers-on-a-lossy-path.md)
@@ -152,6 +155,7 @@
 - [A door that was cut off said `pending` of a request that had its certificate](doors/pending-at-a-cut-off-door.md)
 - [A rebuilt door called an included request rejected](doors/rebuilt-door-rejects-an-included-request.md)
 - [`LanternRefusing` stayed at 0% while a door refused 93% of its requests](doors/refusing-alert-is-blind.md)
+- [A status could be `pending`, short or `expired` after another operator knew better](doors/stale-statuses-passed-the-gate.md)
 - [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
 - [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [An orderly restart cut a TLS handshake that paused for 750 ms](doors/stop-cuts-a-distant-handshake.md)
@@ -238,6 +242,7 @@
 - [An overtaken rotation had no way on](operating/an-overtaken-rotation-had-no-way-on.md)
 - [An operator whose packets sites dropped showed `DISAGREES` 0.0%](operating/blocked-operator-never-disagrees.md)
 - [A table spelt `[[Refuse]]` dropped the refusals before it](operating/capital-table-drops-refusals.md)
+- [The 503 of an operator that was catching up lacked `no-store`](operating/catching-up-could-be-cached.md)
 - [An operator that could not open its accounts signed receipts](operating/closed-accounts-sign-receipts.md)
 - [After "A key is lost", `doctor` failed a right installation](operating/doctor-after-a-lost-key.md)
 - [`doctor` told a leaver to destroy keys that certificates still needed](operating/doctor-has-a-leaver-destroy-its-keys.md)
@@ -257,6 +262,7 @@
 - [A full batch was called healthy](operating/full-batch-was-healthy.md)
 - [After going back to `e9294e5`, an operator with the shipped configuration did not start](operating/going-back-fails-on-the-shipped-config.md)
 - [In a handover, `status` said "no quorum" while certificates were issued](operating/handover-called-an-outage.md)
+- [Operators whose disks hung between slices were healthy](operating/hung-disks-were-healthy.md)
 - [A sync that hung took `/v1/health` and `/metrics` with it](operating/hung-sync-hides-health.md)
 - [A key hash in `blocked_keys` barred one form of the key](operating/key-hash-bars-one-form.md)
 - [`amend retired` passed on the operator's own copy](operating/keys-retired-on-their-own-copy.md)
@@ -601,6 +607,7 @@
 ## Testing
 
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
+- [The simulator no longer checked that a signature leaves only after a recovery](testing/audit-of-recovery-left-out-signatures.md)
 - [The checker failed any run with an orderly stop](testing/checker-fails-an-orderly-stop.md)
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)

@@ -2,7 +2,7 @@
 
 **The problem.** An operator that was cut off, rebuilt or restored answered from old state. Each route had its own test: that it heard peers, that it had once recovered, or the clock. Seven tests showed wrong answers.
 
-**The rule.** An answer proves itself, or passes `Operator.Current` and only then reads. That waits until a quorum has echoed a later pulse, from slices that the stores here have. An answer that reads an account also needs the lease or a quorum's word.
+**The rule.** An answer proves itself, or passes `Operator.Current` and only then reads. That waits until a quorum has echoed a later pulse, from slices that the stores here have, with their signatures. ACME does not wait for those. An answer that reads an account also needs the lease or a quorum's word.
 `TestEveryRouteProvesItselfOrPassesTheGate`, in packages `operator` and `acme`, lists each route with a probe or a reason.
 
 | Not gated | Why |

@@ -16,7 +16,7 @@ None of these was built. [Known issues](../../docs/reference/known-issues.md) na
 | An emptied operator with an old policy file believes three of its members about slice 0 | Operators that learnt it from their logs have no pledges to show. Wanting five words would stop a rebuild with two down | Take words only after a quorum has shown that the log, with its amendments, is current. With three of the file's keys stolen, that only raises the bar |
 | One address spends the saved room for keys | A provider in a breach is one address too, so a cap binds both alike. The room is as large as a list allows | Share the savings by each account's part of the live certificates |
 | Two liars slow an adoption, and their lists take memory | A budget on a peer's total time also drops a distant honest peer, whose yeses a receipt may need. A list cannot go while a silent member may confirm it | Store each request when it first comes, and ask each holder for verdicts on its own. Keep the lists on disk |
-| One door rejects what another issues | At one door, two liars' noes and an honest one look like three honest ones. Wanting five noes would leave a bad request pending when two operators pass it and one is down | Agree on rejections, or have five renounce, as for held requests. Either costs disk for each junk request |
+| One door rejects what another issues | At one door, two liars' noes and an honest one look like three honest ones. Wanting five noes was built: a request whose CAA three operators found to forbid it then got no answer, and ten tests of rejections failed | Agree on rejections, or have five renounce, as for held requests. Either costs disk for each junk request |
 
 ## No fix is possible
 

@@ -16,7 +16,7 @@ Tests with no package are in `protocol/slicer`. "Simulation" means that the audi
 | Nothing before recovery | `no-recovery`, `recovering-peers-make-a-quorum` | `TestNothingIsSaidBeforeRecoveryEnds`, `TestALostDiskGetsItsVotesBack` |
 | A lost disk with a bare quorum delays no owner (was a known issue) | `TestALostDiskAndABareQuorum…`, `TestKnownBugALostDiskDelaysAReceipt…`, `TestADeadEnd…` | `TestALostDiskGetsItsVotesBack`, which ends with the certificate |
 | Handovers | The six of `sim/handover_test.go`, and `handover-open-on-old-quorum`, `leaver-waits-for-newcomer`, `recovery-waits-for-newcomers` | Five under their names in `handover_test.go`. For a newcomer's parcel at a restart: it is stored only in the batch in which its door serves, and simulation with `--amend` fails on any start that cannot read its log |
-| A restart in a handover waits for the newcomer | `TestARestartInAHandoverDoesNotWaitForTheNewcomer` | The same test. **It is still a known issue** |
+| A restart in a handover waits for the newcomer | `TestKnownBugARestartInAHandoverWaitsForTheNewcomer` | The same test. **It is still a known issue** |
 | A departing signer's entry is made twice (was a known issue) | `TestAnEntryThatADepartingOperatorSignedIsNotMadeAgain` | The same, and it passes |
 | Amendments: one at a time, no rival chain, none skipped | `TestOneAmendmentAtATime`, `TestNewcomersMustSign…`, `TestTakesNoChainThatRivalsItsPolicy`, `TestSkipsToNoWindow…`, `TestDecidesNoWindow…`, `peers-not-taught` | `TestAChainThatRivalsThePolicyIsNotFollowed`, `TestAnOperatorThatMissedAmendments…`, `TestAHeadOfAPastBatchIsNoTarget`, apply's `TestANewcomerCountsAsAbsent…`; simulation |
 | Retired keys count for nothing | `TestNoReceiptOnKeysThatEnd`, `TestNewKeysBuildOnNoYesOfTheOld`, `old-keys-*`, `evicted-verdicts-*` | seal's `TestOnlyTheKeysOfTheParcelsBatchCount`, `TestANewKeyDoesNotCompleteAnEntryOfTheOld`, message's `TestRetiredKeysVoteInNone…` |

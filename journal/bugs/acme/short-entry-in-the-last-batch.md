@@ -6,8 +6,9 @@
 
 **Fix.** In that batch an entry counts as short once under five of its validators are up, and its door or an heir enters it again before the close. Letting later batches take it would change `apply`, so that operators of two releases diverged.
 
-A validator that stops in the last seconds before that close, or stays up and does not sign, still leaves such an order waiting for its signature.
+A validator can also stop in the last seconds, or stay up and not sign. So from the middle of that batch, the door enters the order again if passers are up that its entry lacks. It tries three times.
+An order that only five passed still needs all five, and an heir seeks no spares, since it does not know who passed.
 
-**Tests.** `TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose`.
+**Tests.** `TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose`, `TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose`.
 
-**Cost.** A validator that only restarts may cause a second entry that was not needed.
+**Cost.** A validator that only restarts, or a passer that was late, may cause a second entry that was not needed.

@@ -6,6 +6,9 @@
 
 **Fix.** A lost request stays pending until three have said no, or all that are up have answered.
 
+One that just two of six refuse cannot be rejected: its door hears the same as from two liars about a good site. It was dropped with "too few operators have answered", which was false.
+It now stays pending for ten minutes, with both reasons, which `lantern request` prints. It makes way at a full door.
+
 **Tests.** `TestWithASeatEmptyADoorWaitsForTheThirdNo`.
 
-**Cost.** None. A request that exactly two of six refuse is still not rejected, since both may be lying.
+**Cost.** None. The owner of such a request still waits until its client gives up.

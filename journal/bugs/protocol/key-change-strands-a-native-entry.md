@@ -6,6 +6,8 @@
 
 **Fix.** An entry in the endorser's own log shows that the request came before the change, so only a deactivation stops its mending.
 
-**Tests.** `TestAKeyChangeDoesNotStrandAnEnteredRequest`.
+That holds at the door and in a new check too, which an operator that has restarted must make.
 
-**Cost.** None. An operator that has restarted since its pass still does not check the old key's request again.
+**Tests.** `TestAKeyChangeDoesNotStrandAnEnteredRequest`, `TestAnEnteredRequestIsCheckedAgainAfterAKeyChange`.
+
+**Cost.** One more look-up in the index for each native check.

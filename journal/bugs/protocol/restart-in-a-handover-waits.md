@@ -1,6 +1,6 @@
 # A restart in a handover waits for the newcomer
 
-Open. It costs time, and gives no wrong answer.
+Open, and no safe fix is possible. It costs time, and gives no wrong answer.
 
 **Found by** a review of the handover, and staged by an independent test of the operator's tools. Operators 1 and 2 are down, the newcomer has not started, and operator 3 restarts.
 The old policy's last batch waits for the newcomer, though five of its operators are up. Health names whom operator 3 awaits.
@@ -14,8 +14,9 @@ cut off, 6 lies, and a thief has the evicted key of 7. To take part is to sign a
 |---|---|
 | Take part on the old policy's word | Two heads: `model/check.sh breaks HANDOVER NO_ECHO` |
 | Wait only if the key file or the policy file has the amendment, and not just the data directory | Not built. It cures the plain restart, and loses the second run, in which all three are equally old |
+| Take part if its clock, and those of all who answered, are before the handover's close | Built. The restart no longer waited, and `TestEvictedKeysMakeNoSecondHeadWithAnOldDiskAndOldClocks` got two heads. Safety rests on no clock, so it was undone |
 | Prove that the disk is fresh by a mark in memory that outlives the process | Not built. It does not outlive a reboot |
 
 The new policy has no quorum either while this lasts, so the next batch would wait for the same operators.
 
-**Test.** `TestARestartInAHandoverDoesNotWaitForTheNewcomer`, which is expected to fail.
+**Test.** `TestKnownBugARestartInAHandoverWaitsForTheNewcomer`, which is expected to fail.

@@ -1,10 +1,13 @@
 # A revocation's status is forgotten
 
-Open. `TestKnownBugARevocationsStatusIsForgotten` shows it.
-
 **Found by** a review of the upgrade. A few batches after its lifetime, `revoked` becomes the problem `expired`. The revocation stands, in its batch's list.
 
 **Cause.** A grant is kept in `recent/`, and no list has request IDs.
 
-**Options, reasoned about and not built.** Keeping grants in `requests/` puts a key in memory for each revocation of 14 days. An operator that was rebuilt would still lack them,
-since its peers' pages have only entries. Sending them needs a new message.
+**Fix.** `requests/` keeps it too, for as long as an entry's request. Only a status reads that copy.
+
+**Test.** `TestARevocationsStatusIsKept`.
+
+**Cost.** A key in memory for each, and one more sync for a slice with a revocation. The lists have room for 420,000 a batch, so only 4 million are kept in all, which is 12,483 a batch by default.
+
+**Open** beyond those, and at an operator that was rebuilt since: `TestKnownBugARebuiltOperatorLacksAnOldRevocationsStatus`. Its peers' pages have only entries. Sending grants needs a new message, which was not built.
