@@ -2,11 +2,13 @@ package slicer
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -194,4 +196,23 @@ func TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose(t *testing.T) {
 	c.passClose()
 	c.passClose()
 	c.expect(id, time.Second, Complete)
+}
+
+func TestKnownBugAnHeirSeeksNoSpareValidators(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	order := c.order()
+	c.op(1).stamps[order.ID(c.founding)] = order.Batch
+	c.passClose()
+	c.op(7).refuses = notYet("not yet")
+	id := c.op(1).submit(order)
+	c.expect(id, 3*time.Second, Included)
+	c.op(1).crash()
+	c.op(7).refuses, c.op(3).stalls = request.Verdict{}, is[*Sign]
+	c.passClose()
+	c.op(4).submit(order)
+	var failure error
+	if c.wait(5 * time.Second); c.last(id).Stage != Complete {
+		failure = errors.New("five passers sign, and the order has no certificate")
+	}
+	knownbug.Shows(t, failure)
 }
