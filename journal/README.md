@@ -204,6 +204,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [flooded-lists-and-the-release](superseded/flooded-lists-and-the-release.md) | A flooded list, and an operator that has not upgraded | Superseded by [the switch](decisions/the-switch.md) |
 | [upgrading-from-the-second-release](superseded/upgrading-from-the-second-release.md) | Two releases side by side, under load | Superseded by [the switch](decisions/the-switch.md) |
 | [one-gate-for-answers](decisions/one-gate-for-answers.md) | One gate for answers | Current |
+| [one-change-of-a-key](decisions/one-change-of-a-key.md) | Which of two changes of a key stands | Current |
 | [who-counts-as-up](decisions/who-counts-as-up.md) | Who counts as up | Current |
 
 ## Testing

@@ -11,6 +11,6 @@ A liar with a stolen former key can no longer close the account by a change, so 
 
 **Tests.** `TestAFailedChangeDoesNotCloseTheAccountAfterAnother`, `TestAConfirmedChangeOutlastsEveryDiskAndAThiefsChanges`, `TestADeactivationIsNeverDropped`.
 
-**Cost.** A key change takes two more round trips, 84 more messages, and a few more writes at each operator. Records have a new bit, and a new tail on disk.
+**Cost.** A key change takes two more round trips, 84 more messages, and a few more writes at each operator: 0.45 s on loopback, where it took 0.16. Records have a new bit, and a new tail on disk.
 
 **What remains.** Two changes that both left their doors, and both got 503, close the account: `TestKnownBugTwoChangesThatBothFailedCloseTheAccount`. That takes two cuts, each just after a change's promises.

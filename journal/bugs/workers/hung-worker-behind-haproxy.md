@@ -16,3 +16,5 @@
 **Tests.** `TestHAProxyTakesCallsPastAWorkerThatIsOut`, with the real program and the shipped file, and `TestAWorkerWithNoLinkHandsCallsBackToABalancerThatRetries`.
 
 **Cost.** A call at a hung worker takes 27 s. The balancer's clock must be right to a second or two.
+
+**Tried again,** since a few clients had still ended at `badNonce` on starved cores, with a time-out of 36 s. With the shipped file and one of two workers paused, all 400 clients got certificates and none met `badNonce`, also when that worker woke after 30 s. That is one run of each.

@@ -44,3 +44,13 @@ func TestUnknownSignerIsJudgedOnlyAfterAQuorumIsAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapInTheChainIsAskedAboutBeforeTheLastKeyIsRefused(t *testing.T) {
+	first, second, last := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3)
+	o := newOperator()
+	o.offer(2, recordOf(first))
+	o.offer(2, recordOf(second, second.ChangeTo(first.Thumbprint, last)))
+	if a, err := account.ForSigner(keeper{Records: o.store}, last.Thumbprint, last.Thumbprint); !errors.Is(err, account.ErrAsking) {
+		t.Errorf("got %+v and %v", a, err)
+	}
+}
