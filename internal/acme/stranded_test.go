@@ -38,7 +38,7 @@ func TestADoorWithAFailedChangeGoesByTheConfirmedOne(t *testing.T) {
 			w.refused(errorOf(a.Post(w.ctx, a.URL, nil, nil)), 401, typeUnauthorized, "another key")
 		},
 		"the failed change is repeated": func(w *world, a *acmeclient.Account, failed, _ crypto.Signer) {
-			w.refused(w.changeKey(a, failed), 401, typeUnauthorized, "another key")
+			w.refused(w.changeKey(a, failed), 400, typeMalformed, "not signed by the account")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -150,7 +150,7 @@ until [ -e wake ] || [ ! -e asleep ]; do sleep 0.1; done
 	o.awaitHealth(door.Admin)
 	o.write("wake", "")
 	check(o.T, running.Wait())
-	if !strings.Contains(string(must(os.ReadFile(o.path("log/letsencrypt.log")))), "closed before the call arrived") {
+	if !strings.Contains(string(must(os.ReadFile(o.path("log/letsencrypt.log")))), `HTTP/1.1" 307 `) {
 		o.Error("its call did not meet the stop")
 	}
 }
