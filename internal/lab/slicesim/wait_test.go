@@ -2,11 +2,14 @@ package slicesim
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // realJob returns the links and the doors' shares of scenarios/acme-hour.toml.
@@ -74,9 +77,31 @@ func TestLiarsDoNotLeaveEveryFirstEntryShort(t *testing.T) {
 
 // With two operators out, one honest vote that a timeout spoils costs the round.
 func TestShortBatchesLoseNoOrderToSlowSyncs(t *testing.T) {
-	s := realJob(t)
-	s.Period, s.Sync, s.Dead, s.Orders, s.Span = 6*time.Second, 200*time.Millisecond, only(6).With(7), 200, time.Minute
-	if waits, err := s.Waits(1); err != nil || len(waits) != s.Orders {
-		t.Fatalf("%d of %d orders got a certificate: %v", len(waits), s.Orders, err)
+	if err := lostToSyncs(t, 200*time.Millisecond); err != nil {
+		t.Error(err)
 	}
+}
+
+// lostToSyncs makes orders at a period of seconds, with two operators dead.
+func lostToSyncs(t *testing.T, sync time.Duration) error {
+	s := realJob(t)
+	s.Period, s.Sync, s.Dead, s.Orders, s.Span = 6*time.Second, sync, only(6).With(7), 200, time.Minute
+	waits, err := s.Waits(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(waits) != s.Orders {
+		return fmt.Errorf("%d of %d orders got a certificate", len(waits), s.Orders)
+	}
+	return nil
+}
+
+func TestACloseEndsNoOrderThatIsSealed(t *testing.T) {
+	if err := lostToSyncs(t, 250*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugOrdersExpireWhenASliceTakesMostOfAPeriod(t *testing.T) {
+	knownbug.Shows(t, lostToSyncs(t, 350*time.Millisecond))
 }

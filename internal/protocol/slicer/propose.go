@@ -30,6 +30,9 @@ func (v *voter) Cut() (mtc.Hash, bool) {
 }
 
 func (v *voter) compose() *apply.Proposal {
+	if last := v.lastSlice(); last != nil {
+		return last
+	}
 	closes := v.newest.Close(v.state.Batch())
 	lingers := v.lingers()
 	if v.passed(closes) && !lingers {
