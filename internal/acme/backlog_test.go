@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -48,25 +49,50 @@ func TestAnAccountKeyThatTheDoorFindsListedOnceItHasCaughtUpFinalizesNothing(t *
 
 func TestABurstWaitsAtItsChallengesAndNotAtFinalize(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		w.sealGap = 200 * time.Millisecond // 125 in a finalize's time
-		var (
-			owners sync.WaitGroup
-			lost   atomic.Int32
-		)
-		a := w.owner()
-		for i := range 200 {
-			o := must(a.NewOrder(w.ctx, fmt.Sprintf("site%d.test", i)))
-			owners.Go(func() {
-				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
-				if a.Validate(w.ctx, o, request.DNS01) != nil || a.Finalize(w.ctx, o, newKey()) != nil {
-					lost.Add(1)
-				}
-			})
-		}
-		if owners.Wait(); lost.Load() > 0 {
-			t.Errorf("%d owners were lost", lost.Load())
-		}
+		w.ok(w.finalizeTogether(200, 200*time.Millisecond)) // 125 in a finalize's time
 	})
+}
+
+func TestADoorThatSealsOneOrderASecondLosesNoOwner(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { w.ok(w.finalizeTogether(100, time.Second)) })
+}
+
+func TestKnownBugADoorThatHardlySealsLosesOwners(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { knownbug.Shows(t, w.finalizeTogether(30, 2*time.Second)) })
+}
+
+func TestKnownBugAnOrderThatWasReadyOutwaitsADoorThatCatchesUp(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.catchUpFor(40 * time.Second)
+		w.refuse(1000) // Its core packs nothing meanwhile.
+		time.AfterFunc(40*time.Second, func() { w.refuse(0) })
+		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+// finalizeTogether has owners, who exit at their first error, pass their challenges at once at a door that seals one in each gap.
+func (w *world) finalizeTogether(count int, gap time.Duration) error {
+	w.sealGap = gap
+	var (
+		owners sync.WaitGroup
+		lost   atomic.Int32
+	)
+	a := w.owner()
+	for i := range count {
+		o := must(a.NewOrder(w.ctx, fmt.Sprintf("site%d.test", i)))
+		owners.Go(func() {
+			time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+			if a.Validate(w.ctx, o, request.DNS01) != nil || a.Finalize(w.ctx, o, newKey()) != nil {
+				lost.Add(1)
+			}
+		})
+	}
+	if owners.Wait(); lost.Load() > 0 {
+		return fmt.Errorf("%d owners were lost", lost.Load())
+	}
+	return nil
 }
 
 func TestOrdersThatCannotBeSealedTakeNoRoomOnceOneHasOvertakenThem(t *testing.T) {

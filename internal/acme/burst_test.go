@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -69,6 +70,10 @@ func TestBurstAtADoorThatReadsSlowlyLosesNoOwner(t *testing.T) {
 // A new account needs a quorum's answer within its one call.
 func TestBurstAtADoorThatHardlyReadsLosesNoOwner(t *testing.T) {
 	inBurstWorld(t, func(w *world) { w.ok(w.burst(500, 2000)) })
+}
+
+func TestKnownBugABurstThatOutlastsACallLosesOwners(t *testing.T) {
+	inBurstWorld(t, func(w *world) { knownbug.Shows(t, w.burst(300, 100)) })
 }
 
 // burst brings new owners, who exit at their first error, to a door that reads at some rate.
