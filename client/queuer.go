@@ -9,8 +9,8 @@ import (
 	"github.com/lantern-trust/lantern/api"
 )
 
-// An operator may hold a call for shortWait, or for longWait once it has shown that it
-// is alive and has a line. Checks mostly end soon, so the wait for those starts at checkWait and grows.
+// An operator may hold a first call for shortWait, or for checkWait if it has just shown that it is alive and has a line.
+// Once it has said that the requests are in that line, it has longWait. Checks mostly end soon, so the wait for those starts at checkWait and grows.
 const (
 	shortWait = 500 * time.Millisecond
 	checkWait = 3 * time.Second
@@ -90,7 +90,8 @@ func (q *queuer) call(ctx context.Context, d *door) time.Duration {
 		wait = min(max(left-min(left*2/3, checkWait), shortWait), wait)
 	}
 	if !slices.Contains(q.at, d) {
-		if q.join(d); now.Sub(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
+		q.join(d)
+		if wait = min(wait, checkWait); now.Sub(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
 			wait = shortWait
 		}
 	}

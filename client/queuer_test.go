@@ -251,3 +251,17 @@ func TestARequestIsNotTooOldWhileADoorIsFinishingIt(t *testing.T) {
 		w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...))
 	})
 }
+
+func TestADoorThatHangsJustAfterShowingALineIsSoonLeft(t *testing.T) {
+	instantly(t, "at another request's first call", func(t *testing.T, w *world) {
+		w.set(lined(nil, time.Now().Add(time.Hour)), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		w.client.Submit(ctx, 1, w.Requests("first.test")...)
+		w.set(http.HandlerFunc(silence), 1)
+		began := time.Now()
+		if ack := w.client.Submit(t.Context(), 1, w.Requests("next.test")...)[0]; ack.Err != nil || time.Since(began) > 5*time.Second {
+			t.Errorf("got %v after %v", ack.Err, time.Since(began))
+		}
+	})
+}
