@@ -1,8 +1,11 @@
 package validate
 
 import (
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
@@ -10,10 +13,10 @@ import (
 
 // Silent sites can take every socket for a whole time-out. A name that finds them taken keeps its place in the
 // pool, and meanwhile gets a glance: a short visit on one of a few sockets that nobody can keep.
-// Only a pass counts, so a slow site loses nothing by it.
+// If it is silent at that, it may get a longer one on as many more. Only a pass counts, so a slow site loses nothing by them.
 
 const (
-	// glanceShare of the sockets are for glances. They come out of the patient tier's.
+	// glanceShare of the sockets are for glances of each length. They come out of the patient tier's.
 	glanceShare = 32
 	// glancesPerHost is within any host's first window.
 	glancesPerHost = 4
@@ -25,7 +28,8 @@ const (
 type glance struct {
 	check *check
 	host  uint64
-	step  *Step
+	step  Step
+	came  time.Time
 	taken atomic.Bool
 }
 
@@ -53,10 +57,17 @@ func (g *glance) Start(turn *schedule.Turn) {
 
 // glances take the newest first, so that nobody who comes after a wave of silent sites waits for it.
 type glances struct {
+	length time.Duration
+	longer *glances // or nil
+
 	mu               sync.Mutex
 	sockets, running int
 	atHost           map[uint64]int
 	waiting          []*glance
+}
+
+func newGlances(length time.Duration, longer *glances) *glances {
+	return &glances{length: length, longer: longer, atHost: map[uint64]int{}}
 }
 
 func (all *glances) resize(sockets int) {
@@ -67,35 +78,44 @@ func (all *glances) resize(sockets int) {
 
 // glanceAt returns what stands for a check in its pool.
 func (v *Validator) glanceAt(c *check, host uint64) *glance {
-	g, all := &glance{check: c, host: host, step: c.step()}, &v.glances
-	g.step.Timeout = v.linger() / 2
-	all.mu.Lock()
-	all.waiting = append(all.waiting, g)
-	all.waiting = all.waiting[max(len(all.waiting)-glanceQueue*all.sockets, 0):]
-	all.mu.Unlock()
-	v.takeGlance()
+	g := &glance{check: c, host: host, step: *c.step(), came: time.Now()}
+	v.queueGlance(v.glances, g)
 	return g
 }
 
+func (v *Validator) queueGlance(all *glances, g *glance) {
+	all.mu.Lock()
+	all.waiting = slices.Insert(all.waiting, sort.Search(len(all.waiting), func(i int) bool { return all.waiting[i].came.After(g.came) }), g)
+	all.waiting = all.waiting[max(len(all.waiting)-glanceQueue*all.sockets, 0):]
+	all.mu.Unlock()
+	v.takeGlance(all)
+}
+
 // takeGlance starts the next, if there is a socket for it.
-func (v *Validator) takeGlance() {
-	g := v.glances.next()
-	for ; g != nil && v.prompt.visits.Paces(g.host); g = v.glances.next() { // It waits for its host's turn.
-		v.glances.end(g)
+func (v *Validator) takeGlance(all *glances) {
+	g := all.next()
+	for ; g != nil && v.prompt.visits.Paces(g.host); g = all.next() { // It waits for its host's turn.
+		all.end(g)
 	}
 	if g == nil {
 		return
 	}
-	v.crew.take(g.step, whenDone(func(r *Result) {
-		if c := g.check; !r.Lost && r.Failure == nil && !g.taken.Swap(true) {
+	step := g.step
+	step.Timeout = all.length
+	v.crew.take(&step, whenDone(func(r *Result) {
+		switch c := g.check; {
+		case !r.Lost && r.Failure == nil && !g.taken.Swap(true):
 			c.start()
 			c.disband(r)
 			c.finish(r)
-		} else if r.Failure != nil && r.Failure.Cause == challenge.Throttled {
+		case r.Failure == nil:
+		case r.Failure.Cause == challenge.Throttled:
 			v.noteRefusal(r.Hops)
+		case r.Failure.Cause == challenge.Silent && all.longer != nil:
+			v.queueGlance(all.longer, g)
 		}
-		v.glances.end(g)
-		v.takeGlance()
+		all.end(g)
+		v.takeGlance(all)
 	}))
 }
 

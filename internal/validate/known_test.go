@@ -2,6 +2,7 @@ package validate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,17 +38,19 @@ func (h leisurely) Take(s *Step, caller Caller) {
 	h.ownHosts.Take(s, caller)
 }
 
-func TestKnownBugASlowSiteWaitsForSilentOnes(t *testing.T) {
+func TestKnownBugASlowSiteWaitsWhileSilentOnesKeepComing(t *testing.T) {
 	withChecker(t, leisurely{}, func(w *world, v *Validator) {
-		for i := range 2000 {
-			w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.silent.test", i)), urgent)
+		submitSilent(w, v, "n", 2000)
+		var slow []verdicts
+		for i := range 900 {
+			time.Sleep(100 * time.Millisecond)
+			if submitSilent(w, v, fmt.Sprint("m", i, "-"), 1); i%50 == 0 && i < 600 {
+				slow = append(slow, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("a%d.slow.test", i)), urgent))
+			}
 		}
-		time.Sleep(v.Timeout() / 2) // so that no wave is about to end
-		began := time.Now()
-		<-w.submit(v, w.request(request.HTTP01, "a.slow.test"), urgent)
 		var failure error
-		if took := time.Since(began); took > 10*time.Second {
-			failure = fmt.Errorf("it took %v", took)
+		if waiting := slices.DeleteFunc(slow, func(v verdicts) bool { return len(v) > 0 }); len(waiting) > 0 {
+			failure = fmt.Errorf("%d have waited for over half a minute", len(waiting))
 		}
 		knownbug.Shows(w, failure)
 	})

@@ -40,12 +40,16 @@ func (h ownHosts) Take(s *Step, caller Caller) {
 	}
 }
 
+func submitSilent(w *world, v *Validator, prefix string, count int) (all []verdicts) {
+	for i := range count {
+		all = append(all, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("%s%d.silent.test", prefix, i)), urgent))
+	}
+	return all
+}
+
 func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
 	withChecker(t, ownHosts{}, func(w *world, v *Validator) {
-		var silent []verdicts
-		for i := range 2000 {
-			silent = append(silent, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("n%d.silent.test", i)), urgent))
-		}
+		silent := submitSilent(w, v, "n", 2000)
 		time.Sleep(5 * time.Second)
 		if s := v.Stats(); s.Scarce != "sockets" || s.Connections > 400 {
 			w.Fatalf("the silent sites leave %+v", s)
@@ -60,7 +64,8 @@ func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
 				w.Fatal("a site was blamed before it had had its time")
 			}
 		}
-		// It has six waves of silent sites before it, and then takes most of a time-out.
+		// Its glances fail, and must not put it behind these. It is in the sixth wave, and takes most of a time-out.
+		submitSilent(w, v, "later", 2000)
 		if verdict := <-slow; !verdict.Yes() || time.Since(began) > 6*v.Timeout() {
 			w.Errorf("after %v the slow site gets %+v", time.Since(began), verdict)
 		}
@@ -101,6 +106,17 @@ func TestAHostThatRefusesAGlanceGetsNoMore(t *testing.T) {
 		}
 		if n := host.visits.Load(); n != 1 {
 			w.Errorf("it had %d visits while no socket was free", n)
+		}
+	})
+}
+
+func TestASlowSiteDoesNotWaitForAWaveOfSilentOnes(t *testing.T) {
+	withChecker(t, leisurely{}, func(w *world, v *Validator) {
+		submitSilent(w, v, "n", 2000)
+		time.Sleep(v.Timeout() / 2) // so that no wave is about to end
+		began := time.Now()
+		if verdict := <-w.submit(v, w.request(request.HTTP01, "a.slow.test"), urgent); !verdict.Yes() || time.Since(began) > 10*time.Second {
+			w.Errorf("after %v it gets %+v", time.Since(began), verdict)
 		}
 	})
 }

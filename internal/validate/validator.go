@@ -55,7 +55,7 @@ type Validator struct {
 	seed         maphash.Seed
 	counters     counters
 	convoys      convoys
-	glances      glances
+	glances      *glances
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.
@@ -75,7 +75,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	cfg = cfg.withDefaults(p)
 	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
 	v.counters.lately.Span, v.convoys.byKey = line.SocketSpan, map[convoyKey]*convoy{}
-	v.glances.atHost = map[uint64]int{}
+	v.glances = newGlances(v.linger()/2, newGlances(v.Timeout()/4, nil))
 	var err error
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
@@ -110,8 +110,9 @@ func (v *Validator) newTier(lookups, visits int) tier {
 func (v *Validator) resize(total Room, checkers int) {
 	eighth, forGlances := total.Sockets/8, total.Sockets/glanceShare
 	v.prompt.resize(checkers*maxLookups*7/8, total.Sockets*7/8, total.Ahead)
-	v.patient.resize(checkers*maxLookups/8, eighth-forGlances, total.Ahead)
+	v.patient.resize(checkers*maxLookups/8, eighth-2*forGlances, total.Ahead)
 	v.glances.resize(forGlances)
+	v.glances.longer.resize(forGlances)
 }
 
 func (t tier) resize(lookups, visits, ahead int) {

@@ -36,7 +36,7 @@ No message is new: 0c3b93c answers probes and marks as it stands. Operators of t
 
 The tests in the two `outbox_test.go` files, `TestPeersStreamDoesNotWaitForTheOrders` and `TestBurstOfNewAccountsKeepsNoOwnerFromThePeers` cover the parts.
 
-**What is left.** The losses in the last column are all at `newAccount` or `newOrder`, before any receipt. Each needs a quorum's answer within the 25 s that a stock client waits, so a burst that the door cannot read in about that time still gets 503s (`TestKnownBugBurstThatOutlastsACallLosesOwners`).
+**What is left.** The losses in the last column are all at `newAccount` or `newOrder`, before any receipt. Each needs a quorum's answer within the 25 s that a stock client waits, so a burst that the door cannot read in about that time still gets 503s (`TestKnownBugABurstThatOutlastsACallLosesOwners`).
 `acme-hour` at full size has not been run with this fix. Pulls of the accounts' feeds and searches for orders are still repeated by the clock; a peer answers only so many in a step.
 
 **Cost.** A door confirms at most 768 questions about accounts for each round trip to its fourth-quickest peer, steps included: by calculation about 2,500 a second at 300 ms. A lost message is repeated one round trip later.

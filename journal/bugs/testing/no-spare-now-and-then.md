@@ -1,11 +1,15 @@
-# `ci/junk-overload` now and then breaks `P4/no-spare`
+# `ci/junk-overload` now and then broke `P4/no-spare`
 
-**Open.** At 81b42321, one order of several names among 1,980 was acknowledged within two seconds of its fifth pass, with no sixth. The machine's host was taking a quarter of its CPU, and other work ran beside it.
-[The core before slices](../../reviews/review-of-the-entrance-and-scouts.md) did the same once. The record was not kept.
+**Found by** CI. At 81b42321, one order of several names among 1,980 was acknowledged within two seconds of its fifth pass, with no sixth. The machine's host was taking a quarter of its CPU.
+[The core before slices](../../reviews/review-of-the-entrance-and-scouts.md) did the same once. Neither record was kept.
 
-**What was tried.** Three more runs kept the rule. In the two whose records were read, none of 5,478 orders had only five passers, so they say nothing of the cause.
+**Cause.** The checker asked more than the manual promises. A door waits for a spare at each name, and the checker wanted that wait after the last. An operator that has missed one name is not awaited for the next.
 
-**The suspect, by reading.** A door gives its two seconds for each name, and the checker asks for them after the last. An operator that has missed one name is not awaited for the next, and nor is one that is always late.
-If that is the cause, the door does as the manual says, and the rule should go by name. Neither was changed without a record to show it.
+**Fix, at e0d6b9d8.** The rule goes by name. That rested on a reading of the code, until a model reproduced the failure.
 
-CI now gives this scenario ten cores, and not five.
+**The reproduction.** Of 150 orders at a period of 10 s, half had two names. For one second, operators 6 and 7 had `slow-validation` with a delay of 4 s. That fault's lines were then taken out of the record, as a machine's own stall leaves none.
+The old rule failed seven orders, and the five that it named all had two names. The rule by name failed none.
+
+`junk-overload` with 24 sockets and more names did not provoke it: both rules passed its 1,357 orders.
+
+**Cost.** None. If a stall silences two operators for over two seconds, a door rightly stops waiting for them, and by reading the rule would still fail.

@@ -10,4 +10,4 @@
 
 **Cost.** That host's names wait for a socket.
 
-**What is left.** A good site that needs over a second still waits behind silent ones. Until it answers it looks like them, and sockets are finite. `TestKnownBugASlowSiteWaitsForSilentOnes` shows it.
+**What is left.** A good site that needs over a second still waits behind silent ones. Until it answers it looks like them, and sockets are finite. `TestKnownBugASlowSiteWaitsWhileSilentOnesKeepComing` shows it.
