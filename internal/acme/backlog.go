@@ -23,8 +23,13 @@ const (
 // Orders are sealed roughly in turn. One that a far later one has overtaken is stuck by its own fault, and takes no room.
 type backlog struct {
 	mu                      sync.Mutex
-	waiting                 list.List // when each joined, oldest first
+	waiting                 list.List // of unsealed, oldest first
 	readied, joined, sealed line.Recent
+}
+
+type unsealed struct {
+	joined time.Time
+	gone   func()
 }
 
 func newBacklog() *backlog {
@@ -39,12 +44,12 @@ func (b *backlog) expect() {
 	b.readied.Add(time.Now(), 1)
 }
 
-// join returns the place of an order that has been given to the core.
-func (b *backlog) join() *list.Element {
+// join returns the place of an order that has been given to the core. gone is called, once or more, when it takes no more room.
+func (b *backlog) join(gone func()) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.joined.Add(time.Now(), 1)
-	return b.waiting.PushBack(time.Now())
+	return b.waiting.PushBack(unsealed{time.Now(), gone})
 }
 
 // leave takes the place of an order on which the endorsers have spoken.
@@ -52,10 +57,24 @@ func (b *backlog) leave(place *list.Element) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sealed.Add(time.Now(), 1)
-	overtaken := b.waiting.Remove(place).(time.Time).Add(-slowSeal)
-	for b.waiting.Len() > 0 && b.waiting.Front().Value.(time.Time).Before(overtaken) {
-		b.waiting.Remove(b.waiting.Front())
+	overtaken := b.remove(place).Add(-slowSeal)
+	for b.waiting.Len() > 0 && b.waiting.Front().Value.(unsealed).joined.Before(overtaken) {
+		b.remove(b.waiting.Front())
 	}
+}
+
+// drop takes the place of an order that is known to be stuck.
+func (b *backlog) drop(place *list.Element) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.remove(place)
+}
+
+// remove needs mu.
+func (b *backlog) remove(place *list.Element) (joined time.Time) {
+	u := b.waiting.Remove(place).(unsealed)
+	u.gone()
+	return u.joined
 }
 
 // room returns how many more orders may become ready.

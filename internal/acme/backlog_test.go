@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -99,14 +101,58 @@ func TestOrdersThatCannotBeSealedTakeNoRoomOnceOneHasOvertakenThem(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBacklog()
 		for range 10 * leastBacklog {
-			b.join()
+			b.join(func() {})
 		}
 		if room := b.room(); room != 1 {
 			t.Errorf("behind them there is room for %d", room)
 		}
 		time.Sleep(2 * slowSeal)
-		if b.leave(b.join()); b.room() < leastBacklog {
+		if b.leave(b.join(func() {})); b.room() < leastBacklog {
 			t.Errorf("after one seal there is room for %d", b.room())
+		}
+	})
+}
+
+// stuckOrders finalizes some orders that operator 5 and only four others have passed, after it has failed.
+func (w *world) stuckOrders(a *acmeclient.Account, count int, fail func()) (wait func()) {
+	w.sitesShow(operators(6, 7), timedOut, 0)
+	var orders []*acmeclient.Order
+	for i := range count {
+		orders = append(orders, w.ready(a, fmt.Sprintf("stuck%d.test", i)))
+	}
+	w.sitesShow(operators(6, 7), request.Verdict{}, 0)
+	fail()
+	time.Sleep(2 * line.Span)
+	var owners sync.WaitGroup
+	for _, o := range orders {
+		owners.Go(func() { w.unsealed(a.Finalize(w.ctx, o, newKey())) })
+	}
+	return owners.Wait
+}
+
+func TestAnOrderThatCannotBeSealedDoesNotKeepTheLinesRoom(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stuckOrders(a, 1, func() { w.locked(func() { w.withholding = operators(5) }) })()
+		w.finalized(a, "a.test")
+		if lag := with(&w.desk, func() int { return w.desk.lag }); lag != 0 {
+			t.Errorf("%d names still lag", lag)
+		}
+	})
+}
+
+func TestOrdersThatHaveLostAPasserHoldUpNoOthers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		defer w.stuckOrders(a, leastBacklog, func() { w.stop(5) })()
+		time.Sleep(2 * line.Span)
+		var owners sync.WaitGroup
+		began := time.Now()
+		for range 3 * probes {
+			owners.Go(func() { w.ready(a, "a.test") })
+		}
+		if owners.Wait(); time.Since(began) > line.Span {
+			t.Errorf("they took %v", time.Since(began))
 		}
 	})
 }

@@ -40,8 +40,6 @@ type submission struct {
 	news    chan struct{}
 	// standalone says that the core has what makes that form. It does not change once the stage is final.
 	standalone bool
-	// lagging makes an order that is slow to be sealed take room in the line, so that fewer follow it.
-	lagging *time.Timer
 }
 
 // progress returns how far the request has come, and a channel that is closed when it gets further.
@@ -133,8 +131,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		s.Orders.Settle(o.ID, nil)
 		return u
 	case u.withdraw == nil:
-		u.place = s.backlog.join()
-		u.lagging = time.AfterFunc(slowSeal, func() { s.Orders.Line.Lag(len(u.names)) })
+		u.place = s.backlog.join(s.lagIfSlow(len(u.names)))
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:
@@ -145,7 +142,20 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 	u.signer, u.withdraw = signer, s.Issuer.Issue(r, 0, func(a slicer.Answer) { s.hear(u, a) })
 	s.Orders.Look(func(m *order.Machine) { passers = m.Passers(o.ID) }) // after Issue, or a late pass could fall between
 	s.Issuer.Passed(u.id, passers)
+	if (passers & s.Orders.Line.Up()).Len() < s.Policy.Quorum { // It waits for an operator, and not for a seal.
+		s.backlog.drop(u.place)
+	}
 	return u
+}
+
+// lagIfSlow makes an order that is slow to be sealed take room in the line, so that fewer follow it.
+func (s *Server) lagIfSlow(names int) (end func()) {
+	slow := time.AfterFunc(slowSeal, func() { s.Orders.Line.Lag(names) })
+	return sync.OnceFunc(func() {
+		if !slow.Stop() {
+			s.Orders.Line.Lag(-names)
+		}
+	})
 }
 
 // hear takes the core's news of a request. It does not block.
@@ -156,9 +166,7 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 		return
 	}
 	if u.stage == 0 {
-		if s.backlog.leave(u.place); !u.lagging.Stop() {
-			s.Orders.Line.Lag(-len(u.names))
-		}
+		s.backlog.leave(u.place)
 	}
 	u.reasons, u.stamp = nil, a.Stamp
 	for _, no := range a.Reasons {
