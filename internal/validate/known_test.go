@@ -3,7 +3,6 @@ package validate
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,22 +23,8 @@ func TestOddSitesAreRefused(t *testing.T) {
 	}
 }
 
-// leisurely is ownHosts, but its slow sites take five seconds, however long a visit may last.
-type leisurely struct{ ownHosts }
-
-func (h leisurely) Take(s *Step, caller Caller) {
-	const needs = 5 * time.Second
-	if step := *s; s.Kind == Visit && strings.HasSuffix(s.Name, ".slow.test") {
-		if step.Timeout = min(s.Timeout, needs); s.Timeout < needs {
-			step.Name = "as-if.silent.test"
-		}
-		s = &step
-	}
-	h.ownHosts.Take(s, caller)
-}
-
 func TestKnownBugASlowSiteWaitsWhileSilentOnesKeepComing(t *testing.T) {
-	withChecker(t, leisurely{}, func(w *world, v *Validator) {
+	withChecker(t, leisurely{needs: 5 * time.Second}, func(w *world, v *Validator) {
 		submitSilent(w, v, "n", 2000)
 		var slow []verdicts
 		for i := range 900 {

@@ -40,6 +40,22 @@ func (h ownHosts) Take(s *Step, caller Caller) {
 	}
 }
 
+// leisurely is ownHosts, but its slow sites take a fixed time, however long a visit may last.
+type leisurely struct {
+	ownHosts
+	needs time.Duration
+}
+
+func (h leisurely) Take(s *Step, caller Caller) {
+	if step := *s; s.Kind == Visit && strings.HasSuffix(s.Name, ".slow.test") {
+		if step.Timeout = min(s.Timeout, h.needs); s.Timeout < h.needs {
+			step.Name = "as-if.silent.test"
+		}
+		s = &step
+	}
+	h.ownHosts.Take(s, caller)
+}
+
 func submitSilent(w *world, v *Validator, prefix string, count int) (all []verdicts) {
 	for i := range count {
 		all = append(all, w.submit(v, w.request(request.HTTP01, fmt.Sprintf("%s%d.silent.test", prefix, i)), urgent))
@@ -48,13 +64,22 @@ func submitSilent(w *world, v *Validator, prefix string, count int) (all []verdi
 }
 
 func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
-	withChecker(t, ownHosts{}, func(w *world, v *Validator) {
-		silent := submitSilent(w, v, "n", 2000)
+	withChecker(t, leisurely{needs: 25 * time.Second}, func(w *world, v *Validator) {
+		account := w.newKey() // With one, the queue's order is that of arrival.
+		inTurn := func(count int, format string) (all []verdicts) {
+			for i := range count {
+				r := w.request(request.HTTP01, fmt.Sprintf(format, i))
+				r.Account = account
+				all = append(all, w.submit(v, r, urgent))
+			}
+			return all
+		}
+		silent := inTurn(2000, "n%d.silent.test")
 		time.Sleep(5 * time.Second)
 		if s := v.Stats(); s.Scarce != "sockets" || s.Connections > 400 {
 			w.Fatalf("the silent sites leave %+v", s)
 		}
-		began, slow := time.Now(), w.submit(v, w.request(request.HTTP01, "a.slow.test"), urgent)
+		began, slow := time.Now(), inTurn(1, "a%d.slow.test")[0]
 		prompt := append(w.challenges(v, 20, "a.test"), w.submit(v, w.request(request.HTTP01, "b.test", "c.test"), urgent))
 		if noes := countNoes(prompt); noes > 0 || time.Since(began) > 2*time.Second {
 			w.Errorf("prompt sites took %v, and %d failed", time.Since(began), noes)
@@ -65,7 +90,7 @@ func TestAPromptSiteDoesNotWaitForSilentOnes(t *testing.T) {
 			}
 		}
 		// Its glances fail, and must not put it behind these. It is in the sixth wave, and takes most of a time-out.
-		submitSilent(w, v, "later", 2000)
+		inTurn(2000, "later%d.silent.test")
 		if verdict := <-slow; !verdict.Yes() || time.Since(began) > 6*v.Timeout() {
 			w.Errorf("after %v the slow site gets %+v", time.Since(began), verdict)
 		}
@@ -111,7 +136,7 @@ func TestAHostThatRefusesAGlanceGetsNoMore(t *testing.T) {
 }
 
 func TestASlowSiteDoesNotWaitForAWaveOfSilentOnes(t *testing.T) {
-	withChecker(t, leisurely{}, func(w *world, v *Validator) {
+	withChecker(t, leisurely{needs: 5 * time.Second}, func(w *world, v *Validator) {
 		submitSilent(w, v, "n", 2000)
 		time.Sleep(v.Timeout() / 2) // so that no wave is about to end
 		began := time.Now()
