@@ -10,12 +10,11 @@ import (
 
 // lastSlice returns one more slice for a batch whose time is up, if its close would end requests that are sealed. That
 // slice is dated just before the close, so the batch can have no other.
-func (v *voter) lastSlice() *apply.Proposal {
-	closes := v.newest.Close(v.state.Batch())
-	if !v.passed(closes) || !v.state.Earliest().Before(closes) || v.clock.Sub(closes) > min(time.Minute, v.newest.Period) {
+func (v *voter) lastSlice(closes time.Time) *apply.Proposal {
+	if !v.state.Earliest().Before(closes) || v.clock.Sub(closes) > min(time.Minute, v.newest.Period) {
 		return nil
 	}
-	seals, _ := v.pool.listable()
+	seals, _ := v.listable()
 	if seals = v.state.Fit(seals); !slices.ContainsFunc(seals, v.isLastChance) {
 		return nil
 	}

@@ -30,12 +30,12 @@ func (v *voter) Cut() (mtc.Hash, bool) {
 }
 
 func (v *voter) compose() *apply.Proposal {
-	if last := v.lastSlice(); last != nil {
-		return last
-	}
 	closes := v.newest.Close(v.state.Batch())
 	lingers := v.lingers()
 	if v.passed(closes) && !lingers {
+		if last := v.lastSlice(closes); last != nil {
+			return last
+		}
 		return &apply.Proposal{Number: v.next(), Time: v.dated(v.state.Time()), Amendment: v.amender.recordable(), Proofs: v.amender.proofs()}
 	}
 	// A leader whose clock is slow goes by the time since the last decision.
