@@ -1,8 +1,6 @@
 package validate
 
 import (
-	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,7 +83,7 @@ func (v *Validator) glanceAt(c *check, host uint64) *glance {
 
 func (v *Validator) queueGlance(all *glances, g *glance) {
 	all.mu.Lock()
-	all.waiting = slices.Insert(all.waiting, sort.Search(len(all.waiting), func(i int) bool { return all.waiting[i].came.After(g.came) }), g)
+	all.waiting = append(all.waiting, g)
 	all.waiting = all.waiting[max(len(all.waiting)-glanceQueue*all.sockets, 0):]
 	all.mu.Unlock()
 	v.takeGlance(all)
@@ -111,12 +109,19 @@ func (v *Validator) takeGlance(all *glances) {
 		case r.Failure == nil:
 		case r.Failure.Cause == challenge.Throttled:
 			v.noteRefusal(r.Hops)
-		case r.Failure.Cause == challenge.Silent && all.longer != nil:
+		case r.Failure.Cause == challenge.Silent && all.longer != nil && all.longer.isFreeFor(g):
 			v.queueGlance(all.longer, g)
 		}
 		all.end(g)
 		v.takeGlance(all)
 	}))
+}
+
+// isFreeFor reports whether a name has only just come, and could start at once. The rest of a wave would keep these sockets from those after it.
+func (all *glances) isFreeFor(g *glance) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.running+len(all.waiting) < all.sockets && time.Since(g.came) < all.length/2
 }
 
 func (all *glances) next() *glance {
