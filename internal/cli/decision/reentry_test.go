@@ -76,3 +76,15 @@ func TestADraftReachesTheOpenBatch(t *testing.T) {
 		script.Close()
 	}
 }
+
+func TestAnOperatorThatIsBehindCountsNoDecisionShort(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	script := originstest.New(t, p)
+	last := script.Enter(order(script, "a.test"))
+	for beyond := range uint64(2) {
+		d := &request.Decision{List: revocation.New([]revocation.Range{{Start: last, End: last + 1 + beyond}}, nil)}
+		if got, err := Sites(p, d, script.Data, true); (err != nil) != (beyond > 0) {
+			t.Errorf("with %d entries that it lacks, got %v and:\n%s", beyond, err, got)
+		}
+	}
+}

@@ -37,6 +37,9 @@ type namedEntry struct {
 // log in an operator's data directory. With all, it spells out every entry.
 func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (report string, _ error) {
 	err := readData(p, data, func(h *held) error {
+		if size := h.batch(h.open()).End; d.List.End() > size {
+			return fmt.Errorf("cannot tell what the decision covers: it names index %d, and the log in %s lacks all from %d on; if that operator is behind, let it catch up", d.List.End()-1, data, size)
+		}
 		// A request's later entry is no renewal, and a revocation would take it in.
 		c := &census{list: h.withRepeats(d.List), revoked: h.revoked, most: shown, seed: maphash.MakeSeed(), renewed: map[uint64]bool{}}
 		if all {
