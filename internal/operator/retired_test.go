@@ -28,7 +28,7 @@ func TestADecisionThatIsDatedBackCountsNoRetiredKey(t *testing.T) {
 	}
 	it := approvedFrom(3)
 	e := &endorser{Operator: &Operator{upgrade: new(upgrade.Upgrade)}, proofs: map[*request.Request]error{it.Request: nil}}
-	if e.Facts(p, it).Proof.Holds() {
+	if !countsRetiredKeys(p, it) || e.Facts(p, it).Proof.Holds() {
 		t.Error("the approval of operator 7 counts after it has left")
 	}
 	if it.Held = true; countsRetiredKeys(p, it) || countsRetiredKeys(p, approvedFrom(1)) {

@@ -37,6 +37,7 @@ type inquiry struct {
 	policy  *policy.Policy
 	next    uint64 // the first batch that the window lacks
 	revoked origins.Revoked
+	spent   int // of spareBundles
 }
 
 // inquire returns an inquiry, which the caller must close.

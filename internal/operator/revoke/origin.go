@@ -3,7 +3,6 @@ package revoke
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -15,8 +14,10 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxBundles is how much of a batch is searched for a name.
-const maxBundles = 4
+// maxBundles of each batch are searched for a name, and spareBundles more in one inquiry.
+const maxBundles, spareBundles = 4, 128
+
+var errUnsearched = fmt.Errorf("this operator cannot search a batch for the names; try another: %w", logstore.ErrNotYet)
 
 // errUnseen is for an index that a slice may have which has yet to reach this operator.
 var errUnseen = fmt.Errorf("no such entry: %w", logstore.ErrNotYet)
@@ -118,38 +119,52 @@ func (q *inquiry) twins(index uint64) (indexes []uint64, _ error) {
 		if n >= firstSliced(q.window) { // Its entries have records, so one there is a renewal.
 			continue
 		}
-		for at, e := range q.entriesNear(n, own.Names[0]) {
+		_ = q.search(n, own.Names[0], func(at uint64, e *mtc.Entry) bool { // To wait for one would keep this entry valid too.
 			if len(indexes) < maxBundles && e.KeyHash == own.KeyHash && slices.Equal(e.Names, own.Names) {
 				indexes = append(indexes, at)
 			}
-		}
+			return true
+		})
 	}
 	return slices.Sorted(slices.Values(append(indexes, index))), nil
 }
 
-// entriesNear yields, by index, the entries of a live or open batch's first bundles that may have a name.
-func (q *inquiry) entriesNear(batch uint64, name string) iter.Seq2[uint64, *mtc.Entry] {
-	return func(yield func(uint64, *mtc.Entry) bool) {
-		first, end, bundles := q.bundlesWith(batch, name)
-		for _, number := range bundles[:min(len(bundles), maxBundles)] {
-			start := first + uint64(number)*bundle.Width
-			for at := start; at < min(start+bundle.Width, end); at++ {
-				if e, err := q.Log.Entry(at); err == nil && !yield(at, e) {
-					return
-				}
+// search shows each entry of a live or open batch that may have a name, until that returns false. It fails if it may have missed one.
+func (q *inquiry) search(batch uint64, name string, show func(uint64, *mtc.Entry) bool) error {
+	first, end, bundles, doubt := q.bundlesWith(batch, name)
+	if most := maxBundles + spareBundles - q.spent; len(bundles) > most {
+		bundles, doubt = bundles[:most], errUnsearched
+	}
+	q.spent += max(len(bundles)-maxBundles, 0)
+	for _, number := range bundles {
+		start := first + uint64(number)*bundle.Width
+		for at := start; at < min(start+bundle.Width, end); at++ {
+			e, err := q.Log.Entry(at)
+			if err != nil {
+				doubt = errUnsearched
+				break
+			}
+			if !show(at, e) {
+				return nil
 			}
 		}
 	}
+	return doubt
 }
 
-func (q *inquiry) bundlesWith(batch uint64, name string) (first, end uint64, bundles []int) {
+func (q *inquiry) bundlesWith(batch uint64, name string) (first, end uint64, bundles []int, _ error) {
 	if batch < q.next {
 		head, _ := q.window.Batch(batch)
-		bundles, _ = q.Names.Bundles(batch, head, name)
-		return head.Start, head.End, bundles
+		bundles, indexed := q.Names.Bundles(batch, head, name)
+		for i := 0; !indexed && i < bundle.Count(head); i++ {
+			bundles = append(bundles, i)
+		}
+		return head.Start, head.End, bundles, nil
 	}
 	if open := q.Log.Shown(); open != nil && open.Batch == batch {
-		return open.Start, open.Size, q.Names.OpenBundles(open, name)
+		return open.Start, open.Size, q.Names.OpenBundles(open, name), nil
+	} else if batch < q.Log.Count() { // It has closed meanwhile.
+		return 0, 0, nil, errUnsearched
 	}
-	return 0, 0, nil
+	return 0, 0, nil, nil
 }

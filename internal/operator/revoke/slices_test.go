@@ -117,3 +117,28 @@ func TestOnlyTheOrderersAuthorityWaitsForTheCopyOfOldRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestAWarrantIsFoundOrInDoubtWithNoIndexOfNames(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		later, _ := w.issue("heir", "new", "a.test")
+		unindexed := New(w.Options)
+		unindexed.Names = nil
+		if id, err := unindexed.Warrant(w.revocation("heir", site, index), index); id != later.ID(w.Policy) || err != nil {
+			t.Errorf("the heir's warrant is %v: %v", id, err)
+		}
+		if id, err := unindexed.Warrant(w.revocation("thief", site, index), index); id != (request.ID{}) || err != nil {
+			t.Errorf("a stranger's warrant is %v: %v", id, err)
+		}
+		q := must(unindexed.inquire())
+		defer q.close()
+		q.next-- // as if the batch had closed during the search
+		var doubt error
+		for _, err := range q.issuedFor(site.Names, q.next, q.next) {
+			doubt = errors.Join(doubt, err)
+		}
+		if doubt == nil {
+			t.Error("a batch that was not read leaves no doubt")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -46,14 +47,17 @@ func retry(err error) error {
 // issuedFor yields the recorded requests that have an entry for all the names in some batches, newest first.
 func (q *inquiry) issuedFor(names []string, first, last uint64) iter.Seq2[*issuance, error] {
 	return func(yield func(*issuance, error) bool) {
-		for after := last + 1; after > first; after-- {
-			for at, e := range q.entriesNear(after-1, names[0]) {
+		for after, more := last+1, true; after > first && more; after-- {
+			doubt := q.search(after-1, names[0], func(at uint64, e *mtc.Entry) bool {
 				if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(e.Names, name) }) {
-					continue
+					return true
 				}
-				if of, err := q.recorded(at); (of != nil || err != nil) && !yield(of, err) {
-					return
-				}
+				of, err := q.recorded(at)
+				more = of == nil && err == nil || yield(of, err)
+				return more
+			})
+			if doubt != nil {
+				more = yield(nil, doubt)
 			}
 		}
 	}
