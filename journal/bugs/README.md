@@ -559,29 +559,36 @@
 
 - [A lying door's revocations could hold up every door's](revocation/all-doors-shared-one-queue.md)
 - [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
+- [A decision that was dated back counted retired keys](revocation/dated-back-decision-counts-retired-keys.md)
 - [The operators' decision gave up in an outage](revocation/decision-gave-up-in-an-outage.md)
 - [`revoke submit` exited with 0 before any signed list had the revocation](revocation/done-before-any-list-had-it.md)
 - [An account's former key could revoke for two more batches](revocation/former-key-revokes.md)
 - [Going back dropped an urgent notice without a word](revocation/going-back-drops-a-notice.md)
+- [A decision of over 32,768 entries left its requests' later entries to the sweep](revocation/large-decision-misses-repeats.md)
 - [A door on a slow link never got a large notice](revocation/large-notice-fills-a-link.md)
 - [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
 - [An account key that was listed as compromised still got certificates](revocation/listed-account-key-got-certificates.md)
 - [A listed key revoked the owner's new certificates by its DNS record](revocation/listed-key-revoked-by-its-record.md)
+- [A listed RSA key with an unusual exponent left its usual form free](revocation/listed-rsa-key-leaves-its-usual-form.md)
 - [Nobody could revoke a certificate whose record three or four operators had lost](revocation/lost-records-block-a-revocation.md)
 - [Operators that missed a key change refused the new key's revocation for good](revocation/missed-key-change-rejects-revocations.md)
 - [Through ACME, a newer certificate let its account revoke for 6 batches, not 24](revocation/newer-certificate-revokes-for-six-batches.md)
 - [No notice could be given in a handover](revocation/no-notice-in-a-handover.md)
 - [A notice missed a request's later entry](revocation/notice-misses-a-later-entry.md)
 - [Two notices got the same rank, and operators served different ones for good](revocation/notices-of-one-rank.md)
+- [One address can spend a door's saved room for compromised keys (open)](revocation/one-address-spends-the-room-for-keys.md)
 - [A mass revocation by the runbook took down sites that had renewed](revocation/planned-revocation-too-soon.md)
+- [A rebuilt operator endorsed no revocation of an older entry while it copied](revocation/rebuilt-operator-endorses-no-old-revocation.md)
 - [Renewal information missed a revocation that was on its way](revocation/renewal-information-forgets.md)
 - [Renewal information called a certificate fine that verifiers refused for its negated key](revocation/renewal-misses-a-negated-key.md)
 - [An operator that had missed a notice gave the usual renewal time for five minutes](revocation/restart-misses-a-notice.md)
 - [A revoked certificate still let its account revoke the true owner's](revocation/revoked-certificate-was-a-warrant.md)
 - [The manual's way to revoke with no outage took a site down for hours](revocation/revoking-after-a-renewal.md)
+- [`revoke show --data` left out the certificates that its operator lacked](revocation/show-hides-what-its-operator-lacks.md)
 - [Slow signing used up a notice's wait](revocation/slow-signing-uses-up-a-notice.md)
 - [A revocation's status is forgotten](revocation/status-is-forgotten.md)
 - [A rolling restart left a mass-revoked certificate valid](revocation/sweep-forgotten-at-restart.md)
+- [A door whose index of names lacked a batch gave a rightful revocation a final 403](revocation/unindexed-batch-hides-a-warrant.md)
 - [A newer certificate of the same batch could not revoke the older](revocation/warrant-of-the-same-batch.md)
 
 ## Storage
@@ -634,19 +641,22 @@
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
-- [A batch that five had decided is not published by any five upgraded operators (open)](upgrades/decided-batch-waits-for-its-deciders.md)
+- [A batch that five had decided was not published by any five upgraded operators](upgrades/decided-batch-waits-for-its-deciders.md)
 - [A held order ended `invalid` after a key change, beside one empty disk](upgrades/empty-disk-and-key-change-lose-a-held-order.md)
 - [One empty disk in an upgrade lost an acknowledged revocation by control of names](upgrades/empty-disk-loses-a-held-revocation.md)
 - ["Go back" left an operator of `5c28eba` unable to start](upgrades/go-back-leaves-new-settings.md)
+- [Going back to `3e43c57d` entered other doors' ACME orders twice](upgrades/going-back-enters-orders-twice.md)
 - [A held order became 404 while two operators were late, and was then issued to nobody](upgrades/held-order-expires.md)
 - [An upgrade dropped an acknowledged revocation whose account had since changed keys or closed](upgrades/key-change-undoes-a-held-revocation.md)
 - [Two late operators and one empty disk got good receipts rejected](upgrades/late-holders-and-an-empty-disk.md)
 - [What liars could do with the lists of held requests](upgrades/liars-and-held-requests.md)
+- [Two liars stretched an adoption to half an hour, and their lists filled memory](upgrades/liars-stretch-an-adoption.md)
 - [An operator that upgraded after a close in the pause stopped serving its log](upgrades/no-log-served-in-the-pause.md)
 - [After an upgrade from `5c28eba`, an old issued order said `processing`](upgrades/old-issued-order-says-processing.md)
 - [One examination with no pass could end a held order](upgrades/one-look-gave-an-order-up.md)
 - [An order from before an upgrade was `invalid` while its slice was being signed](upgrades/order-invalid-while-its-slice-was-signed.md)
-- [After an upgrade's pause, overdue batches close without what was promised for them (open)](upgrades/overdue-batches-close-empty.md)
+- [An emptied operator with an old policy file believed three of its members about slice 0](upgrades/outdated-policy-believes-departed-keys.md)
+- [After an upgrade's pause, overdue batches closed without what was promised for them](upgrades/overdue-batches-close-empty.md)
 - [A rebuilt operator checked a rejected request again, and rewrote its verdict](upgrades/rebuild-rewrites-a-rejection.md)
 - [A held request was rejected with seven yeses, and ACME blamed its key](upgrades/rejected-with-seven-yeses.md)
 - [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)

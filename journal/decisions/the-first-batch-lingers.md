@@ -14,7 +14,7 @@ Voters refuse a slice that is five minutes old. Together those rules bound the t
 An endorser judges a check's age by its true clock. Its date is the close, plus a millisecond for each ten seconds since. So `apply` finds it near the slice, and a voter can still read the true time, and refuses a seal that is five minutes old.
 No message, stored byte or rule of `apply` changes. `3e43c57d` prevotes against such a slice once it is five minutes old, and computes the same head if others decide it.
 
-While an operator has held requests on their way, it proposes no close, and prevotes for none. Once the batch is overdue, endorsers take only held requests, since others may have been called expired.
+While an operator has held requests on their way, it proposes no close, and prevotes for none, nor for a slice whose date would use the batch up. Once the batch is overdue, endorsers take only held requests, since others may have been called expired.
 
 **A wrong guess.** The first version waited 30 s after the last entry. With a held request that could never pass, simulator seed 7710006 then broke the bound of 15 s on a close. The wait is now 10 s, and the bound stayed.
 The simulator's rule "not late" measured a slice's age by its date, so seed 7710054 failed it. For these slices alone it now measures the oldest endorsement, against the same limit.

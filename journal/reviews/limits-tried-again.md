@@ -4,6 +4,8 @@ A model went through each for a small, safe cure. Two had one: [a held order's s
 
 ## A cure is left to try
 
+The first eight have since been tried: see the bugs of [revocation](../bugs/README.md#revocation) and [upgrades](../bugs/README.md#upgrades). This table is as the review left it.
+
 None of these was built. [Known issues](../../docs/reference/known-issues.md) names their tests.
 
 | Limit | Why the small change fails | Left to try |

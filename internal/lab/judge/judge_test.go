@@ -110,6 +110,7 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"no receipt timed": {func(r *run) { r.first.Load.Ack, r.second.Load.Ack = Histogram{}, Histogram{} }, OutOfBounds},
 		"turned away":      {func(r *run) { r.first.Load.Classes["honest"].TurnedAway++ }, OutOfBounds},
 		"put off":          {func(r *run) { r.first.Load.Classes["honest"].PutOff++ }, OutOfBounds},
+		"lapsed":           {func(r *run) { r.second.Load.Lapsed = 201 }, OutOfBounds},
 		"lost order":       {func(r *run) { r.second.Load.LostOrders++ }, OutOfBounds},
 		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, Slow},
 		"usable late":      {func(r *run) { r.seen.Log.Batches[1].Prompt-- }, OutOfBounds},

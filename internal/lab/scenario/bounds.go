@@ -43,6 +43,8 @@ type Bounds struct {
 	LostOrders float64 `toml:"lost_orders"`
 	// TurnedAway is like PutOff, for those that had no place in line meanwhile.
 	TurnedAway float64 `toml:"turned_away"`
+	// Lapsed is the share of good requests that may expire after their turn, in a run with a liar, an outage or refusals.
+	Lapsed float64 `toml:"lapsed"`
 	// Issued is the least number of good requests that must be issued.
 	Issued int `toml:"issued"`
 	// Goodput is the least ratio of the good requests issued in a batch of
@@ -84,7 +86,7 @@ type Bounds struct {
 const UsableWithin = 3 * time.Second
 
 func defaultBounds() Bounds {
-	return Bounds{Failed: 0.0001, PutOff: 1, TurnedAway: 1, LostOrders: 1, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
+	return Bounds{Failed: 0.0001, Lapsed: 0.01, PutOff: 1, TurnedAway: 1, LostOrders: 1, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
 }
 
 func (b Bounds) check(batches int) error {
@@ -98,6 +100,6 @@ func (b Bounds) check(batches int) error {
 	}
 	return checkShares(map[string]float64{
 		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff, "turned_away": b.TurnedAway,
-		"lost_orders": b.LostOrders, "goodput": b.Goodput, "usable": b.Usable,
+		"lost_orders": b.LostOrders, "lapsed": b.Lapsed, "goodput": b.Goodput, "usable": b.Usable,
 	})
 }

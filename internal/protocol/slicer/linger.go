@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -41,6 +42,11 @@ func (e *env) isFirst() bool {
 func (e *env) lingers() bool {
 	return e.isFirst() && !e.state.Closes(e.state.Earliest()) &&
 		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing()
+}
+
+// lingeringDate returns that of the next slice, once the clock is past it.
+func (e *env) lingeringDate() time.Time {
+	return slices.MaxFunc([]time.Time{e.state.Earliest(), e.newest.Close(e.state.Batch()).Add(-lingerLead)}, time.Time.Compare)
 }
 
 func (c *Core) timeLinger() {

@@ -62,7 +62,7 @@ func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
 	c.lose = func(int, int, *message.Message) bool { return c.last(r.ID(c.founding)).Stage == Sealed }
 	c.expect(c.op(1).submit(r), 3*time.Second, Sealed)
 	v := c.op(1).core.voter
-	body := &apply.Proposal{Number: v.next(), Time: c.founding.Close(0).Add(-time.Second)}
+	body := &apply.Proposal{Number: v.next(), Time: v.lingeringDate()}
 	if body.Seals, _ = v.listable(); len(body.Seals) == 0 {
 		t.Fatal("no seal waits")
 	}

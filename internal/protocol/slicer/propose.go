@@ -48,8 +48,8 @@ func (v *voter) compose() *apply.Proposal {
 		return nil
 	}
 	date := v.dated(earliest)
-	if lead := closes.Add(-lingerLead); lingers && date.After(lead) {
-		if date = slices.MaxFunc([]time.Time{earliest, lead}, time.Time.Compare); !v.due(v.enteredAt.Add(v.tick)) {
+	if lingers && date.After(closes.Add(-lingerLead)) {
+		if date = v.lingeringDate(); !v.due(v.enteredAt.Add(v.tick)) {
 			return nil
 		}
 	}
@@ -123,7 +123,7 @@ func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 		return agree.Stale // Liars lead no more than those rounds in a row.
 	case !v.passed(body.Time.Add(-v.tick)), closes && !v.passed(v.newest.Close(v.state.Batch())):
 		return agree.Early
-	case closes && v.lingers():
+	case v.lingers() && v.state.Closes(v.clock) && body.Time.After(v.lingeringDate()): // It would leave less room, or none.
 		return agree.Early
 	}
 	return agree.Timely
