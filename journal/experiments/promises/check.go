@@ -148,10 +148,15 @@ func (j *judge) checkOrders() {
 			j.expect("order/kept", e.ok() && e.Status != "pending" && e.Status != "ready", e, issued)
 		}
 	}
-	passers := j.passers()
+	willing := map[string]uint64{} // the honest operators that are up at the end, and do not refuse the name
+	for _, e := range j.of("outcome") {
+		if !j.refuses(e) {
+			willing[e.Name] |= 1 << e.Op
+		}
+	}
 	for _, e := range j.of("outcome") {
 		if e.To < made[e.Name].From+keeping {
-			waits := e.Status == "processing" && bits.OnesCount64(passers[e.Name]) < 5
+			waits := e.Status == "processing" && bits.OnesCount64(willing[e.Name]) < 5
 			j.expect("order/issued-everywhere", e.Status == "valid" || waits, append([]event{e, made[e.Name]}, j.entries[e.Name]...)...)
 		}
 	}
@@ -188,24 +193,6 @@ func (j *judge) checkRevocations() {
 			}
 		}
 	}
-}
-
-// passers returns, by name, the honest operators that saw its response, lived for another second, and are up at the end.
-func (j *judge) passers() map[string]uint64 {
-	var up uint64
-	var nextKill [8]float64
-	passers := map[string]uint64{}
-	for _, e := range slices.Backward(j.of("outcome", "fault", "visit")) {
-		switch {
-		case e.Kind == "outcome":
-			up |= 1 << e.Op
-		case e.Kind == "fault" && e.Detail == "kill":
-			nextKill[e.Op] = e.To
-		case e.Kind == "visit" && (nextKill[e.Op] == 0 || nextKill[e.Op] > e.To+1):
-			passers[e.Name] |= up & (1 << e.Op)
-		}
-	}
-	return passers
 }
 
 func (j *judge) refuses(e event) bool {
