@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
@@ -39,7 +40,12 @@ func (o *Operator) publicHandler() http.Handler {
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
-		Revoking: func(index uint64) bool { return o.hasStarted() && o.judge.Revoking(index) },
+		Revoking: func(index uint64) (bool, error) {
+			if !o.hasStarted() {
+				return false, logstore.ErrNotYet
+			}
+			return o.judge.Revoking(index)
+		},
 	})
 	mux.Handle(statuspage.Pattern, page)
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)

@@ -42,16 +42,17 @@ func (l *lookUp) certificate(der []byte) *result {
 	err = verifier.Verify(der, "", l.now.time)
 	unsigned, isUnsigned := errors.AsType[*verify.MissingSignersError](err)
 	revoked, isRevoked := errors.AsType[*verify.RevokedError](err)
+	revoking, doubt := l.revoking(cert.Index)
 	switch {
 	case isRevoked:
 		l.revoked(r, revoked.Revocation)
 	case err == nil && contradicted:
 		r.State = state{"bad", "Signed, but not in the log"}
 		r.Next = []string{"A quorum has signed it, but the log has another entry in its place, so too many operators are faulty. Keep it as evidence."}
-	case (err == nil || isUnsigned) && l.revoking(cert.Index):
+	case (err == nil || isUnsigned) && revoking:
 		l.revoked(r, window.Revocation{Batch: l.now.held})
 	case err == nil:
-		if l.good(r, "Valid"); batch >= l.now.held && r.Proof == nil {
+		if l.good(r, "Valid", doubt); batch >= l.now.held && r.Proof == nil {
 			r.Next = append(r.Next, "It verifies by its own signatures. Its entry is not in this copy of the log yet.")
 		}
 		l.awaitClose(r, batch)
@@ -109,14 +110,14 @@ func (l *lookUp) entry(index uint64) *result {
 	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading = "Log entry"
 	validators, signers := policy.Set(entry.Validators), l.Store.SignersOf(batch, index)
-	if how, revoked := l.revocation(index, entry); revoked {
+	if how, revoked, doubt := l.revocation(index, entry); revoked {
 		l.revoked(r, how)
 	} else if (validators & signers).Len() < l.now.policy.Quorum {
 		l.unusable(r, batch, validators, signers)
 	} else if l.now.time.After(entry.NotAfter) {
 		r.State = state{"bad", "Expired"}
 	} else {
-		l.good(r, "In the log, and signed by its validators")
+		l.good(r, "In the log, and signed by its validators", doubt)
 		l.awaitClose(r, batch)
 		if w := l.Store.Latest(); l.KeyOf == nil && w != nil && w.FormatOf(w.First()) != window.Format3 && len(w.Revoked().Keys()) > 0 {
 			r.Next = append(r.Next, "The log has only a hash of its key, which cannot show that the key's negation is listed as compromised. Paste the certificate to check that too.")
@@ -125,8 +126,8 @@ func (l *lookUp) entry(index uint64) *result {
 	return r
 }
 
-// revocation reports whether an entry is revoked, and how.
-func (o *Options) revocation(index uint64, entry *mtc.Entry) (window.Revocation, bool) {
+// revocation reports whether an entry is revoked, and how. With an error, it may be.
+func (o *Options) revocation(index uint64, entry *mtc.Entry) (window.Revocation, bool, error) {
 	var open uint64
 	if w := o.Store.Latest(); w != nil {
 		how, revoked := w.RevocationOfEither(index, entry.KeyHash, func() []byte {
@@ -136,13 +137,19 @@ func (o *Options) revocation(index uint64, entry *mtc.Entry) (window.Revocation,
 			return o.KeyOf(index)
 		})
 		if open = w.Number + 1; revoked {
-			return how, true
+			return how, true, nil
 		}
 	}
-	return window.Revocation{Batch: open}, o.revoking(index)
+	revoking, doubt := o.revoking(index)
+	return window.Revocation{Batch: open}, revoking, doubt
 }
 
-func (o *Options) revoking(index uint64) bool { return o.Revoking != nil && o.Revoking(index) }
+func (o *Options) revoking(index uint64) (bool, error) {
+	if o.Revoking == nil {
+		return false, nil
+	}
+	return o.Revoking(index)
+}
 
 // awaitClose says when an entry of the open batch gets its compact form.
 func (l *lookUp) awaitClose(r *result, batch uint64) {
@@ -164,13 +171,17 @@ func (l *lookUp) unseen() []string {
 
 const revokedSince = "A mirror learns of a revocation when its batch is published. An operator's page has it at once."
 
+const revocationsUnread = "It cannot yet read all that it needs to tell what has been revoked."
+
 // good gives a certificate the answer that only the newest window of a sound log can bear out.
-func (l *lookUp) good(r *result, text string) {
+func (l *lookUp) good(r *result, text string, doubt error) {
 	switch {
 	case l.now.forked:
 		r.State, r.Next = state{"bad", "Cannot be relied on"}, []string{"It verifies on this side of the fork."}
 	case l.now.behind():
 		l.cannotTell(r, l.now.lag()+" The certificate verifies by those that are here, but a later one may have revoked it.")
+	case doubt != nil:
+		l.cannotTell(r, revocationsUnread)
 	case l.Operator == nil:
 		r.State = state{"good", text + ", unless revoked since " + utc(l.now.policy.Opening(l.now.held))}
 		r.Next, r.Elsewhere = []string{revokedSince}, l.elsewhere()

@@ -87,6 +87,8 @@ func (l *lookUp) name(ctx context.Context) *result {
 		return l.cannotTell(r, l.now.lag()+" Newer entries and revocations do not show here.")
 	case found.Unread > 0:
 		return l.cannotTell(r, fmt.Sprintf("It has yet to copy %s, whose entries do not show here.", plural(found.Unread, "live batch", "live batches")))
+	case found.doubted:
+		return l.cannotTell(r, revocationsUnread)
 	case len(found.Hits) > 0 && l.Operator == nil:
 		r.Next = []string{revokedSince}
 	case len(found.Hits) > 0:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
@@ -16,7 +17,7 @@ func TestACertificateOfTheOpenBatchIsFoundAndValid(t *testing.T) {
 		logtest.EachDense(t, closed, func(t *testing.T, l *logtest.Log) {
 			s := l.Grow(300, logtest.Everyone)
 			revoked := s.Size - 2
-			page := New(Options{Store: l.Store, HTTP: http.DefaultClient, Now: time.Now, Revoking: func(index uint64) bool { return index == revoked }})
+			page := New(Options{Store: l.Store, HTTP: http.DefaultClient, Now: time.Now, Revoking: func(index uint64) (bool, error) { return index == revoked, nil }})
 			wantText(t, submit(page, nil), 200, fmt.Sprintf("Batch %d is open, with 300 entries", s.Batch))
 			for _, i := range []int{0, 299} {
 				index, drawn := l.Shown().Start+uint64(i), s.Root.String()[:10]+" signed slice head"
@@ -41,4 +42,14 @@ func TestWithoutInstantThePageShowsNoOpenEntry(t *testing.T) {
 	s := l.Grow(1, logtest.Everyone)
 	wantText(t, submit(mirrorOf(l), asking(fmt.Sprint(s.Size-1))), 404, "No live batch")
 	wantText(t, submit(mirrorOf(l), asking(l.Author.Site(s.Batch, 0).Names[0])), 200, "No entry for this name")
+}
+
+func TestAnOperatorThatCannotTellOfARevocationVouchesForNothing(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5)
+	s := l.Grow(1, logtest.Everyone)
+	page := New(Options{Store: l.Store, HTTP: http.DefaultClient, Now: time.Now, Revoking: func(uint64) (bool, error) { return false, logstore.ErrNotYet }})
+	wantCertificate(t, page, l.Instant(0), revocationsUnread, "!Certificate Valid")
+	for _, q := range []string{fmt.Sprint(s.Size - 1), l.Author.Site(s.Batch, 0).Names[0]} {
+		wantText(t, submit(page, asking(q)), 200, revocationsUnread)
+	}
 }

@@ -42,8 +42,9 @@ type search struct {
 	// Before is the index from which the next page goes on, or 0 at the end.
 	Before uint64
 
-	wanted [2]string // the name, and the wildcard that covers it
-	left   int       // the bundles that it may yet read
+	doubted bool      // a hit may be revoked, and not say so
+	wanted  [2]string // the name, and the wildcard that covers it
+	left    int       // the bundles that it may yet read
 }
 
 type hit struct {
@@ -59,7 +60,7 @@ type hit struct {
 type searcher struct {
 	store       *logstore.Store
 	index       *nameindex.Index
-	revocation  func(index uint64, entry *mtc.Entry) (window.Revocation, bool)
+	revocation  func(index uint64, entry *mtc.Entry) (window.Revocation, bool, error)
 	pageBundles int
 	budget      *rate.Limiter
 	turn        chan struct{} // held by the search that is using the fields below
@@ -198,7 +199,8 @@ func (s *searcher) searchBundle(found *search, batch, first, before uint64) erro
 			return nil
 		}
 		validators := policy.Set(entry.Validators)
-		_, revoked := s.revocation(index, entry)
+		_, revoked, doubt := s.revocation(index, entry)
+		found.doubted = found.doubted || doubt != nil
 		found.Hits = append(found.Hits, hit{
 			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators, Revoked: revoked,
 			Usable: (validators & s.store.SignersOf(batch, index)).Len() >= s.store.Policy().Quorum,

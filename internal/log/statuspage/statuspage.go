@@ -70,7 +70,7 @@ type Options struct {
 	// KeyOf returns an entry's whole key, or nil. A mirror has none, since the log has only hashes.
 	KeyOf func(index uint64) []byte
 	// Revoking reports whether a slice has revoked an entry. A mirror learns that only from the next window.
-	Revoking func(index uint64) bool
+	Revoking func(index uint64) (bool, error)
 	// Current fails unless an operator has every slice that was signed before the call. A mirror cannot know.
 	Current func(context.Context) error
 }

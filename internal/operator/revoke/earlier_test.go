@@ -84,7 +84,7 @@ func TestWhatADecisionLeavesOfFormat2IsRevoked(t *testing.T) {
 			w.Grant(requests[0])
 			return nil, nil
 		}, swept{}))
-		if !w.Revoking(two) {
+		if !must(w.Revoking(two)) {
 			w.Error("the second entry is still valid")
 		}
 	})

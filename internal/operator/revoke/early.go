@@ -75,12 +75,11 @@ func (q *inquiry) keyOf(index uint64) ([]byte, error) {
 }
 
 // Revoking reports whether a live or open entry, or its key, is revoked in a window or in a slice since.
-func (j *Judge) Revoking(index uint64) bool {
+func (j *Judge) Revoking(index uint64) (bool, error) {
 	q, err := j.inquire()
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer q.close()
-	revoked, _ := q.isRevoked(index)
-	return revoked
+	return q.isRevoked(index)
 }

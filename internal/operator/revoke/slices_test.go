@@ -21,10 +21,10 @@ func TestAnEntryOfTheOpenBatchCanBeRevoked(t *testing.T) {
 			w.want(w.revocation("thief", site, index), "neither")
 			w.want(w.decision(index), "")
 			r := w.revocation("owner", site, index)
-			if w.want(r, ""); w.Revoking(index) || !must(w.RenewEarly(index)).IsZero() {
+			if w.want(r, ""); must(w.Revoking(index)) || !must(w.RenewEarly(index)).IsZero() {
 				w.Error("a mere request has it renewed")
 			}
-			if w.Grant(r); !w.Revoking(index) || must(w.RenewEarly(index)).IsZero() {
+			if w.Grant(r); !must(w.Revoking(index)) || must(w.RenewEarly(index)).IsZero() {
 				w.Error("its owner is not told to renew until the close")
 			}
 			w.want(r, "") // for a client that missed the answer
