@@ -137,6 +137,9 @@ func (s *Server) awaitAccounts() {
 // can take, or it would be ahead of a finalize there, and both would run out of time.
 func (s *Server) enter(c *call) error {
 	if starts(c.Request) {
+		if s.hasLeft() {
+			return errLeft()
+		}
 		if why, long := s.closed(); long {
 			return tryLater(s.pause(), why.Reason)
 		}

@@ -72,3 +72,20 @@ func TestDoorThatHasLeftDoesNotWaitLongForSilentPeers(t *testing.T) {
 		}
 	})
 }
+
+func TestDoorThatHasLeftHoldsNoNewOwner(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.nextBatch()
+		w.amend(policytest.Evict(1), policytest.Admit(8))
+		w.skew.Store(int64(2 * w.policy.Period))
+		for n := 2; n <= 7; n++ {
+			w.stop(n)
+		}
+		began := time.Now()
+		w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 503, typeServerInternal, "has left")
+		if w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "has left"); time.Since(began) > time.Second {
+			t.Errorf("it kept its clients for %v", time.Since(began))
+		}
+	})
+}
