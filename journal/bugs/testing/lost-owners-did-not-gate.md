@@ -10,11 +10,11 @@
 
 **Cost.** A machine that is short of CPU can fail them.
 
-**What is left.** Two of the twelve bounds were then missed. They keep their numbers, under `known_misses`, and do not gate.
+**What is left.** Two of the twelve bounds were then missed. They kept their numbers, under `known_misses`, which does not gate.
 
 | Scenario | Bound | `3e43c57d` | With the fixes |
 |---|---|---|---|
 | `ci/hard-day-native` | `ack_from_due` 4 s | 7.0, 7.0 | 5.4, 5.4, 7.0 |
 | `ci/idle-burst` | `issued` 700 | 854, 902 | 1,098, 1,317, and 599 beside five other scenarios |
 
-The machine was busy in all of those runs. In the first scenario the median wait is 3 s, and a slow site and a lost DNS query come on top. Neither miss was traced.
+The machine was busy in all of those runs. In the first scenario the median wait is 3 s, and a slow site and a lost DNS query come on top. [The first is fixed](../doors/a-first-call-was-held-too-long.md), and gates again. [The second is open](lapses-had-no-bound.md).
