@@ -186,17 +186,21 @@ func TestAWatchThatFollowsKeepsLooking(t *testing.T) {
 	l := logtest.NewWithPolicy(t, policy.Policy{Start: fakeNow.Add(-batches * time.Hour), WindowLength: logtest.WindowLength, Instant: true}, make([]int, batches)...)
 	serve := recorded(l, api.PathView)
 	for name, c := range map[string]struct {
-		after   time.Duration
-		skipped []uint64
+		after, down time.Duration
+		skipped     []uint64
 	}{
 		"while a window is late":         {after: time.Hour - time.Minute},
+		"after a start in an outage":     {down: 2 * time.Second},
 		"while it tries skipped batches": {skipped: []uint64{0, 1, 2, 3, 4, 5}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(c.after)
 			last, pauses := time.Now(), []time.Duration{}
+			back := last.Add(c.down)
 			log := through(t, l, func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasPrefix(r.URL.Path, api.PathWindows) {
+				if time.Now().Before(back) {
+					w.WriteHeader(http.StatusBadGateway)
+				} else if strings.HasPrefix(r.URL.Path, api.PathWindows) {
 					<-r.Context().Done()
 				} else if serve(w, r); r.URL.Path == api.PathSlice {
 					last, pauses = time.Now(), append(pauses, time.Since(last))
@@ -205,7 +209,12 @@ func TestAWatchThatFollowsKeepsLooking(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer stop()
 			logtest.Must(t, log.Watch(ctx, Watch{
-				Place: Place{From: new(uint64(batches)), Skipped: c.skipped}, Follow: true, ReportOpen: collect(new([]Sighting)), Warn: func(err error) { t.Error(err) },
+				Place: Place{From: new(uint64(batches)), Skipped: c.skipped}, Follow: true, ReportOpen: collect(new([]Sighting)),
+				Warn: func(err error) {
+					if !time.Now().Before(back) {
+						t.Error(err)
+					}
+				},
 			}))
 			if longest := slices.Max(append(pauses, time.Since(last))); longest > openPause {
 				t.Errorf("%s, it does not look for %v", name, longest)

@@ -134,7 +134,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				pace.For(ctx, min(due, l.policy.Period/4)) // our clock may be slow
 			}
 		}
-		if !expired && l.readsOpen(&w, latest) {
+		if latest == nil || !expired && l.readsOpen(&w, latest) {
 			pause = min(pause, openPause)
 		}
 		if !pace.For(ctx, pause) {

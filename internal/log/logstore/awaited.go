@@ -12,7 +12,8 @@ const awaitedSuffix = ".awaited"
 
 // SetAwaited says how far away the entries that g lacks are, as in [api.TipAwaited], or with 0 that they are not to
 // be had. While they are awaited, a batch of which only the outline is held gives [ErrNotYet] and not [ErrPruned].
-func (s *Store) SetAwaited(g Gap, hops uint8) error {
+// claimed says that some source has them by its own word, which may be too little for that.
+func (s *Store) SetAwaited(g Gap, hops uint8, claimed bool) error {
 	path := s.copyPath(g.Number, g.Head.Hash) + awaitedSuffix
 	switch marked := mayExist(path); {
 	case hops == 0 && marked:
@@ -22,14 +23,17 @@ func (s *Store) SetAwaited(g Gap, hops uint8) error {
 			return err
 		}
 	}
-	s.setHops(g.Number, hops)
+	s.setHops(g.Number, hops, claimed)
 	return nil
 }
 
-func (s *Store) setHops(n uint64, hops uint8) {
+func (s *Store) setHops(n uint64, hops uint8, claimed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n < s.count() && s.records[n].hops != hops {
+	if n >= s.count() {
+		return
+	}
+	if s.records[n].claimed = claimed; s.records[n].hops != hops {
 		s.records[n].hops = hops
 		s.notify()
 	}

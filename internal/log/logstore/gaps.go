@@ -96,12 +96,12 @@ func (s *Store) LiveGaps() (count int) {
 }
 
 // LacksHistory reports whether the store has yet to copy something that it keeps for good, or
-// entries that it retains and that are still to be had.
+// entries that it retains and that may still be had.
 func (s *Store) LacksHistory() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for n := s.complete; n < s.count(); n++ {
-		if g := s.gap(n); g.Window || g.Outline || g.Edge || g.Entries && s.records[n].hops > 0 {
+		if g := s.gap(n); g.Window || g.Outline || g.Edge || g.Entries && (s.records[n].hops > 0 || s.records[n].claimed) {
 			return true
 		}
 	}

@@ -266,7 +266,7 @@ func (s *Store) clearIncoming() error {
 		if n, _, ok := parseBatchName(strings.TrimSuffix(f.Name(), awaitedSuffix)); !ok || s.record(n).holding == holdsEntries {
 			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
 		} else if strings.HasSuffix(f.Name(), awaitedSuffix) {
-			s.setHops(n, 1) // until the sources are heard
+			s.setHops(n, 1, true) // until the sources are heard
 		}
 	}
 	return err

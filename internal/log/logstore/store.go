@@ -119,6 +119,7 @@ type record struct {
 	known    bool      // head and list come from a signed window
 	holding  holding
 	hops     uint8  // as last given to SetAwaited
+	claimed  bool   // likewise
 	revision uint32 // counts changes of holding, to tell stale readers from damage
 	borrowed string // the batch's file, if a snapshot has it from elsewhere
 

@@ -21,7 +21,7 @@ func (f *Follower) noteAwaited(g logstore.Gap) error {
 	case f.named && nearest < maxHops:
 		hops = nearest + 1
 	}
-	return f.store.SetAwaited(g, hops)
+	return f.store.SetAwaited(g, hops, claims > 0)
 }
 
 // reviewAwaited follows the sources' claims for each batch of which only the outline is here.

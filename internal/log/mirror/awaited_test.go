@@ -192,6 +192,18 @@ func TestHistoryIsLackingOnlyWhileItIsToBeHad(t *testing.T) {
 	}
 }
 
+func TestHistoryIsLackingWhileEvenOneOperatorClaimsIt(t *testing.T) {
+	t.Parallel()
+	for claimants := range 3 {
+		c := mirrorOfClaimants(t, claimants)
+		_ = openFirst(t, c)
+		logtest.Eventually(t, fmt.Sprintf("it goes by %d claims", claimants), func() bool {
+			g, _ := c.Gap(0)
+			return c.LiveGaps() == 0 && !g.Window && !g.Edge && c.LacksHistory() == (claimants > 0)
+		})
+	}
+}
+
 func TestDamageThatStopsAnExportIsMendedWithoutTheRoutineCheck(t *testing.T) {
 	t.Parallel()
 	l := logtest.NewWithPeriod(t, time.Second, 3, 3)
