@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -187,17 +188,27 @@ func (e *exam) peers(ctx context.Context) {
 			wg.Go(func() { readings[i], errs[i] = network.Probe(ctx, o.Number) })
 		}
 	}
+	var links []api.Peer
+	if health, err := e.healthAt(ctx, "http://"+e.config.Listen.Admin); err == nil {
+		links = health.Peers
+	}
 	wg.Wait()
+	e.judgePeers(readings, errs, links)
+}
 
+// judgePeers also takes the running operator's links, which need a connection each way.
+func (e *exam) judgePeers(readings []peer.Reading, errs []error, links []api.Peer) {
 	var offsets []time.Duration
 	otherRelease := 0
-	for i, o := range p.Operators {
+	for i, o := range e.inForce.Operators {
 		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
 		if errors.Is(errs[i], peer.ErrOtherProtocol) {
 			otherRelease++
 			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see docs/operators/upgrading.md")
 		} else if errs[i] != nil {
 			e.note(Warn, subject, errs[i], peerFix(errs[i]))
+		} else if slices.ContainsFunc(links, func(l api.Peer) bool { return l.Operator == o.Number && !l.Up }) {
+			e.note(Warn, subject, o.Name+": it answers, but the running operator does not hear from it", "check that your firewall lets it reach listen.peer, and ask whether it is healthy")
 		} else if o.Number != e.Number {
 			e.ok(subject, "%s: round trip %v, clock %s", o.Name, r.RoundTrip.Round(100*time.Microsecond), survey.Skew(r.ClockOffset))
 			offsets = append(offsets, -r.ClockOffset)
