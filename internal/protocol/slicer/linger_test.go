@@ -76,3 +76,16 @@ func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
 		c.op(1).core.Tick(c.clock.Add(staleAfter))
 	}
 }
+
+func TestNoLeaderEndsTheLingering(t *testing.T) {
+	c, _ := upgraded(t, time.Second)
+	c.wait(2 * time.Second)
+	v, closes := c.op(1).core.voter, c.founding.Close(0)
+	for _, date := range []time.Time{closes, closes.Add(-time.Millisecond)} { // No slice could follow the second.
+		body := &apply.Proposal{Number: v.next(), Time: date}
+		v.candidate(body.Name(c.founding)).body = body
+		if v.Timing(&agree.Proposal{Cut: body.Name(c.founding)}) == agree.Timely {
+			t.Errorf("a slice that is dated %v before the close gets a vote", closes.Sub(date))
+		}
+	}
+}
