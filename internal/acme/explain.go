@@ -121,9 +121,9 @@ func diagnose(p *policy.Policy, findings []finding, passed policy.Set) (kind, hi
 	case kind == request.RejectedIdentifier.String():
 		return kind, "That is those operators' own decision, and no fault of the site's"
 	case kind == request.Connection.String() || kind == request.TLS.String():
-		return kind, fmt.Sprintf("The site is reachable from some operators' countries and not from %d others: look for geo-blocking or a firewall rule", failed)
+		return kind, fmt.Sprintf("The site is reachable from some operators' countries and not from %d others: look for geo-blocking or a firewall rule. If it has neither, the fault is in those operators' networks, which they cannot always tell", failed)
 	case kind == request.DNS.String() || kind == request.CAA.String():
-		return kind, "The operators get different DNS answers: check that all name servers agree and answer every country"
+		return kind, "The operators get different DNS answers: check that all name servers agree and answer every country. If they do, the fault is in those operators' resolvers, which they cannot always tell"
 	}
 	return kind, "The operators get different answers: check that every server, CDN region and name server has the response before validation starts"
 }

@@ -42,6 +42,11 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 		r.Failure = &challenge.Failure{Problem: request.ServerInternal, Cause: challenge.Local, Detail: "a step of an unknown kind; upgrade this worker"}
 	}
 	r.Ours = r.Failure != nil && p.isOurs(ctx, r.Failure, began, p.stalls.total()-stalled > s.Timeout/10)
+	if f := r.Failure; f != nil && f.Lookup != nil && !r.Ours && s.Attempt > 0 && p.large.lostByResolver(ctx, f.Lookup, min(s.Timeout/8, maxProbeTime)) {
+		// It still uses up a try, since a name's own server can feign this.
+		f.Problem, f.Detail = request.ServerInternal, lostAnswer
+		p.canary.warn(&p.canary.lastLost, lostAnswer, "name", f.Lookup.Name)
+	}
 	return r
 }
 

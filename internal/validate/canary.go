@@ -50,6 +50,7 @@ type canary struct {
 	lastShort    time.Time // when a shortage was last logged
 	lastUnsigned time.Time // likewise, a lack of DNSSEC
 	lastDropped  time.Time // likewise, dropped queries
+	lastLost     time.Time // likewise, a large answer that the resolver could not fetch
 }
 
 // A doubt is a failure that may be the operator's own.

@@ -56,3 +56,16 @@ func TestKnownBugAFirewallThatLetsOnlyPeersThroughIsBlamedOnSites(t *testing.T) 
 		knownbug.Shows(w, failure)
 	})
 }
+
+func TestSilenceIsNotSaidToBeTheSitesFault(t *testing.T) {
+	t.Parallel()
+	run(t, "since a firewall at either end looks the same", func(w *world) {
+		w.config.Timeout.Duration = time.Second
+		w.otherOperators(nil)
+		w.route(siteAddress, dropPackets)
+		v, _ := w.start()
+		if no := w.next(w.submit(v, w.honestSites("a.test"), urgent)); !strings.HasSuffix(no.Detail, "cannot tell whether a firewall at the site's end or its own is in the way") {
+			w.Errorf("got %+v", no)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 )
 
 const (
@@ -47,10 +48,15 @@ func (n *nameServers) locate(ctx context.Context) (servers []netip.AddrPort) {
 	session := n.sites.Resolver.Begin(ctx, n.timeout)
 	defer session.Close()
 	zone, _ := session.Get(".", dns.TypeNS) // with none, nobody accuses
+	return locateServers(n.sites, session, zone, n.port)
+}
+
+// locateServers returns addresses for some of a zone's NS records.
+func locateServers(sites *challenge.Client, session *resolver.Session, zone resolver.Answer, port uint16) (servers []netip.AddrPort) {
 	for _, record := range zone.Records[:min(len(zone.Records), mostNameServers)] {
 		if ns, ok := record.(*dns.NS); ok {
-			if address := locateIPv4(n.sites, session, ns.Ns); address.IsValid() {
-				servers = append(servers, netip.AddrPortFrom(address, n.port))
+			if address := locateIPv4(sites, session, ns.Ns); address.IsValid() {
+				servers = append(servers, netip.AddrPortFrom(address, port))
 			}
 		}
 	}
@@ -68,7 +74,7 @@ func (n *nameServers) askByTCP(ctx context.Context, server netip.AddrPort) findi
 
 func (n *nameServers) askByUDP(ctx context.Context, server netip.AddrPort) finding {
 	client := dns.Client{Timeout: n.timeout}
-	if _, _, err := client.ExchangeContext(ctx, new(dns.Msg).SetQuestion(".", dns.TypeSOA).SetEdns0(1232, false), server.String()); err != nil {
+	if _, _, err := client.ExchangeContext(ctx, new(dns.Msg).SetQuestion(".", dns.TypeSOA).SetEdns0(largestByUDP, false), server.String()); err != nil {
 		return unreachable
 	}
 	return open

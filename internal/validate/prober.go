@@ -35,6 +35,7 @@ type Prober struct {
 	caa      atomic.Pointer[caa.Checker]
 	firsts   firsts
 	canary   *canary
+	large    largeAnswers
 	stalls   *stallMeter
 	stuck    stuckMeter
 	// worker says that others may be able to take the visits that this one cannot make.
@@ -70,7 +71,7 @@ func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guar
 		Resolver: client, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: rules.checkHost,
 		Sockets: challenge.NewSockets(s.PerHost, spares), HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
-	p.canary = newCanary(s, p.sites, log)
+	p.canary, p.large.sites = newCanary(s, p.sites, log), p.sites
 	p.lookups = schedule.NewStarter(8, func() int { return min(fullPace(), client.Pace()) })
 	p.others = schedule.NewStarter(16, nil)
 	p.upkeep = append(p.upkeep, p.lookups.Run, p.others.Run, p.canary.run, p.canary.runTrials, p.stalls.run)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -46,7 +47,10 @@ func (all *Refusals) add(r Refusal) error {
 		return fmt.Errorf("reason: tell the owners why, in 1 to %d characters of printable ASCII", maxReason)
 	}
 	for _, written := range r.Domains {
-		domain := strings.ToLower(strings.TrimSuffix(written, "."))
+		domain, err := userfile.Name(written)
+		if err != nil {
+			domain = strings.TrimSuffix(written, ".") // The rules say what is wrong.
+		}
 		if strings.HasPrefix(domain, "*.") {
 			return fmt.Errorf("domains: %.260q: leave out the \"*.\", since a domain covers all the names under it", written)
 		}

@@ -16,10 +16,10 @@ func (w *world) refuse(v *Validator, list ...Refusal) {
 
 func TestARefusedDomainHasItsNamesAndWildcardsRefused(t *testing.T) {
 	atOneHost(t, func(w *world, v *Validator, _ func(string, int, int) verdicts) {
-		w.refuse(v, Refusal{Domains: []string{"Bad.a.test."}, Reason: "a court's order"})
+		w.refuse(v, Refusal{Domains: []string{"Bad.a.test.", "Bücher.test"}, Reason: "a court's order"})
 		refused := outcome{problem: request.RejectedIdentifier, detail: "its own policy: a court's order"}
 		for name, want := range map[string]outcome{
-			"bad.a.test": refused, "x.y.bad.a.test": refused, "*.bad.a.test": refused, "*.a.test": refused,
+			"bad.a.test": refused, "x.y.bad.a.test": refused, "*.bad.a.test": refused, "*.a.test": refused, "xn--bcher-kva.test": refused,
 			"a.test": {}, "notbad.a.test": {}, "*.good.a.test": {},
 		} {
 			r := w.request(request.DNS01, name)

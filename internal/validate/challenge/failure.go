@@ -43,6 +43,8 @@ type Failure struct {
 	Crowded bool `cbor:"-"`
 	// Port is set if the failure is that no connection could be made to it.
 	Port uint16 `cbor:"-"`
+	// Lookup is set if the failure is that of one question to the resolver.
+	Lookup *resolver.LookupError `cbor:"-"`
 }
 
 // maxCacheTime is how long a resolver is taken to keep an answer at most.
@@ -71,7 +73,10 @@ func LookupFailure(err error) *Failure {
 	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error(), Distrusted: errors.Is(err, resolver.ErrDistrusted)}
 	if errors.Is(err, resolver.ErrTimeout) {
 		f.Cause = Silent
+	} else if errors.Is(err, resolver.ErrNoTCP) {
+		f.Problem = request.ServerInternal
 	}
+	f.Lookup, _ = errors.AsType[*resolver.LookupError](err)
 	return f
 }
 
@@ -96,7 +101,7 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 	case errors.Is(err, guard.ErrBlocked) && to.Addr().Is4(): // IPv6 is not required of an operator
 		f.Cause, f.Detail = Local, errno.Error()
 	case timeout && errors.Is(err, errDial):
-		f.Cause, f.Detail = Silent, "timed out connecting; is a firewall in the way?"
+		f.Cause, f.Detail = Silent, "timed out connecting; this operator cannot tell whether a firewall at the site's end or its own is in the way"
 	case timeout:
 		f.Cause, f.Detail = Silent, "connected, then timed out waiting for an answer"
 	case errno != 0:

@@ -22,6 +22,19 @@ var (
 	ErrDistrusted = errors.New("this operator's resolver is not validating DNSSEC")
 )
 
+// A LookupError is a question that got no usable answer.
+type LookupError struct {
+	Name string
+	Type uint16
+	Err  error
+}
+
+func (e *LookupError) Error() string {
+	return fmt.Sprintf("%s lookup failed: %v", dns.TypeToString[e.Type], e.Err)
+}
+
+func (e *LookupError) Unwrap() error { return e.Err }
+
 // An Answer is what the DNS holds for one name and type.
 type Answer struct {
 	Records []dns.RR      // of the type asked for, at the end of any CNAME chain

@@ -73,6 +73,29 @@ func (c *Client) Probe(ctx context.Context, name string, qtype uint16, timeout t
 	return s.Get(name, qtype)
 }
 
+// Fetches reports whether the resolver can get any answer to a question, even one that DNSSEC refutes.
+func (c *Client) Fetches(ctx context.Context, name string, qtype uint16) bool {
+	query := new(dns.Msg).SetQuestion(dns.Fqdn(name), qtype)
+	query.CheckingDisabled = true
+	reply, err := AskByTCP(ctx, c.dialTCP, c.server, query)
+	return err == nil && reply.Rcode != dns.RcodeServerFailure
+}
+
+// AskByTCP asks any server one question, by the deadline of ctx. The reply is for finding faults, and is not to be believed.
+func AskByTCP(ctx context.Context, dial guard.DialFunc, server netip.AddrPort, query *dns.Msg) (*dns.Msg, error) {
+	by, _ := ctx.Deadline()
+	conn, err := dial(ctx, server, by)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	stream := dns.Conn{Conn: conn}
+	if err := stream.WriteMsg(query); err != nil {
+		return nil, err
+	}
+	return stream.ReadMsg()
+}
+
 // resendAfter is how long a reply may take before its query is presumed lost.
 func (c *Client) resendAfter() time.Duration {
 	return max(minResend, 2*time.Duration(c.latency.Load()))

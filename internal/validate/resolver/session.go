@@ -141,7 +141,7 @@ func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, er
 		}
 	}
 	if err != nil {
-		return Answer{}, fmt.Errorf("%s lookup failed: %w", dns.TypeToString[qtype], err)
+		return Answer{}, &LookupError{name, qtype, err}
 	}
 	return answer, nil
 }
@@ -271,7 +271,7 @@ func (s *Session) ready(q *query) bool {
 	packet := q.reply
 	if packet[2]&truncatedBit != 0 {
 		if packet, q.err = s.overTCP(q); q.err != nil {
-			if !files.Exhausted(q.err) && !errors.Is(q.err, ErrBusy) { // which the caller must not blame on the name
+			if !files.Exhausted(q.err) && !errors.Is(q.err, ErrBusy) && !errors.Is(q.err, ErrNoTCP) { // which the caller must not blame on the name
 				q.err = errors.New("the answer was truncated, and TCP failed")
 			}
 			return true

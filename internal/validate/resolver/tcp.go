@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/miekg/dns"
@@ -19,6 +20,9 @@ const (
 
 // ErrBusy means that other names kept a lookup from having its time.
 var ErrBusy = errors.New("this operator has too many lookups over TCP")
+
+// ErrNoTCP means that the resolver could not be asked for a large answer.
+var ErrNoTCP = errors.New("this operator cannot reach its resolver by TCP")
 
 func (s *Session) overTCP(q *query) ([]byte, error) {
 	ctx, cancel := context.WithDeadline(s.ctx, s.deadline)
@@ -57,7 +61,7 @@ func (c *Client) exchange(ctx context.Context, q *query, by time.Time) ([]byte, 
 	defer cancel()
 	conn, err := c.dialTCP(ctx, c.server, by)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrNoTCP, err)
 	}
 	defer conn.Close()
 	stream := dns.Conn{Conn: conn}
