@@ -27,9 +27,8 @@ Renewals, new sites and removed ones need no restart.
 
 Each of SITES is also a web root, from which challenges are answered.
 
-A web server on this machine is called from 192.0.0.8, so that it takes no visitor for
-a local one. Give the machine that address first:
-  ip address add 192.0.0.8/32 dev lo scope host`,
+A web server on this machine is called from 192.0.0.8 or 100:0:0:1::8, so that it takes no
+visitor for a local one. Run as root, the proxy adds that address to the loopback device.`,
 		Example: `  lantern proxy --policy policy.toml --http :80 --to http://127.0.0.1:8080 /etc/lantern/sites
   lantern request --policy policy.toml --webroot /etc/lantern/sites --out /etc/lantern/sites/example.com example.com`,
 		Args: cobra.MinimumNArgs(1),
@@ -45,7 +44,7 @@ a local one. Give the machine that address first:
 	loadPolicy = policyFlag(cmd)
 	flags.StringVar(&c.Listen, "listen", ":443", "the `address` at which to serve HTTPS")
 	flags.StringVar(&c.To, "to", "", "the `URL` of the web server, such as http://127.0.0.1:8080")
-	flags.StringVar(&c.From, "from", "", "the IP `address` from which to call it (default: 192.0.0.8, if it is on this machine)")
+	flags.StringVar(&c.From, "from", "", "the IP `address` from which to call it (default: 192.0.0.8 or 100:0:0:1::8, if it is on this machine)")
 	flags.StringVar(&c.HTTP, "http", "", "the `address`, such as :80, at which to answer challenges and redirect the rest to HTTPS (default: none)")
 	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics and /debug/pprof/, to anyone who can connect (default: none)")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))

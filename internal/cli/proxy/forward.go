@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +39,10 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 				r.Out.Header.Del("Connection")
 			}
 		},
+		ModifyResponse: func(answer *http.Response) error {
+			relocate(answer, target)
+			return nil
+		},
 		Transport: &http.Transport{
 			DialContext: (&net.Dialer{Timeout: headerTimeout, Control: from.bind}).DialContext, TLSHandshakeTimeout: headerTimeout,
 			MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second, DisableCompression: true,
@@ -55,18 +61,57 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 			http.Error(w, "The path must not go upwards.", http.StatusBadRequest)
 			return
 		}
-		forwarder.ServeHTTP(unsniffed{w}, r)
+		// Or net/http discards what is left of an upload once the answer begins, while it is being passed on.
+		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 has no other way.
+		call, body := *r, &upload{ReadCloser: r.Body}
+		body.open.Store(r.ProtoMajor == 1 && r.ContentLength != 0)
+		call.Body = body
+		forwarder.ServeHTTP(relay{w, body}, &call)
 	})
 }
 
-// unsniffed keeps net/http from guessing a type that the web server has not given.
-type unsniffed struct{ http.ResponseWriter }
+// relocate mends a redirect that the web server has made from its own scheme and port, which no visitor can reach.
+func relocate(answer *http.Response, target *url.URL) {
+	call, location := answer.Request, answer.Header.Get("Location")
+	if call.TLS == nil {
+		return
+	}
+	for _, host := range []string{target.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
+		if rest, ok := strings.CutPrefix(location, target.Scheme+"://"+host+strings.TrimSuffix(target.EscapedPath(), "/")+"/"); ok {
+			answer.Header.Set("Location", "https://"+call.Host+"/"+rest)
+		}
+	}
+}
 
-func (w unsniffed) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+// An upload is the body of a call.
+type upload struct {
+	io.ReadCloser
+	open atomic.Bool // more of it is to come on a connection of HTTP/1
+}
 
-func (w unsniffed) WriteHeader(status int) {
+func (u *upload) Read(into []byte) (int, error) {
+	n, err := u.ReadCloser.Read(into)
+	if err == io.EOF {
+		u.open.Store(false)
+	}
+	return n, err
+}
+
+// A relay keeps net/http from guessing a type that the web server has not given, and
+// from using a connection again whose upload may never be read to its end.
+type relay struct {
+	http.ResponseWriter
+	upload *upload
+}
+
+func (w relay) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w relay) WriteHeader(status int) {
 	if _, typed := w.Header()["Content-Type"]; !typed {
 		w.Header()["Content-Type"] = nil
+	}
+	if status >= http.StatusOK && w.upload.open.Load() {
+		w.Header().Set("Connection", "close")
 	}
 	w.ResponseWriter.WriteHeader(status)
 }

@@ -54,6 +54,9 @@ func readResponse(dir, name string) ([]byte, error) {
 // plainHost matches a DNS name and a port. Web servers differ on which host anything else means.
 var plainHost = regexp.MustCompile(`^([\w-]+(?:\.[\w-]+)*)\.?(:\d{1,5})?$`)
 
+// unescaped matches what makes net/url encode a path afresh, and so turn its %2F into a slash.
+var unescaped = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@\[\]%/-]+`)
+
 // onlyFor refuses a host that is no site's, such as one that the web server keeps for its own machine.
 // It gives next the host as it was checked, and a target that can name no other.
 func onlyFor(sites *mtctls.Selector, next http.Handler) http.Handler {
@@ -64,8 +67,9 @@ func onlyFor(sites *mtctls.Selector, next http.Handler) http.Handler {
 		case r.URL.Opaque != "" || r.Method == http.MethodConnect:
 			http.Error(w, "The target of the call must be a path.", http.StatusBadRequest)
 		default:
-			checked := *r
-			checked.Host = strings.ToLower(host[1]) + host[2]
+			checked, target := *r, *r.URL
+			target.RawPath = unescaped.ReplaceAllStringFunc(target.RawPath, url.PathEscape)
+			checked.Host, checked.URL = strings.ToLower(host[1])+host[2], &target
 			next.ServeHTTP(w, &checked)
 		}
 	})

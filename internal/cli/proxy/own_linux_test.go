@@ -1,8 +1,11 @@
 package proxy
 
 import (
+	"log/slog"
+	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"runtime"
 	"syscall"
 	"testing"
@@ -22,5 +25,35 @@ func TestAnAddressThatCanBeBoundMayBeAnothers(t *testing.T) {
 	}
 	if isOwn(netip.MustParseAddr("192.0.2.1")) {
 		t.Error("another machine's address is this one's")
+	}
+}
+
+func TestRootNeedsNoSetUpToCallFromOutside(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	err := syscall.Unshare(syscall.CLONE_NEWNET)
+	if err == nil {
+		err = exec.CommandContext(t.Context(), "ip", "link", "set", "lo", "up").Run()
+	}
+	if err != nil {
+		t.Skip("it needs a network namespace:", err)
+	}
+	for host, want := range map[string]string{"127.0.0.1": "192.0.0.8", "::1": "100:0:0:1::8"} {
+		web, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+		if err != nil {
+			t.Skip(err)
+		}
+		defer web.Close()
+		s := source{public: true, isOwn: isOwn}
+		if err := s.prepare(t.Context(), host, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		conn, err := (&net.Dialer{Control: s.bind}).DialContext(t.Context(), "tcp", web.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if got := conn.LocalAddr().(*net.TCPAddr).IP.String(); got != want {
+			t.Errorf("%s is called from %s", host, got)
+		}
 	}
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := from.check(ctx, target.Hostname()); err != nil {
+	if err := from.prepare(ctx, target.Hostname(), log); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
 	ctx, stop := context.WithCancel(ctx)

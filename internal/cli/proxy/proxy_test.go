@@ -73,6 +73,15 @@ func newWorldWith(t *testing.T, path, from string) *world {
 		w.Header()["Content-Type"] = nil
 		fmt.Fprint(w, "<script></script>")
 	})
+	mux.HandleFunc("/move", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", strings.ReplaceAll(r.URL.RawQuery, "PORT", fmt.Sprint(r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).Port)))
+		w.WriteHeader(http.StatusMovedPermanently)
+	})
+	mux.HandleFunc("/count", func(w http.ResponseWriter, r *http.Request) {
+		_, _ = http.NewResponseController(w).EnableFullDuplex(), http.NewResponseController(w).Flush()
+		n, err := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n, err)
+	})
 	mux.Handle("/echo", websocket.Handler(func(c *websocket.Conn) { _, _ = io.Copy(c, c) }))
 	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
 	t.Cleanup(w.web.Close)
@@ -272,4 +281,39 @@ func TestAnExpiredOrdinaryCertificateIsCounted(t *testing.T) {
 	logtest.Eventually(t, "the site is read", func() bool { return strings.Contains(w.get("http://a.test:7005/metrics", ""), "proxy_names 2") })
 	w.expect("https://b.test/", "tls: ")
 	w.expect("http://a.test:7005/metrics", `handshakes_total{certificate="expired"} 1`)
+}
+
+func TestAnUploadOutlastsTheStartOfItsAnswer(t *testing.T) {
+	w := newWorld(t)
+	w.transport.ForceAttemptHTTP2, w.transport.DisableKeepAlives = false, false
+	defer w.transport.CloseIdleConnections()
+	body, more := io.Pipe()
+	defer time.AfterFunc(20*time.Second, func() { more.Close() }).Stop()
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://a.test/count", io.MultiReader(strings.NewReader("x"), body))
+	logtest.Must(t, err)
+	resp, err := w.transport.RoundTrip(req)
+	logtest.Must(t, err)
+	defer resp.Body.Close()
+	_, _ = more.Write(make([]byte, 100_000))
+	more.Close()
+	if got, err := io.ReadAll(resp.Body); string(got) != "100001 <nil>" {
+		t.Errorf("the web server got %s, %v", got, err)
+	}
+}
+
+func TestARedirectToTheWebServersOwnPortLeadsToTheProxy(t *testing.T) {
+	w := newWorld(t)
+	for location, want := range map[string]string{
+		"http://a.test:PORT/docs/?q": "https://a.test/docs/?q", "http://127.0.0.1:PORT/": "https://a.test/",
+		"http://b.test:PORT/": "http://b.test:", "http://a.test:1/": "http://a.test:1/", "/docs/": "/docs/",
+	} {
+		w.expect("https://a.test/move?"+location, "301 "+want)
+	}
+}
+
+func TestAnOddByteLeavesAPathsEscapesAlone(t *testing.T) {
+	w := newWorld(t)
+	if got := w.send("GET /a%2Fb|c HTTP/1.1", "Host: a.test"); !strings.Contains(got, "/a%2Fb%7Cc") {
+		t.Errorf("got %q", got)
+	}
 }

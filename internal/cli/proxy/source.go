@@ -4,18 +4,43 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 )
 
 // Web servers keep pages for their own machine, and for its network. So a visitor's call must come
 // from none of the machine's usual addresses, loopback or not, but from one that is kept for that.
 
-// outsider is the default. It is RFC 7600's dummy address, which is on no network.
-var outsider = netip.AddrFrom4([4]byte{192, 0, 0, 8})
+// outsiderFor returns the default: a dummy address of RFC 7600 or RFC 9780, which is on no network.
+func outsiderFor(target netip.Addr) netip.Addr {
+	if target.Is4() {
+		return netip.AddrFrom4([4]byte{192, 0, 0, 8})
+	}
+	return netip.MustParseAddr("100:0:0:1::8")
+}
+
+// adding returns the command that gives the machine such an address, so that no other program's calls come from it.
+func adding(outsider netip.Addr) string {
+	if outsider.Is4() {
+		return fmt.Sprintf("ip address replace %v/32 dev lo scope host", outsider)
+	}
+	return fmt.Sprintf("ip address replace %v/128 dev lo nodad preferred_lft 0", outsider)
+}
+
+var errLocal = errors.New("the web server would take every visitor for a local one, and show its private pages")
+
+// A lackError names an address that the machine needs.
+type lackError struct{ outsider, target netip.Addr }
+
+func (e lackError) Error() string {
+	return fmt.Sprintf("%v. Run `%s` as root, as lantern-proxy.service does. If it grants nothing by address, give --from %v instead", errLocal, adding(e.outsider), e.target)
+}
 
 // A source says where calls to the web server come from.
 type source struct {
@@ -45,16 +70,19 @@ func isOwn(address netip.Addr) bool {
 
 // to returns the address from which to call target, or none if any will do.
 func (s source) to(target netip.Addr) (netip.Addr, error) {
-	switch {
+	switch outsider := outsiderFor(target); {
 	case s.chosen.IsValid() || !s.isOwn(target):
 		return s.chosen, nil
-	case target.Is4() && !target.IsUnspecified() && target != outsider && s.isOwn(outsider): // A call to its own source counts as local.
+	case target.IsUnspecified() || target == outsider: // A call to its own source counts as local.
+		if s.public {
+			return netip.Addr{}, fmt.Errorf("%w. Call it at 127.0.0.1 or [::1]", errLocal)
+		}
+	case s.isOwn(outsider):
 		return outsider, nil
-	case !s.public:
-		return netip.Addr{}, nil
+	case s.public:
+		return netip.Addr{}, lackError{outsider, target}
 	}
-	return netip.Addr{}, fmt.Errorf("the web server would take every visitor for a local one, and show its private pages. Have it listen on 127.0.0.1, and run "+
-		"`ip address add %v/32 dev lo scope host`, as lantern-proxy.service does. If it grants nothing by address, give --from %v instead", outsider, target)
+	return netip.Addr{}, nil
 }
 
 // bind is a dialer's Control.
@@ -78,13 +106,26 @@ func (s source) bind(_, address string, conn syscall.RawConn) error {
 	return errors.Join(closed, err)
 }
 
-// check fails if none of a host's addresses may be called. One that has none yet is judged at each call.
-func (s source) check(ctx context.Context, host string) (err error) {
+// prepare gives the machine the addresses from which to call a host, if this process may. It fails
+// if none of the host's addresses can be called. One that has none yet is judged at each call.
+func (s source) prepare(ctx context.Context, host string, log *slog.Logger) error {
 	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	var faults []error
 	for _, address := range addresses {
-		if _, err = s.to(address.Unmap()); err == nil {
-			break
+		_, err := s.to(address.Unmap())
+		if lack, ok := errors.AsType[lackError](err); ok {
+			command := strings.Fields(adding(lack.outsider))
+			if exec.CommandContext(ctx, command[0], command[1:]...).Run() == nil {
+				log.Info("added an address to lo, from which to call the web server", "address", lack.outsider)
+				continue
+			}
+		}
+		if err != nil {
+			faults = append(faults, err)
 		}
 	}
-	return err
+	if len(faults) < len(addresses) {
+		return nil
+	}
+	return errors.Join(faults...)
 }

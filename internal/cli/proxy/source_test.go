@@ -20,10 +20,12 @@ func TestNoCallComesFromAnAddressThatCountsAsLocal(t *testing.T) {
 		{"10.0.0.5", false, true, "refused"},
 		{"0.0.0.0", true, true, "refused"},
 		{"192.0.0.8", true, true, "refused"},
-		{"::1", true, true, "refused"},
+		{"::1", true, true, "100:0:0:1::8"},
+		{"::1", false, true, "refused"},
+		{"::", true, true, "refused"},
 	} {
 		s := source{public: c.public, isOwn: func(a netip.Addr) bool {
-			return a.IsLoopback() || a.IsUnspecified() || a.String() == "10.0.0.5" || c.prepared && a == outsider
+			return a.IsLoopback() || a.IsUnspecified() || a.String() == "10.0.0.5" || c.prepared && a == outsiderFor(a)
 		}}
 		if got, err := s.to(netip.MustParseAddr(c.target)); (err != nil) != (c.want == "refused") || err == nil && got.String() != c.want {
 			t.Errorf("%+v: got %v, %v", c, got, err)
