@@ -73,7 +73,7 @@ func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (s
 		return 0, err
 	}
 	revoked := revocation.Merge(view[0].Revoked(), revocation.New(ranges, nil), revocation.New(compromised, nil))
-	for _, f := range files(p.Policy, view[0].Window, revoked, now) {
+	for _, f := range files(view.Newest(p.Policy), view[0].Window, revoked, now) {
 		if err := writeFile(filepath.Join(p.Dir, f.component, componentVersion, f.name), f.data); err != nil {
 			return 0, err
 		}

@@ -74,21 +74,34 @@ func issuers(p *policy.Policy, now time.Time) []byte {
 // heads relies on a list's ranges being in order and apart, since Chromium consults only
 // one of them for a serial number.
 func heads(p *policy.Policy, w *window.Window, revoked *revocation.List, now time.Time) []byte {
-	log := slices.Concat(
-		number(1, mtc.LogNumber),
-		message(2, number(2, mtc.Landmark(w.First())), number(3, mtc.Landmark(w.Number))), // active landmarks
-	)
-	for _, s := range Subtrees(w) {
-		log = append(log, message(3, number(1, s.Start), number(2, s.End), message(3, s.Hash[:]))...) // trusted subtree
-	}
 	var ranges []byte
 	for r := range revoked.Ranges() {
 		ranges = append(ranges, message(4, number(1, mtc.Serial(r.Start)), number(2, mtc.Serial(r.End)))...)
 	}
 	return slices.Concat(
 		number(1, uint64(min(now.Unix(), p.Close(w.Number+1).Unix()))), // update time, which an old window does not renew
-		message(2, ranges, message(5, mtc.KeyID(p.CAID)), message(6, log)),
+		message(2, ranges, message(5, mtc.KeyID(p.CAID)), landmarks(p, w)),
 	)
+}
+
+// landmarks ends with the last batch that Chromium can read. It tells servers of that
+// one, and they would otherwise prefer a certificate that it refuses to one that it takes.
+func landmarks(p *policy.Policy, w *window.Window) []byte {
+	end := w.Number + 1
+	for end > w.First() && p.At(end-1).MTCDraft != mtc.Draft5 {
+		end--
+	}
+	if end == w.First() {
+		return nil
+	}
+	log := slices.Concat(
+		number(1, mtc.LogNumber),
+		message(2, number(2, mtc.Landmark(w.First())), number(3, mtc.Landmark(end-1))), // active landmarks
+	)
+	for _, s := range Subtrees(w) {
+		log = append(log, message(3, number(1, s.Start), number(2, s.End), message(3, s.Hash[:]))...) // trusted subtree
+	}
+	return message(6, log)
 }
 
 func number(field protowire.Number, n uint64) []byte {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -47,5 +48,23 @@ func TestAProfileOfAnUpgradedLog(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAProfileAnnouncesNoBatchOfDraft9(t *testing.T) {
+	if l := logtest.NewDense(t, mtc.Draft9, 3, 3); landmarks(l.Policy(), l.View()[0].Window) != nil {
+		t.Error("a log that is all of draft 9 is announced")
+	}
+	l := logtest.NewDense(t, mtc.Draft5, 3, 3)
+	l.Amend(policytest.FollowDraft(mtc.Draft9))
+	for range 3 {
+		l.Append(3, logtest.Everyone&l.Policy().Members())
+	}
+	p, last := l.View().Newest(l.Policy()), uint64(0)
+	for last < l.View()[0].Number && p.At(last+1).MTCDraft == mtc.Draft5 {
+		last++
+	}
+	if want := message(2, number(2, mtc.Landmark(l.View()[0].First())), number(3, mtc.Landmark(last))); last == l.View()[0].Number || !bytes.Contains(landmarks(p, l.View()[0].Window), want) {
+		t.Errorf("the landmarks do not end with batch %d", last)
 	}
 }
