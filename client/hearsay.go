@@ -28,10 +28,11 @@ type hearsay struct {
 // checksTime is more than a door needs to finish a request that it has taken.
 const checksTime = 5 * time.Minute
 
-// mayFinish reports whether such a word still counts. The door may be lying.
-func (h *hearsay) mayFinish() bool {
+// mayFinish reports whether such a word still counts. The door may be lying, and no
+// honest one has taken the request since it expired.
+func (c *Client) mayFinish(h *hearsay) bool {
 	h.outvoted = cmp.Or(h.outvoted, time.Now())
-	return time.Since(h.outvoted) < checksTime
+	return time.Since(h.outvoted) < checksTime && !h.req.Expired(c.Policy(), c.policy.OpenBatch(c.Now().Add(-checksTime)))
 }
 
 // A claim is one operator's word that no certificate will come. Unlike a

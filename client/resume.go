@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -35,6 +36,33 @@ func (p *pursuit) findTaken(ctx context.Context, group []*attempt) {
 		}
 		cancel()
 	}
+}
+
+// Entries returns the indexes at which some requests were entered. An entry does not name its
+// request, so it believes only more operators than may be lying, and gives them a few seconds.
+func (c *Client) Entries(ctx context.Context, ids ...request.ID) (indexes []uint64) {
+	saying := make(map[uint64]policy.Set)
+	for chunk := range slices.Chunk(ids, api.MaxBulk) {
+		call, cancel := context.WithTimeout(ctx, minGrace)
+		var heard policy.Set
+		for operator, statuses := range c.canvass(call, chunk) {
+			for _, status := range statuses {
+				for _, e := range cmp.Or(status, new(api.Status)).Entries {
+					saying[e.Index] = saying[e.Index].With(operator)
+				}
+			}
+			if heard = heard.With(operator); c.inForce().Members()&^heard == 0 {
+				break
+			}
+		}
+		cancel()
+	}
+	for index, operators := range saying {
+		if (operators & c.inForce().Members()).Len() > c.policy.Faults() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // canvass asks all operators at once for some statuses, and again ever more rarely until

@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/base64"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -10,6 +14,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -70,6 +75,50 @@ func TestAReceiptThatTheLogDoesNotBearOut(t *testing.T) {
 		order.Receipt = new(request.Receipt)
 		if der, err := w.client.Obtain(t.Context(), order); der == nil || replaced != 0 {
 			t.Errorf("got %v after %d new requests", err, replaced)
+		}
+	})
+}
+
+func TestOneDoorsPendingHoldsUpNoResumedRequest(t *testing.T) {
+	for late, most := range map[time.Duration]time.Duration{time.Minute: 5 * time.Minute, 6 * time.Minute: 10 * time.Second} {
+		simulateWith(t, late.String()+" after its expiry", policy.Policy{Instant: true, Period: time.Hour}, func(t *testing.T, w *world) {
+			var replaced int
+			w.AtOnce = passedBy(everyone)
+			order := w.order(t, "a.test", new(board), &replaced)
+			order.Operator = 1
+			old, honest := base64.StdEncoding.EncodeToString(order.Request.Append(nil)), w.Serve(w.Issuer)
+			w.set(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(cmp.Or[io.Reader](r.Body, http.NoBody))
+				if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(old)) {
+					refusing(api.TypeExpired).ServeHTTP(out, r)
+				} else {
+					honest.ServeHTTP(out, r)
+				}
+			}), 2, 3, 4, 5, 6, 7)
+			w.set(answering(http.StatusOK, `{"results":[{"status":{"state":"pending","retry_after":1}}]}`), 1)
+			w.runBatches(t, 2)
+			time.Sleep(time.Until(w.Policy.Close(w.Policy.Lifetime - 2).Add(late)))
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), 11*time.Minute)
+			defer cancel()
+			if _, err := w.client.Obtain(ctx, order); err != nil || replaced != 1 || time.Since(began) > most {
+				t.Errorf("got %v after %v and %d new requests", err, time.Since(began), replaced)
+			}
+		})
+	}
+}
+
+func TestTwoLiarsGiveARequestNoEntry(t *testing.T) {
+	instantly(t, "and take none away", func(t *testing.T, w *world) {
+		r := w.Requests("a.test")[0]
+		own := w.client.Submit(t.Context(), 0, r)[0].Receipt.Index
+		w.set(w.Serve(liar{w.Issuer, func(s *api.Status) error {
+			s.Entries = []api.Entry{{Index: own + 1}, {Index: own + 1}}
+			return nil
+		}}), 1, 2)
+		w.set(http.HandlerFunc(silence), 3, 4)
+		if got := w.client.Entries(t.Context(), r.ID(w.Policy)); len(got) != 1 || got[0] != own {
+			t.Errorf("got %v, want %d", got, own)
 		}
 	})
 }

@@ -316,7 +316,7 @@ func (s *submission) refuse(it *item, operator int, err error) {
 	maps.DeleteFunc(alike, func(number int, other *api.Problem) bool {
 		return isStale(other) != isStale(problem) || !members.Has(number)
 	})
-	if finishing := isStale(problem) && it.pendingAt != 0 && it.mayFinish(); len(alike) > s.policy.Faults() && !finishing {
+	if finishing := isStale(problem) && it.pendingAt != 0 && s.mayFinish(&it.hearsay); len(alike) > s.policy.Faults() && !finishing {
 		// The outcome is sure. Its reason is worth more calls while liars could be hiding it.
 		same := maps.Clone(alike)
 		maps.DeleteFunc(same, func(_ int, other *api.Problem) bool {

@@ -217,7 +217,7 @@ func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *
 		w.pendingAt = w.pendingAt.With(source.door.number)
 	}
 	// Only its door knows of a request that is still being checked.
-	if errors.Is(w.outcome.Err, api.ErrUnknown) && w.id.CountsIn(v.Policy(), v.openBatch()) && (w.pendingAt != 0 && w.mayFinish() || p.Members()&^v.asked != 0) {
+	if errors.Is(w.outcome.Err, api.ErrUnknown) && w.id.CountsIn(v.Policy(), v.openBatch()) && (w.pendingAt != 0 && v.mayFinish(&w.hearsay) || p.Members()&^v.asked != 0) {
 		w.outcome.Err = nil
 	}
 	return news || isRetry(err), err
