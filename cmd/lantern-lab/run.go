@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
@@ -132,6 +133,9 @@ there is any violation.`,
 // requireEmpty refuses a directory that has anything in it: each start founds a
 // new consortium, which could not use an old one's disks.
 func requireEmpty(dir string) error {
+	if userfile.IsURL(dir) {
+		return fmt.Errorf("%s is a URL; name a directory on this machine", dir)
+	}
 	entries, err := os.ReadDir(dir)
 	if len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; remove it, or name a new directory", dir)

@@ -3,6 +3,7 @@
 package drill
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 )
 
@@ -45,20 +47,48 @@ func apache(o *owner) *server {
 	return s
 }
 
-// TestApacheOrdersAndServesTheWorkingCertificate follows mod_md's recipe in docs/owners/acme.md.
-func TestApacheOrdersAndServesTheWorkingCertificate(t *testing.T) {
-	t.Parallel()
+// managedApache returns a server whose mod_md has its first certificate, the recipe's edits for its door, and that certificate's file.
+func managedApache(t *testing.T) (s *server, door []string, chain string) {
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
-	s := newApache(newOwner(t, lab, 1, "managed.test"), "apache-md.conf", "md")
+	s = newApache(newOwner(t, lab, 1, "managed.test"), "apache-md.conf", "md")
 	_, httpsPort, _ := net.SplitHostPort(s.https)
 	root := s.path("root.pem")
 	check(t, os.WriteFile(root, must(os.ReadFile(lab.TLSRoot)), 0o644))
 	s.head += fmt.Sprintf("MDStoreDir md\nMDCheckInterval 1s\nMDPortMap 80:%s 443:%s\nMDCACertificateFile %s\nLogLevel warn md:info\n", s.port, httpsPort, root)
 	s.pair = s.path("site/server.pem")
-	door, chain := []string{"https://ca.example/acme/directory", s.directory}, s.path("md/domains", s.name, "pubcert.pem")
+	door, chain = []string{"https://ca.example/acme/directory", s.directory}, s.path("md/domains", s.name, "pubcert.pem")
 
 	s.startApache(s.configure(false, door...))
 	s.activate(1)
+	return s, door, chain
+}
+
+// OpenSSL 3.0 rates a signature algorithm that it does not know at no bits, and the draft fixes the algorithm.
+func TestKnownBugApacheExitsWithoutItsRecipe(t *testing.T) {
+	t.Parallel()
+	s, door, chain := managedApache(t)
+	s.install(chain, "privkey.pem")
+	s.awaitLog("resuming normal operations", 2)
+	before := len(must(os.ReadFile(s.path("apache.log"))))
+	s.configure(true, append(door, ":@SECLEVEL=0", "")...)
+	s.run("sh", "-c", s.reload)
+	var failure error
+	s.eventually(func() error {
+		log := string(must(os.ReadFile(s.path("apache.log")))[before:])
+		if strings.Contains(log, "ca md too weak") {
+			failure = errors.New(log)
+		} else if !strings.Contains(log, "resuming normal operations") {
+			return errors.New("it has not read its files again")
+		}
+		return nil
+	})
+	knownbug.Shows(t, failure)
+}
+
+// TestApacheOrdersAndServesTheWorkingCertificate follows mod_md's recipe in docs/owners/acme.md.
+func TestApacheOrdersAndServesTheWorkingCertificate(t *testing.T) {
+	t.Parallel()
+	s, door, chain := managedApache(t)
 	moveOn := s.install(chain, "privkey.pem")
 	first := s.verify(chain, s.name)
 
