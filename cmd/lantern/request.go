@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,6 +93,9 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 		RunE: func(cmd *cobra.Command, names []string) error {
 			return f.run(cmd, func(ctx context.Context, options owner.Options) error {
 				job.Options, job.Challenge, job.Names = options, f.challenge, names
+				if in, err := os.Stdin.Stat(); err == nil && in.Mode()&os.ModeCharDevice != 0 {
+					job.Terminal = os.Stdin
+				}
 				path, err := owner.Run(ctx, job)
 				if err != nil {
 					return err

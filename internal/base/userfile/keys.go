@@ -13,17 +13,30 @@ import (
 
 	"github.com/cloudflare/circl/pki"
 	"github.com/cloudflare/circl/sign"
+	"github.com/go-jose/go-jose/v4"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// PrivateKey parses the one private key in data: PKCS #8, PKCS #1 or SEC 1.
+// PrivateKey parses the one private key in data: PKCS #8, PKCS #1, SEC 1, or a JSON Web Key as certbot keeps its account's.
 func PrivateKey(data []byte) (crypto.Signer, error) {
 	block, err := onlyBlock(data, kindPrivateKey)
 	if err != nil {
 		return nil, err
 	}
 	return parsePrivateKey(block)
+}
+
+func webKeyBlocks(text string) ([]*pem.Block, error) {
+	var key jose.JSONWebKey
+	if err := key.UnmarshalJSON([]byte(text)); err != nil {
+		return nil, fmt.Errorf("not a JSON Web Key: %w", err)
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key.Key)
+	if err != nil {
+		return nil, errors.New("the JSON Web Key is not a private key")
+	}
+	return []*pem.Block{{Type: kindPrivateKey, Bytes: der}}, nil
 }
 
 func parsePrivateKey(block *pem.Block) (crypto.Signer, error) {

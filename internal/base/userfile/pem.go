@@ -66,6 +66,9 @@ func findBlocks(data []byte, kinds ...string) (blocks []*pem.Block, _ error) {
 	}
 	var others []string
 	whole := plain(data)
+	if slices.Contains(kinds, kindPrivateKey) && strings.Contains(whole, `"kty"`) && !strings.Contains(whole, "-----BEGIN ") {
+		return webKeyBlocks(whole)
+	}
 	for _, text := range strings.Split(whole, "-----BEGIN ")[1:] {
 		// Blocks are decoded one by one, since pem.Decode passes over a damaged
 		// block, and would give the next certificate of a chain in its place.

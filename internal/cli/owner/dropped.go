@@ -36,6 +36,11 @@ func (f *folder) unfinished() (requests []*request.Request, _ error) {
 	if err == nil && current != nil {
 		requests = append(requests, current.request)
 	}
+	dropped, damaged := f.dropped()
+	return append(requests, dropped...), errors.Join(err, damaged)
+}
+
+func (f *folder) dropped() (requests []*request.Request, err error) {
 	files, unlisted := f.list(keysDir, droppedSuffix)
 	for _, file := range files {
 		r, unreadable := userfile.Load(f.path(file), request.Parse)

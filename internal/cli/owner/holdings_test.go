@@ -2,8 +2,10 @@ package owner
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 )
@@ -13,7 +15,7 @@ func TestASiteVouchesForItsUnfinishedRequest(t *testing.T) {
 		w.cutShort(w.Job)
 		key := must(load(&folder{dir: w.Dir}, pendingFile, parsePending)).request.Key
 		isKnown := func() bool {
-			keys, err := Holdings([]string{w.Dir})
+			keys, err := Holdings(w.Policy, []string{w.Dir})
 			return slices.ContainsFunc(must(keys, err), func(k logsearch.Key) bool { return bytes.Equal(k.Whole, key) && slices.Equal(k.Names, w.Names) })
 		}
 		if !isKnown() {
@@ -22,6 +24,40 @@ func TestASiteVouchesForItsUnfinishedRequest(t *testing.T) {
 		w.New, w.NewKey = true, true
 		if must(Run(w.Context(), w.Job)); isKnown() {
 			w.Error("a key that was given up, and may be a thief's, is known")
+		}
+	})
+}
+
+// vouchesOnlyFor wants a request's key to count in that request's entries, and nowhere else.
+func (w *world) vouchesOnlyFor(p *pending) {
+	keys := only(must(Holdings(w.Policy, []string{w.Dir})), func(k logsearch.Key) bool { return k.Hash == sha256.Sum256(p.request.Key) })
+	if len(keys) == 0 || slices.ContainsFunc(keys, func(k logsearch.Key) bool { return k.Names != nil || k.Request == nil || *k.Request != p.ID }) {
+		w.Errorf("the site vouches for %+v", keys)
+	}
+}
+
+func TestASiteVouchesForAnEntryThatItNeverHad(t *testing.T) {
+	simulateDays(t, "that of a dropped request", func(w *world) {
+		w.site()
+		job := w.Job
+		job.NewKey = true
+		w.cutShort(job)
+		dropped := must(load(&folder{dir: w.Dir}, pendingFile, parsePending))
+		must(Run(w.Context(), w.Job))
+		w.vouchesOnlyFor(dropped)
+	})
+	simulateDays(t, "another of a revoked certificate's request", func(w *world) {
+		f := &folder{dir: w.Dir}
+		w.cutShort(w.Job)
+		first := must(load(f, pendingFile, parsePending))
+		must(Run(w.Context(), w.Job))
+		older := f.certificateIn(certificateFile)
+		w.renew(Renewal{Force: true, NewKey: true}, w.Dir)
+		w.revoke(older.Certificate)
+		for range 3 {
+			w.renew(Renewal{}, w.Dir)
+			w.vouchesOnlyFor(first)
+			time.Sleep(day)
 		}
 	})
 }

@@ -24,6 +24,7 @@ func (s *site) account() (crypto.Signer, error) {
 	if err := s.retireAccount(); err != nil {
 		return nil, err
 	}
+	s.madeAccount = s.madeAccount || !s.has(accountFile)
 	return s.ownKey(accountFile, nil)
 }
 

@@ -16,7 +16,8 @@ const (
 )
 
 // reloadInGroups takes a wave's sites as their orders end, and reloads together those that
-// change close together. What the first look has changed is part of the first group.
+// change close together. Sites with no order are part of the first group. One with an order is
+// reloaded only after it, unless its server cannot wait.
 func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit) {
 	lull := max(r.Policy.Period/lullsPerPeriod, time.Second)
 	group := make(map[*visit]bool) // with whether each has no order left
@@ -26,7 +27,7 @@ func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit) {
 		if v.order != nil {
 			awaited++
 		}
-		if down = down || v.down; v.order == nil || len(v.owed.commands) > 0 {
+		if down = down || v.down; v.order == nil || v.down {
 			group[v] = v.order == nil
 		}
 	}

@@ -119,11 +119,11 @@ func (s *session) listKeys(ctx context.Context, all loot) {
 			revocations[i] = client.Revocation{Certificate: key.certificate, Signer: key.Signer}
 		}
 		s.client.ListKeys(ctx, s.Operator, revocations, func(i int, batch uint64, err error) {
-			if err == nil {
-				keys[i].batch = &batch
+			if errors.Is(err, client.ErrAlreadyRevoked) { // but in no signed list that this run has
+				batch, err = s.Policy.OpenBatch(s.now()), nil
 			}
-			if keys[i].err = err; err == nil || errors.Is(err, client.ErrAlreadyRevoked) {
-				keys[i].err = nil
+			if keys[i].err = err; err == nil {
+				keys[i].batch = &batch
 				acknowledged.Add(1)
 			}
 		})

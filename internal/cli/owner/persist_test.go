@@ -2,8 +2,12 @@ package owner
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -36,4 +40,38 @@ func TestThePrintedRecordNamesTheAccountThatHasTheKey(t *testing.T) {
 		thumbprint := must(request.Thumbprint(must(userfile.Load(w.Account, userfile.PublicKey))))
 		w.wantSaid(request.AccountDigest("*", thumbprint, w.Policy.Operators[0].URL+"/acme/account/first-key"))
 	})
+}
+
+// A typist presses Enter after an hour.
+type typist struct{ asked int }
+
+func (t *typist) Read(line []byte) (int, error) {
+	t.asked++
+	time.Sleep(time.Hour)
+	return copy(line, "\n"), nil
+}
+
+func TestAFirstRunWaitsForItsRecord(t *testing.T) {
+	simulateUnder(t, "and a later one does not", policy.Policy{CAAIdentities: []string{"ca.example"}, Instant: true, Period: 2 * time.Hour}, func(w *world) {
+		up, owner := time.Now().Add(time.Hour), new(typist)
+		w.Challenge, w.Terminal = Challenge{DNSPersist: true}, owner
+		w.issuer.AtOnce = func(r *request.Request) policy.Set {
+			if time.Now().Before(up) {
+				w.Error("the request came before its record")
+			}
+			return passAll(r)
+		}
+		must(Run(w.Context(), w.Job))
+		if must(Run(w.Context(), w.Job)); owner.asked != 1 {
+			w.Errorf("the owner was asked %d times", owner.asked)
+		}
+	})
+}
+
+func TestCertbotsAccountKeyCanBeRead(t *testing.T) {
+	key, file := issuertest.NewKey(), filepath.Join(t.TempDir(), "private_key.json")
+	put(string(must(jose.JSONWebKey{Key: key}.MarshalJSON())), file)
+	if read := must(userfile.Load(must(pinKey(file)), userfile.PrivateKey)); !isKey(read, issuertest.SPKI(key)) {
+		t.Error("it is another key")
+	}
 }

@@ -1,9 +1,11 @@
 package owner
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -30,6 +32,8 @@ type Job struct {
 	Dir string
 	// New drops an interrupted request instead of resuming it.
 	New bool
+	// Terminal, if set, is where the owner says that a new dns-persist-01 record is up.
+	Terminal io.Reader
 }
 
 // Run gets the certificate, and returns the path of its PEM file. If ctx ends
@@ -56,7 +60,7 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 	if err := s.takeOver(ctx); err != nil {
 		return "", err
 	}
-	if err := s.obtain(ctx, solver, !job.New); err != nil {
+	if err := s.obtain(ctx, solver, !job.New, job.Terminal); err != nil {
 		return "", s.reloadDespite(ctx, err)
 	}
 	if err := s.finishAlone(ctx); err != nil {
@@ -112,7 +116,7 @@ func (s *site) takeOver(ctx context.Context) error {
 	return s.loadPending()
 }
 
-func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
+func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool, terminal io.Reader) error {
 	progress := s.newProgress(false)
 	s.observe = progress.observe
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
@@ -126,6 +130,9 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 			s.printf("Warning: the record below is wrong if the account is an ACME one that has changed its key: %v", err)
 		}
 		s.printf("%s", persistRecord(s.client.Policy(), order.Request.Account, id, s.settings.Names))
+		if terminal != nil && s.madeAccount && !s.awaitRecord(ctx, terminal) {
+			return ctx.Err()
+		}
 	}
 	if order.Receipt != nil {
 		progress.waitFor(order.Receipt)
@@ -148,4 +155,20 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 	s.printf("Issued and verified: entry %d, validated by operators %v, valid until %s.",
 		k.Index, policy.Set(k.Validators), k.NotAfter.UTC().Format(time.RFC3339))
 	return nil
+}
+
+// awaitRecord reports whether the owner has said to go on. Only the owner can tell when all name servers have the record.
+func (s *site) awaitRecord(ctx context.Context, terminal io.Reader) bool {
+	s.printf("Press Enter once your name servers have that record.")
+	pressed := make(chan struct{})
+	go func() {
+		defer close(pressed)
+		bufio.NewScanner(terminal).Scan() // With no input, there is nobody to wait for.
+	}()
+	select {
+	case <-pressed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

@@ -36,6 +36,8 @@ type site struct {
 
 	noting  sync.Mutex // held for changes and reloadFile, since a reload runs beside the order
 	changes int        // that this run has made to the files that servers read
+
+	madeAccount bool // in this run, so no record can name it yet
 }
 
 // standing returns the settings that say what is served, or nil if there are none.
@@ -165,6 +167,7 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	err := errors.Join(s.endSwitch(), s.addKeys(all))
 	s.answered = s.pending != nil && s.settings != nil && s.pending.answeredBy(s.Policy, all[0])
 	if s.answered {
+		s.noteRequest(all[0])
 		err = errors.Join(err, s.saveSettings())
 	}
 	err = errors.Join(err, s.addCompact(ctx, all), s.addStandalone(ctx, all[0]), s.outliveSigners(ctx, all), s.publish(ctx, all))

@@ -6,12 +6,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -194,4 +196,24 @@ func TestAPersistentRecordIsBeyondTheReachOfARecovery(t *testing.T) {
 	if notes := s.beyondReach(); len(notes) != 1 || !strings.Contains(notes[0], "_validation-persist") {
 		t.Errorf("its owner is told %q", notes)
 	}
+}
+
+func TestAKeyThatAnotherHasJustListedIsAwaited(t *testing.T) {
+	simulateInstant(t, "in a signed list", func(w *world) {
+		cert := w.compactSite()
+		for operator, door := range w.net.Handlers {
+			refusing := http.NewServeMux()
+			refusing.Handle("/", door)
+			refusing.HandleFunc("POST "+api.PathRequests, func(out http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(out, `{"results":[{"problem":{"type":"alreadyRevoked"}}]}`)
+			})
+			w.net.Handlers[operator] = refusing
+		}
+		w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{cert.KeyHash}))
+		said := must(Revoke(w.Context(), Revocation{Options: w.Options, Certificate: w.Dir, Compromised: true}))
+		after := w.look(w.Dir)
+		if after.newestWindow(w.Context()); !after.compromised(cert.PublicKey) {
+			w.Errorf("no signed list has the key, after: %s", said)
+		}
+	})
 }

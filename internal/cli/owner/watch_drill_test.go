@@ -66,3 +66,23 @@ func TestAWatchThatFollowsKnowsASitesNewKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchKnowsADroppedRequestsEntryAndNoThiefs(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: oftenClosing})
+	u := user{t, lab, t.TempDir()}
+	root, blocker := u.webRoot("site.test", 0), filepath.Join(u.dir, "site.test", "certs")
+	u.check(os.Mkdir(filepath.Dir(blocker), 0o755))
+	u.check(os.Symlink("nowhere", blocker)) // so that the certificate is issued, and cannot be kept
+	u.request(false, "--webroot", root, "site.test")
+	u.check(os.Remove(blocker))
+	u.check(os.Rename(filepath.Join(u.dir, "site.test/key.pem"), filepath.Join(u.dir, "stolen.key")))
+	u.request(true, "--new", "--webroot", root, "site.test")
+	out, err := u.command("watch", "--site", "site.test", "site.test").CombinedOutput()
+	if err != nil || len(regexp.MustCompile(`(?m)^known key`).FindAll(out, -1)) != 2 {
+		t.Errorf("%v\n%s", err, out)
+	}
+	u.request(true, "--key", "stolen.key", "--out", "thief", "--webroot", root, "site.test")
+	out, _ = u.command("watch", "--site", "site.test", "site.test").CombinedOutput()
+	u.want(string(out), "1 entries have a key that you did not list")
+}

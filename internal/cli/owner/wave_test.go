@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/files"
@@ -79,4 +80,18 @@ func TestARenewalsSharesFitItsOpenFiles(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneRenewalReloadsOnce(t *testing.T) {
+	simulateDays(t, "though its order waits for the close", func(w *world) {
+		log := w.file(nil)
+		w.Reload = "echo >> " + log
+		w.twoCertificates()
+		time.Sleep(2 * day)
+		put("", log)
+		w.renew(Renewal{Force: true}, w.Dir)
+		if runs := len(must(os.ReadFile(log))); runs != 1 {
+			w.Errorf("the command ran %d times", runs)
+		}
+	})
 }

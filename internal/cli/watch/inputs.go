@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // Inputs name the domains and their owner's keys, as the user gave them.
@@ -27,7 +28,7 @@ type Inputs struct {
 func (in Inputs) hasKeys() bool { return len(in.Keys)+len(in.Sites)+len(in.KeysFile) > 0 }
 
 // read returns the domains, sorted, and a function that returns the keys as they are then.
-func (in Inputs) read() (domains []string, keys func() ([]logsearch.Key, error), err error) {
+func (in Inputs) read(p *policy.Policy) (domains []string, keys func() ([]logsearch.Key, error), err error) {
 	var fixed []logsearch.Key
 	for _, word := range in.Keys {
 		more, err := readKeys(word, "", "")
@@ -44,7 +45,7 @@ func (in Inputs) read() (domains []string, keys func() ([]logsearch.Key, error),
 		return nil, nil, err
 	}
 	return domains, func() ([]logsearch.Key, error) {
-		held, unread := owner.Holdings(in.Sites)
+		held, unread := owner.Holdings(p, in.Sites)
 		err := table.refresh()
 		for _, domain := range table.domains {
 			if _, watched := slices.BinarySearch(domains, domain); !watched && err == nil {

@@ -16,10 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // ErrSurprise is in the error of a watch that was given keys, and has listed an entry with another.
@@ -57,7 +59,7 @@ type monitor struct {
 
 // Run searches the log to its end, or with Follow until ctx ends.
 func Run(ctx context.Context, o Options) (err error) {
-	domains, keys, err := o.read()
+	domains, keys, err := o.read(o.Policy)
 	if err != nil {
 		return err
 	}
@@ -70,9 +72,11 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.state.close()) }()
+	operators := client.New(o.Policy, client.Options{})
 	w := logsearch.Watch{
 		Domains: domains, Keys: keys, Follow: o.Follow,
-		Report: m.report, ReportOpen: m.reportOpen, Revoked: m.show, Moved: m.moved, Warn: m.warn,
+		Entries: func(ids []request.ID) []uint64 { return operators.Entries(ctx, ids...) },
+		Report:  m.report, ReportOpen: m.reportOpen, Revoked: m.show, Moved: m.moved, Warn: m.warn,
 	}
 	if w.Place, w.Earlier, err = m.state.resume(domains, o.From, o.Notes); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -25,6 +26,8 @@ type Key struct {
 	Domain string   // it counts for this name, and all below it
 	Names  []string // it counts for just these
 	Entry  *uint64  // it counts at just this index
+	// Request is one that the owner made, in whose entries it counts.
+	Request *request.ID
 }
 
 // A use is one case in which a key counts. At most one field beside the key is set.
@@ -40,7 +43,7 @@ func (k Key) addUses(to map[use]bool) {
 	}
 	if k.Entry != nil {
 		to[use{key: k.Hash, after: *k.Entry + 1}] = true
-	} else if k.Names == nil {
+	} else if k.Names == nil && k.Request == nil {
 		to[use{key: k.Hash, domain: k.Domain}] = true
 	}
 }
@@ -49,6 +52,17 @@ func (k Key) addUses(to map[use]bool) {
 func (w *Watch) knows(s *Sighting) bool {
 	return w.uses[use{key: s.KeyHash}] || w.uses[use{key: s.KeyHash, after: s.Index + 1}] ||
 		!slices.ContainsFunc(s.Names, func(name string) bool { return w.matcher.matches(name) && !w.counts(s.KeyHash, name) })
+}
+
+// wasRequested reports whether an entry is of one of the owner's requests. It asks once for each key that was read.
+func (w *Watch) wasRequested(s *Sighting) bool {
+	if ids := w.requests[s.KeyHash]; len(ids) > 0 && w.Entries != nil {
+		delete(w.requests, s.KeyHash)
+		for _, index := range w.Entries(ids) {
+			Key{Hash: s.KeyHash, Entry: &index}.addUses(w.uses)
+		}
+	}
+	return w.knows(s)
 }
 
 func (w *Watch) counts(key mtc.Hash, name string) bool {
@@ -66,9 +80,11 @@ func (w *Watch) readKeys() error {
 		return nil
 	}
 	keys, err := w.Keys()
-	w.uses = make(map[use]bool, len(keys))
+	w.uses, w.requests = make(map[use]bool, len(keys)), make(map[mtc.Hash][]request.ID)
 	for _, k := range keys {
-		k.addUses(w.uses)
+		if k.addUses(w.uses); k.Request != nil {
+			w.requests[k.Hash] = append(w.requests[k.Hash], *k.Request)
+		}
 		if k.Whole != nil && w.whole[k.Hash] == nil {
 			w.whole[k.Hash] = k.Whole
 			if twin := revocation.Negated(k.Whole); twin != nil {

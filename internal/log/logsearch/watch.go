@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -45,6 +46,8 @@ type Watch struct {
 	Domains []string
 	// Keys, if set, returns the owner's. Renewals change them, so a watch that follows asks again before it reports more.
 	Keys func() ([]Key, error)
+	// Entries, if set, returns the indexes of some requests' entries.
+	Entries func([]request.ID) []uint64
 	Place
 	// Earlier has the live entries before the place that were reported, and not as revoked.
 	Earlier []Sighting
@@ -67,13 +70,14 @@ type Watch struct {
 
 	whole map[mtc.Hash][]byte // each whole key that has been given, and its negated point
 
-	matcher *matcher
-	open    *logclient.Open // as it was last searched, or nil
-	forked  *atomic.Bool
-	uses    map[use]bool
-	keysFor uint64     // how many windows there were when Keys last answered
-	triedAt time.Time  // when skipped batches were last tried
-	retried chan retry // while they are being tried
+	matcher  *matcher
+	open     *logclient.Open // as it was last searched, or nil
+	forked   *atomic.Bool
+	uses     map[use]bool
+	requests map[mtc.Hash][]request.ID // by key, until Entries has been asked
+	keysFor  uint64                    // how many windows there were when Keys last answered
+	triedAt  time.Time                 // when skipped batches were last tried
+	retried  chan retry                // while they are being tried
 }
 
 // A Place says how far a watch has come.
@@ -254,7 +258,7 @@ func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error 
 func (w *Watch) sift(latest *window.Signed, n uint64, found []Sighting) []Sighting {
 	found = slices.DeleteFunc(found, func(s Sighting) bool { return n == w.OpenBatch && s.Index < w.OpenEnd })
 	for i := range found {
-		found[i].KnownKey = w.knows(&found[i])
+		found[i].KnownKey = w.knows(&found[i]) || w.wasRequested(&found[i])
 		if (latest == nil || !w.mark(&found[i], latest)) && w.Revoked != nil {
 			w.Earlier = append(w.Earlier, found[i])
 		}
