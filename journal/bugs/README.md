@@ -320,6 +320,7 @@
 - [A request whose certificate had expired was awaited without end](owners/expired-request-is-resumed.md)
 - [A failed renew --force --new-key was never tried again](owners/failed-new-key-never-retried.md)
 - [One run with a fast clock moved `server.pem` too soon, for good](owners/fast-clock-moved-server-pem.md)
+- [A first `--dns-persist` always failed, and certbot's account could not be used](owners/first-dns-persist-run-failed.md)
 - [One file in `sites/certs/` dropped every site](owners/folder-named-certs-hid-all-sites.md)
 - [`renew --force --new-key` did nothing, and exited with 0](owners/force-dropped-when-busy.md)
 - [A forced renewal that failed early was forgotten](owners/forced-renewal-is-forgotten.md)
@@ -345,6 +346,7 @@
 - [Beside a linked key, a server could not be let in](owners/linked-key-locks-the-server-out.md)
 - [A linked key was opened to a group that could not reach it](owners/linked-key-opens-to-a-group.md)
 - [A compromised key whose list had expired was asked for without end](owners/listed-key-forgotten.md)
+- [`revoke --compromised DIR` ended before any signed list had the key](owners/listed-keys-were-not-awaited.md)
 - [One renew by hand made the timer's --reload miss a change](owners/manual-renew-owes-no-reload.md)
 - [`revoke draft` took minutes over a file of many keys](owners/many-keys-take-minutes.md)
 - [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
@@ -365,9 +367,12 @@
 - [A self-signed or staging certificate passed for a site's ordinary one](owners/placeholder-passed-for-ordinary.md)
 - [With a pointer to a `DNSHook`, each order waited for DNS in turn](owners/pointer-to-a-dns-hook.md)
 - [The record that `--dns-persist` printed did not cover a wildcard](owners/printed-record-covers-no-wildcard.md)
+- [The proxy turned `%2F` into a slash](owners/proxy-decoded-a-path.md)
+- [The proxy dropped bytes of an upload](owners/proxy-dropped-bytes-of-an-upload.md)
 - [The proxy served an ordinary certificate without its whole chain](owners/proxy-dropped-part-of-a-chain.md)
 - [The proxy labelled an untyped answer as HTML](owners/proxy-guesses-a-type.md)
 - [The proxy made a web server's local pages public](owners/proxy-made-local-pages-public.md)
+- [Behind the proxy, nginx sent visitors to its own port](owners/proxy-passed-on-a-private-port.md)
 - [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
 - [Under `ip_nonlocal_bind`, the proxy could not reach a web server on another machine](owners/proxy-takes-any-address-for-its-own.md)
 - [`rebuild` gave an older certificate](owners/rebuild-gave-an-older-certificate.md)
@@ -543,6 +548,7 @@
 - [A listed key's negated point was certified, and stayed valid](relying-parties/negated-key-stays-valid.md)
 - [A valid certificate's standalone form could not be made from the log](relying-parties/no-standalone-form-from-the-log.md)
 - [An old view took revocations out of a Chromium profile](relying-parties/old-view-rolls-a-profile-back.md)
+- [At draft 9, the proxy locked Chromium out](relying-parties/profile-announced-draft-9.md)
 - [Retired keys forged a standalone certificate for a current verifier](relying-parties/retired-keys-forge-a-standalone-certificate.md)
 - [`--state` went back when two runs shared it](relying-parties/shared-state-goes-back.md)
 - [With a slow clock, commands believed the first stale source](relying-parties/slow-clock-believed-a-stale-source.md)
@@ -699,6 +705,7 @@
 - [An operator said yes to an RSA key that it had not tested](validation/prime-modulus-on-others-word.md)
 - [A spare check that had just become urgent crashed an operator](validation/promoted-task-crashes-an-operator.md)
 - [A prompt site waited for silent ones](validation/prompt-site-waits-for-silent-ones.md)
+- [`[[refuse]]` wanted Punycode, and the lab took a URL for a folder](validation/refusals-wanted-punycode.md)
 - [An account that all refused got a certificate, since it had changed its key](validation/refused-account-changed-its-key.md)
 - [A resolver that came back without DNSSEC was believed until the next probe](validation/resolver-back-without-dnssec.md)
 - [A resolver that was down for 24 s was blamed on the sites](validation/resolver-outage-blamed-on-sites.md)

@@ -14,6 +14,6 @@
 
 Traefik and nginx's ACME module, the other servers with a client built in, now have their answers in the manual. No test runs those two.
 
-**Tests.** `TestApacheOrdersAndServesTheWorkingCertificate`, `TestRecipes/apache`.
+**Tests.** `TestApacheOrdersAndServesTheWorkingCertificate`, `TestRecipes/apache`. `TestKnownBugApacheExitsWithoutItsRecipe` shows the exit.
 
 **Cost.** CI installs `apache2-bin`.

@@ -9,3 +9,7 @@
 **Tests.** `TestAServerThatCannotReadANewDraftCanStillStart`.
 
 **Left.** That buys about a week, and only with a reload command. Nothing here can make that Caddy read draft 9.
+
+**Cost.** A reload that fails for any other reason, across a change of draft, also keeps the older certificate until a reload succeeds.
+
+**No cure for Go 1.26's client.** `crypto/tls` parses the certificate before any callback. A wrapped connection cannot change it, since the handshake's transcript covers it, and the draft fixes the issuer's form.

@@ -7,3 +7,5 @@
 **Fix.** An order has the index that its answer must exceed. A lower one is that door's failure. So is a certificate that it has padded with signatures.
 
 **Tests.** `TestOneDoorSpoilsNoOrder`.
+
+**Cost.** One more field in `pending.json`. A program that uses `Order` must set `After` to have this protection.

@@ -7,3 +7,5 @@
 **Fix.** If `--to` has a path, a call with a `..` segment gets 400, in any encoding that a web server undoes once.
 
 **Tests.** `TestAVisitorStaysBelowThePathOfTheWebServer`.
+
+**Cost.** With a path in `--to`, a harmless `/a/../b` is refused too.

@@ -7,3 +7,5 @@
 **Fix.** A visitor that announces nothing counts as `expired` if all the site's ordinary certificates are. The log names such a site, at most once a minute.
 
 **Tests.** `TestAnExpiredOrdinaryCertificateIsCounted`.
+
+**Cost.** A site that keeps an expired ordinary certificate on purpose raises the alert until it is deleted.

@@ -9,3 +9,5 @@
 **Tests.** `TestAFastClockAgesNoCertificate`.
 
 **Not taken.** Counting only up to the newest window cannot tell a fast clock from an outage, in which the hours do pass.
+
+**Cost.** Sources that all withhold a window and lie in `Date` can keep the older certificate in service until its last day.

@@ -7,3 +7,5 @@
 **Fix.** The old pair stays while it is good. Once it is revoked, stolen or nearly over, `standalone.pem` gets the compact form, with a warning, and is never removed. Also, one certificate that lacked a signature stopped all sites' standalone forms for five minutes. Now only a lack of sources does.
 
 **Tests.** `TestACertificateWithNoStandaloneForm`.
+
+**Cost.** A change of key can be put off until the old certificate is nearly over, and `standalone.pem` may then have a form that needs a recent view.

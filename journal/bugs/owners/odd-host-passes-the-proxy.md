@@ -7,3 +7,5 @@
 **Fix.** A host must be a DNS name with an optional numeric port. The web server gets the name that was checked, in lower case and with no final dot. An opaque target and `CONNECT` get 400.
 
 **Tests.** `TestTheWebServerGetsOnlyTheHostThatWasChecked`.
+
+**Cost.** The web server no longer sees the case or the final dot of a host, and cannot be reached by `CONNECT`.

@@ -7,3 +7,5 @@
 **Fix.** The client goes on until three give one reason, or five have refused.
 
 **Tests.** `TestOneDoorSpoilsNoOrder`.
+
+**Cost.** Up to two more calls for a request that doors refuse for different reasons.

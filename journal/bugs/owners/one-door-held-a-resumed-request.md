@@ -4,10 +4,10 @@
 
 **Cause.** Only its door knows of a request that is being checked, so that word counted for as long as the request did.
 
-**Fix.** Against the others it counts for five minutes while the request is sent, and five more while it is awaited.
+**Fix.** Against the others it counts until five minutes after the request's expiry, when the last honest door could have taken it. A first fix counted five minutes from when the client heard it, once while sending and once while waiting, so a liar still held every such request for ten.
 
-**Tests.** `TestOneDoorSpoilsNoOrder`.
+**Tests.** `TestOneDoorSpoilsNoOrder`, `TestOneDoorsPendingHoldsUpNoResumedRequest`.
 
 **Cost.** A request that an honest door finishes later than that is replaced, and may leave an unused certificate.
 
-**Left.** At a period of under ten minutes nothing changes. A bound that shrinks with the period was not taken, since checks take no less time there.
+**Left.** Within those five minutes a liar looks like an honest door that is finishing. A bound that shrinks with the period was not taken, since checks take no less time there.

@@ -9,3 +9,5 @@
 **Tests.** `TestAPlaceholderIsNoOrdinaryCertificate`, `TestAMisspeltListOfFilesIsReported`.
 
 **Not taken.** Checking against the system's roots would pass over a private CA that the site's visitors trust. So a test CA with a plain name still counts as ordinary.
+
+**Cost.** An owner who wants a self-signed certificate served before others must name it `ordinary.pem`, or list it.

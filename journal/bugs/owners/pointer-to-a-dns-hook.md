@@ -7,3 +7,5 @@
 **Fix.** A pointer to a hook or a web root is replaced by its value at the start.
 
 **Tests.** `TestOrdersShareAWaitForDNS`.
+
+**Cost.** A change to the hook's fields after `ObtainAll` has begun has no effect.

@@ -7,3 +7,5 @@
 **Fix.** The chain grows from a pool of all the folder's CA certificates, for as long as one has signed it.
 
 **Tests.** `TestAChainIsPutTogether`.
+
+**Cost.** More checks of signatures when a folder is read, and a longer chain in the handshake.

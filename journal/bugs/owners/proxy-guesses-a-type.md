@@ -7,3 +7,5 @@
 **Fix.** The writer sets it to nil as the status is written. Setting it before the call would not do: the reverse proxy clears the headers after a 103.
 
 **Tests.** `TestAnAnswerWithNoTypeGetsNone`.
+
+**Cost.** A page that relied on the guess needs a type from its web server.

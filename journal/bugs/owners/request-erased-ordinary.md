@@ -7,3 +7,5 @@
 **Fix.** It is read as the proxy reads it. A file that mentions it and is not TOML stops the request. Any file that is not as `lantern` wrote it is kept under another name before it is replaced.
 
 **Tests.** `TestARequestKeepsWhatTheOwnerHasWritten`.
+
+**Cost.** A damaged file that mentions `ordinary` stops `request` until it is mended, and edited files leave copies.

@@ -7,3 +7,5 @@
 **Fix.** It also waits whenever a site serves a new certificate with no compact form.
 
 **Tests.** `TestARecoveryThatResumes`.
+
+**Cost.** A resumed run can last until the close, up to a period.

@@ -7,3 +7,5 @@
 **Fix.** The run reads all notes first. A key that a resuming site has, and does not call stolen, is kept everywhere, with a `NOTE` that names `--new`.
 
 **Tests.** `TestARecoveryThatResumes`.
+
+**Cost.** If the new key is stolen too, the owner must give `--new` to have it listed.

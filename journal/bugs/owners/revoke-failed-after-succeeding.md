@@ -7,3 +7,5 @@
 **Fix.** It searches first.
 
 **Tests.** The drill `TestStolenCommand`.
+
+**Cost.** A directory with no certificate is reported only after a search of the log.

@@ -9,3 +9,5 @@
 **Tests.** `TestAChildMayWriteAfterItsCommandHasEnded`.
 
 **Not taken.** An unlinked file would fill the disk unseen. Our own standard error would keep cron, or whoever reads it, waiting for the server.
+
+**Cost.** One `cat` for each server that a command leaves running. Its later output is lost.

@@ -7,3 +7,5 @@
 **Fix.** A site's own folders are always read for its wildcard too. The others are in order of expiry, latest first.
 
 **Tests.** `TestStaleCopiesOfAWildcardHideNoOther`.
+
+**Cost.** A handshake may read the site's own folders beside the four.

@@ -9,3 +9,5 @@
 **Tests.** `TestARecoveryThatResumes`.
 
 **A mistake in the first fix.** A model-run test showed the stolen key passing for a new one, if its certificate had expired or an earlier release had written the note. The note now has the recorded CSR's key too, and an older note clears no key.
+
+**Cost.** A larger note. A recovery that an earlier release began cannot clear a CSR's key.

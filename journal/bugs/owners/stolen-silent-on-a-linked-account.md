@@ -7,3 +7,5 @@
 **Fix.** `stolen.json` records where the link led, and every run names that file.
 
 **Tests.** `TestARecoveryThatResumes`.
+
+**Cost.** One more field in the note. The owner must still replace that key.

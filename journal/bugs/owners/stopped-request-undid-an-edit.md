@@ -7,3 +7,5 @@
 **Fix.** `pending.json` has a hash of what the file said when the request began, leaving out `ordinary`. If that has changed, also while the command runs, the file wins, with a warning. A request that an earlier release left has no hash, and wins as before.
 
 **Tests.** `TestTheLaterOfARequestAndAnEditCounts`.
+
+**Cost.** An edit during a request drops that request's flags, so the owner must give them again.

@@ -13,7 +13,12 @@ retired key from `keys/`. The changed line called that key known and exited with
 
 **Test.** The drill `TestTheManualsWatchKnowsASitesOwnEntries` runs the manual's line, and then plays the thief.
 
-**Still unknown,** since the site never had them: a certificate of an ACME client's that was never taken in, and a second entry of a revoked certificate's request. One that left `certs/` under an earlier release has no copy.
+**Entries that the site never had,** of a dropped request or of a revoked certificate's, stayed unknown. The site now notes each certificate's request in `keys/`. For an unknown entry with such a key, `watch` asks which entries those requests have, and believes three operators.
+Trusting the key for the request's three batches was not taken: it would hide a thief who is quick. The tests are `TestASiteVouchesForAnEntryThatItNeverHad`, `TestTwoLiarsGiveARequestNoEntry` and the drill `TestAWatchKnowsADroppedRequestsEntryAndNoThiefs`.
+
+**Cost.** One more synced file for each certificate. For such an entry, a call to each operator and up to 3 s, even with `--source`. If too few answer, the alarm stands.
+
+**No cure** where the directory has no record: an ACME client's certificate that was never taken in, or its repeated entry, and what an earlier release did not note. The directory is then the same as if a stranger had ordered it.
 
 The first test also found that `certbot certificates` calls every Lantern certificate's configuration invalid. That is certbot's check of a signature algorithm that it does not know, so [the manual](../../../docs/owners/acme.md) only says so.
 

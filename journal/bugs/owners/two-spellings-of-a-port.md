@@ -7,3 +7,5 @@
 **Fix.** One server answers for all sites. It resolves each address, and listens only if none that it has includes it.
 
 **Tests.** `TestSpellingsOfAnAddressShareItsServer`.
+
+**Cost.** Each address of a run answers every site's challenges.

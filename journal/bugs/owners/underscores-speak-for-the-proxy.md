@@ -7,3 +7,5 @@
 **Fix.** `X-Real-IP` and every `X-Forwarded-*` are dropped, with any punctuation. Dropping all names with an underscore, as nginx does, would break applications that use such a header of their own.
 
 **Tests.** `TestAVisitorCannotSpeakForTheProxy`.
+
+**Cost.** A pattern is matched against each header. A proxy before this one cannot pass on any `X-Forwarded-*`.

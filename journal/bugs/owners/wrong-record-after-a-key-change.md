@@ -7,3 +7,5 @@
 **Fix.** It looks the account up by ACME, and believes an ID from three operators. If it cannot, it warns.
 
 **Tests.** `TestThePrintedRecordNamesTheAccountThatHasTheKey`.
+
+**Cost.** Two ACME calls at each of three or more operators, for each `request --dns-persist`.

@@ -7,3 +7,5 @@
 **Fix.** The transport offers only `http/1.1`.
 
 **Tests.** `TestTransportOffersOnlyWhatItSpeaks`.
+
+**Cost.** It cannot call a server that has only HTTP/2, as before.

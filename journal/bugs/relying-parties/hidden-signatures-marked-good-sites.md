@@ -7,3 +7,5 @@
 **Fix.** `Follow` refreshes before it writes a window that some operator has not signed.
 
 **Tests.** `TestASourceThatHidesSignaturesIsNotTheOnlyOneAsked`.
+
+**Cost.** While any operator is down, each window waits for one more round of the sources.

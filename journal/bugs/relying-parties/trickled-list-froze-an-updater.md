@@ -9,3 +9,5 @@
 **Tests.** `TestATricklingListHoldsUpNoOtherSource`.
 
 **Left.** An honest source whose call hangs for good is not asked again within that round.
+
+**Cost.** A call every 16 s to each source that has answered, during a long round.

@@ -16,5 +16,10 @@
 
 **Cost.** Up to four connections in 10 s, while lookups fail.
 
-**What is left.** A block on a resolver that is not on loopback, or on the resolver's user or source address alone, is not seen.
-The test that found the bug blocks only that address, and so still shows it. With each operator at its resolver's address, it does not.
+**A block that only the resolver meets,** by its user or its source address, got past that. So from a name's second failed lookup, the operator asks the name's own servers by TCP.
+If one gives an answer of over 1,232 bytes, and the resolver cannot fetch it even with DNSSEC checks off, the failure is `serverInternal` and says so. So is a failure to connect to the resolver by TCP.
+A name's server can feign this, so it uses up a try, changes no health, and never gives a pass.
+The tests are `TestALargeAnswerThatOnlyTheResolverCannotFetchBlamesNoSite` and `TestAResolverThatTakesNoTCPBlamesNoSite`. It costs a few lookups, up to four connections and an eighth of the timeout for each such attempt.
+
+**No cure.** If the operator's own connection is dropped too, and the root's servers are not, it gets the same packets as from a dead name server. The same holds for a firewall that drops one site, or all but peers:
+`TestKnownBugAFirewallThatLetsOnlyPeersThroughIsBlamedOnSites` has just the set-up of a dead site, which must be refused. The reason and the ACME hints now say that the operators cannot tell (`TestSilenceIsNotSaidToBeTheSitesFault`).

@@ -1,0 +1,11 @@
+# Behind the proxy, nginx sent visitors to its own port
+
+**Found by** a model-run test of the owner's manual. `/docs` led to `http://NAME:8080/docs/`.
+
+**Cause.** nginx makes a redirect from its own scheme and port, and the proxy passed that on.
+
+**Fix.** A `Location` with the scheme, port and path of `--to`, and its host or the visitor's, becomes one for the visitor's host over HTTPS.
+
+**Tests.** `TestARedirectToTheWebServersOwnPortLeadsToTheProxy`.
+
+**Cost.** A web server at port 80 cannot send a visitor from HTTPS to plain HTTP at the same name.
