@@ -100,3 +100,14 @@ func TestADiskThatHangsIsFailingThoughTheCoreIsIdle(t *testing.T) {
 		expect(false)
 	})
 }
+
+func TestADoorWhoseCoreHangsIsClosed(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	for age, closed := range map[time.Duration]bool{0: false, 2 * healthPatience: true} {
+		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Up: p.Members(), Serves: true}, At: time.Now().Add(-age)})
+		if err := (nativeDoor{o}).Closed(); (err != nil) != closed {
+			t.Errorf("%v after its last step it says %v", age, err)
+		}
+	}
+}

@@ -32,7 +32,7 @@ func (o *Operator) openDesk() {
 
 // isUnable reports whether the operator can give no yes for now.
 func (o *Operator) isUnable() bool {
-	return !o.hasStarted() || o.disk.hangs() || o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable() || o.lacksLists()
+	return !o.hasStarted() || o.disk.hangs() || !o.validator.Sound() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable() || o.lacksLists()
 }
 
 // lacksLists reports whether every yes to a key has to wait for an old revocation list.
@@ -44,7 +44,13 @@ func (o *Operator) lacksLists() bool {
 // nativeDoor is an operator as its desk sees it. A native client can go to another door at once.
 type nativeDoor struct{ *Operator }
 
-func (d nativeDoor) Closed() error { return cmp.Or(d.Operator.Closed(), d.view().Adrift()) }
+func (d nativeDoor) Closed() error {
+	v := d.view()
+	if !v.At.IsZero() && time.Since(v.At) > healthPatience {
+		return &api.RetryError{Reason: "this operator's " + stuck + " is not keeping up", After: time.Second}
+	}
+	return cmp.Or(v.Closed(), v.Adrift())
+}
 
 // clerk is an operator as its ACME server sees it: an acme.Issuer.
 type clerk struct{ *Operator }

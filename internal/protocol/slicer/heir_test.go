@@ -216,3 +216,23 @@ func TestKnownBugAnHeirSeeksNoSpareValidators(t *testing.T) {
 	}
 	knownbug.Shows(t, failure)
 }
+
+func TestKnownBugAnOutageAcrossTwoClosesLeavesAnOrderShort(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	c.op(7).crash()
+	id := c.op(1).submit(c.order())
+	c.expect(id, 3*time.Second, Included)
+	for _, a := range c.actors[3:6] {
+		a.crash()
+	}
+	c.passClose()
+	c.passClose()
+	c.op(4).boot()
+	c.op(7).boot()
+	c.passClose()
+	var failure error
+	if c.op(1).publishes() && c.last(id).Stage != Complete {
+		failure = errors.New("five passers sign, and the order has no certificate")
+	}
+	knownbug.Shows(t, failure)
+}

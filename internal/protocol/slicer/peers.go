@@ -40,6 +40,8 @@ type peers struct {
 type remote struct {
 	number int
 	pulse  *message.Pulse // its latest
+	// synced is the furthest that it has announced. Certificates rest on that, so a lost disk does not take it back.
+	synced []message.Synced
 	heard  time.Time
 	echoed uint64 // the round of pulses in which its echo last moved
 	early  []*message.Message
@@ -134,6 +136,9 @@ func (ps *peers) hear(p *remote, s *message.Pulse) {
 		p.echoed = ps.serial
 	}
 	p.pulse, p.heard = s, ps.now
+	if n := len(s.Synced); n > 0 && (p.synced == nil || s.Synced[n-1].Number >= p.synced[len(p.synced)-1].Number) {
+		p.synced = s.Synced
+	}
 	p.lag, p.arrived = s.Clock.Sub(ps.clock), ps.load.Arrived
 	if s.Echo.Boot == ps.Boot {
 		// From behind, this operator could not take in what was enclosed.

@@ -3,6 +3,8 @@ package slicer
 import (
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 )
 
 func TestAPeerIsUpOnlyIfTheLinksWorkBothWays(t *testing.T) {
@@ -38,5 +40,16 @@ func TestInAnIdleLogARebuiltOperatorIsForgetfulForTwoCloses(t *testing.T) {
 		if c.wait(2 * time.Second); c.op(4).summary().Forgetful != (closes < 2) {
 			t.Errorf("after %d closes, forgetful is %t", closes, closes >= 2)
 		}
+	}
+}
+
+func TestSignaturesStaySpreadWhileAPeerCatchesUp(t *testing.T) {
+	c := newCast(t, instant, 4)
+	c.op(4).crash()
+	e := *c.op(1).issue().Entry
+	c.lose = dropping(everyone, set(3), message.SliceChanges)
+	c.op(3).restart(newDisk())
+	if c.wait(time.Second); !c.op(1).summary().Signatures.AreSpread(e, 0) {
+		t.Error("the certificate is taken back")
 	}
 }

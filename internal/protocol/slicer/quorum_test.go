@@ -177,3 +177,16 @@ func TestAStandInGivesAPeerItsVotesBack(t *testing.T) {
 		t.Errorf("recovering is %t, with the votes %v", c.op(2).summary().Recovering, all)
 	}
 }
+
+func TestAnOperatorServesItsLoneSignatureOnlyOnceItHasRecovered(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.lose = dropping(everyone, set(1), message.SliceSigned, message.SliceChanges)
+	c.op(2).submit(c.request())
+	c.wait(c.founding.Tick())
+	core := c.op(1).core
+	for _, recovered := range []bool{false, true} {
+		if core.peers.recovered = recovered; (core.gossip.named(signedName(c.founding, 1)) != nil) != recovered {
+			t.Errorf("recovered is %t, and served is not", recovered)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (n *notary) signatures() Signatures {
 		s.heads[i] = h.Slice
 	}
 	for i, p := range n.peers.all {
-		s.peers[i] = announcement{p.number, p.pulse.Synced}
+		s.peers[i] = announcement{p.number, p.synced}
 	}
 	return s
 }
