@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +14,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func TestAForkInTheLogIsAProblem(t *testing.T) {
@@ -109,5 +114,21 @@ func TestADoorWhoseCoreHangsIsClosed(t *testing.T) {
 		if err := (nativeDoor{o}).Closed(); (err != nil) != closed {
 			t.Errorf("%v after its last step it says %v", age, err)
 		}
+	}
+}
+
+func TestPeersAreToldOfAResolverThatFails(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{TestSuffixes: []string{"test"}}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	runAccounts(t, o)
+	var running sync.WaitGroup
+	running.Go(func() { _ = o.validator.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	r := sealtest.Item(p, 1, 0).Request
+	r.Account, r.Names = ordertest.NewKey(1).SPKI, []string{"a.test"}
+	o.validator.Submit(validate.Job{ID: r.ID(p), Request: r, Need: func() validate.Need { return validate.Urgent }, Done: func(request.Verdict) {}})
+	logtest.Eventually(t, "it knows", func() bool { return !o.validator.Sound() })
+	if !o.desk.Load().For[2].Unable {
+		t.Error("its peers count on it")
 	}
 }

@@ -89,6 +89,7 @@
 - [An endorser tested RSA keys one by one](acme/orders-keys-were-tested-one-by-one.md)
 - [An operator that could not store ACME orders was healthy, and one flipped bit kept it so](acme/orders-never-reopen.md)
 - [Four faults that held orders up](acme/orders-that-faults-held-up.md)
+- [With `instant = false`, an outage across two closes leaves an order short (open)](acme/outage-across-two-closes.md)
 - [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
 - [An override for a domain in Unicode was taken, and did nothing](acme/override-in-unicode-does-nothing.md)
 - [A domain under a new suffix could have no override](acme/override-under-a-new-suffix.md)
@@ -137,9 +138,11 @@
 - [After its clock had been ahead, a door never renewed its allowances](doors/allowance-stays-in-the-future.md)
 - [An address's part grew with the capacity](doors/an-addresss-part-grew-with-the-capacity.md)
 - [A restarted door said `included`, without the certificate that it had given](doors/certificate-taken-back-after-a-restart.md)
+- [With two down, an operator took a certificate back while a peer caught up](doors/certificate-taken-back-beside-a-backup.md)
 - [A door that was cut off kept saying `checking`](doors/cut-off-door-says-checking.md)
 - [Behind a proxy that writes ports in X-Forwarded-For, all clients were one source](doors/forwarded-address-with-a-port.md)
 - [A full listener cut off clients that were not silent](doors/full-listener-cuts-prompt-clients.md)
+- [A door whose disk hung said `pending` of an issued request](doors/hung-door-said-pending.md)
 - [An included request was called too old](doors/included-request-called-too-old.md)
 - [An included request that was sent again was refused for good](doors/included-request-is-refused.md)
 - [A full door closed connections that it had told clients to keep](doors/kept-connections-are-cut.md)
@@ -278,6 +281,7 @@
 - [An operator without its new keys was counted as taking part](operating/operator-without-its-keys-takes-part.md)
 - [Commands chose the operators in force by the clock](operating/operators-chosen-by-the-clock.md)
 - [A `[[peer]]` table for a member that joined by amendment stopped the start](operating/peer-table-for-a-newcomer.md)
+- [Peers whose resolvers failed counted as spares](operating/peers-without-resolvers-were-spares.md)
 - [An operator said `pending` for requests whose batch it served](operating/pending-behind-the-log.md)
 - [A leaver that lost its disk never signed its last window](operating/rebuilt-leaver-never-signs.md)
 - ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)

@@ -3,8 +3,6 @@ package slicer
 import (
 	"testing"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 )
 
 func TestAPeerIsUpOnlyIfTheLinksWorkBothWays(t *testing.T) {
@@ -47,7 +45,7 @@ func TestSignaturesStaySpreadWhileAPeerCatchesUp(t *testing.T) {
 	c := newCast(t, instant, 4)
 	c.op(4).crash()
 	e := *c.op(1).issue().Entry
-	c.lose = dropping(everyone, set(3), message.SliceChanges)
+	c.lose = dropping(everyone, set(3))
 	c.op(3).restart(newDisk())
 	if c.wait(time.Second); !c.op(1).summary().Signatures.AreSpread(e, 0) {
 		t.Error("the certificate is taken back")

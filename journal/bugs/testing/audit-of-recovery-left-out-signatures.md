@@ -6,6 +6,6 @@
 
 **Fix.** The audit is as it was. An operator serves a signature of its own alone only once it has recovered.
 
-**Tests.** That audit.
+**Tests.** That audit, and `TestAnOperatorServesItsLoneSignatureOnlyOnceItHasRecovered`.
 
 **Cost.** None: the peer that gave it has it.

@@ -6,4 +6,4 @@
 
 **Fix.** Each holder also gives its own verdict. Writes to a hold now merge, since they come from several peers.
 
-**Test.** `TestAnEmptiedOperatorHasItsPeersReasons`. **Cost.** Such an operator fetches each request from every holder, unless that is slow.
+**Test.** `TestAnEmptiedOperatorHasItsPeersReasons`, and `TestAnOperatorThatReturnsAfterARejectionHasItsPeersReasons` for one that kept its disk. **Cost.** Such an operator fetches each request from every holder, unless that is slow.
