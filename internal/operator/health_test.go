@@ -120,7 +120,7 @@ func TestADoorWhoseCoreHangsIsClosed(t *testing.T) {
 func TestPeersAreToldOfAResolverThatFails(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{TestSuffixes: []string{"test"}}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
-	runAccounts(t, o)
+	shareAccounts(t, o)
 	var running sync.WaitGroup
 	running.Go(func() { _ = o.validator.Run(t.Context()) })
 	t.Cleanup(running.Wait)
