@@ -135,3 +135,49 @@ Eleven cores carried only a tenth of the reissue, so each limit was tried by its
 | One name, P-256 and no TLS, at 1,000 a second on 32 cores | A door that is cut off held every new owner for 20 s |
 | One door with all the orders, and two operators dead | [A limit of 230 a second](../bugs/workers/a-passed-key-was-tested-again.md). With the fix it issued all of 418 a second |
 | Four operators and ten names in each order, for 4,000 names a second | No limit in validation |
+
+## Whole runs on one machine
+
+Both files ran unchanged on 32 cores, through `scenarios/spread.sh` with six processes of owners, beside builds and tests.
+
+### `acme-hour.toml`, at 8ae4f6ed
+
+| | |
+|---|---|
+| Issued | 249,999 of 250,000 |
+| Good orders that became invalid | 0 of 224,937 |
+| The wait: median; p99 | 5.6; 69 |
+| Finalize to certificate: median; p99; longest | 1.7; 3.8; 20.6 |
+| Close to publication, of 249,998 entries | 0.37 |
+| Peak memory | 1,063 MiB |
+| The longest that the lab was late | 3.0 |
+
+It fails `failed`, `on_time`, `memory_mib` and `held_up`.
+
+**The one owner** had 100 names on a slow site, and a client that takes them one by one. Its door's store showed 69 valid names in twelve minutes, none of which took over 21 s. It was still going when the run stopped.
+
+**The death beside a slow operator lost nobody.** One door answered seven finalizes with 503, and their owners all got certificates. By reading, they had moved there from the dead door.
+
+**Memory.** The busiest core's live heap was 314 MB after two minutes, 407 after fourteen and about 440 after eighteen. Two thirds of the growth was the cache of bundles, which stops at 96 MiB, and the ledger's recent entries, which stop at 2^19.
+Mapped files grew from 69 to 135 MiB. The collector's aim of 880 MiB leaves too little for them. No lower aim was tried.
+
+**The burst.** Slices never paused for over 3 s in it. But finalizes that began 12 s into it took 10 to 20 s, by their door.
+In a smaller burst, four of six stacks of the core's tasks waited for a read lock on the accounts' cache. An endorser takes a door's requests one after another, and each such wait costs a trip through a long run queue.
+
+### `seconds-two-dead.toml`
+
+This run is no measure of the target. It had about 18 cores, since other work took the rest, and it overlapped the end of the first. It was stopped two minutes after its load.
+The build was 8ae4f6ed with [a smaller backlog](../bugs/acme/a-slow-door-readied-too-many.md) and three other fixes.
+
+Of a tenth of the good owners, which the record has, 47% got no acknowledgement. The losses began in the second minute, before the deaths.
+
+| Last error, in that tenth | Owners |
+|---|---|
+| 503 at newOrder, since the line was too long | 5,498 |
+| A dial timed out, or a connection was reset | about 3,700 |
+| The lab had no free port | about 650 |
+| A call timed out | about 600 |
+| 503 at finalize, with no seal | 146 |
+
+The busiest door spent a quarter of its CPU on TLS handshakes, and finalized under ten orders a second just after the deaths. So the fall in a lasting overload is not cured.
+The run led to [one fix](../bugs/acme/unsealed-orders-kept-the-lines-room.md).
