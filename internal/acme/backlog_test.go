@@ -156,3 +156,13 @@ func TestOrdersThatHaveLostAPasserHoldUpNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugAnOrderWithFivePassersIsLostWithOneOfThem(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.sitesShow(operators(6, 7), timedOut, 0)
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.stop(5)
+		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
+	})
+}

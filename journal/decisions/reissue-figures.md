@@ -163,6 +163,7 @@ Mapped files grew from 69 to 135 MiB. The collector's aim of 880 MiB leaves too 
 
 **The burst.** Slices never paused for over 3 s in it. But finalizes that began 12 s into it took 10 to 20 s, by their door.
 In a smaller burst, four of six stacks of the core's tasks waited for a read lock on the accounts' cache. An endorser takes a door's requests one after another, and each such wait costs a trip through a long run queue.
+So a build examined 64 at once. It ran twice beside a nearby commit, each on four cores, with 0.15 of the burst. Finalize's p99 was 10.4 against 14.3 s, and then 16.8 against 16.5. It was not kept.
 
 ### `seconds-two-dead.toml`
 

@@ -4,7 +4,7 @@
 
 **Cause.** They had moved to the operator that was evicted. It held each call for 20 s, as if it might recover. Caddy tries three times, which used up its owner's minute.
 
-**Fix.** A door that has left refuses a new account or order at once, and says why.
+**Fix.** A door that has left refuses a new account or order at once, and says why. The scenario then passed on five cores, in one run.
 
 **Test.** `TestDoorThatHasLeftHoldsNoNewOwner`.
 

@@ -6,6 +6,7 @@
 
 **Fix.** `protocol/native/lead.go`: a door gives no turns, but for one a second, while the names that it has passed since the last that a quorum passed are more than 64 and half of what a quorum passed in five seconds.
 
-**After.** 1,066 in one run. **Test.** `TestADoorDoesNotOutrunTheFifthValidator`. ACME orders have only the older rule.
+**After.** 1,066 in one run. **Test.** `TestADoorDoesNotOutrunTheFifthValidator`. ACME orders have only the older rule, and the hold before finalize.
+That was enough in one run at 8ae4f6ed, with this scenario's liars and slow operators and a period of two minutes. All of 5,000 orders that came in 12 s were issued within 53 s.
 
 **Not taken.** Ignoring the room of peers that endorse nothing. A liar can endorse and still pass nothing.
