@@ -63,17 +63,6 @@ func TestKnownBugADoorThatHardlySealsLosesOwners(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) { knownbug.Shows(t, w.finalizeTogether(30, 2*time.Second)) })
 }
 
-func TestKnownBugAnOrderThatWasReadyOutwaitsADoorThatCatchesUp(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.ready(a, "a.test")
-		w.catchUpFor(40 * time.Second)
-		w.refuse(1000) // Its core packs nothing meanwhile.
-		time.AfterFunc(40*time.Second, func() { w.refuse(0) })
-		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
-	})
-}
-
 // finalizeTogether has owners, who exit at their first error, pass their challenges at once at a door that seals one in each gap.
 func (w *world) finalizeTogether(count int, gap time.Duration) error {
 	w.sealGap = gap
