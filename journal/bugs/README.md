@@ -5,6 +5,7 @@
 - [A restored door took spent nonces again](acme/a-backup-took-spent-nonces.md)
 - [A burst waited at finalize](acme/a-burst-waited-at-finalize.md)
 - [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
+- [A door that had left held new owners](acme/a-door-that-had-left-held-new-owners.md)
 - [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
@@ -13,6 +14,7 @@
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
 - [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
 - [An order that finalize had called `processing` was lost in an outage, or with its door's disk](acme/a-seal-acknowledged-an-order.md)
+- [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
 - [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
 - [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
@@ -122,6 +124,7 @@
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
 - [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
 - [An order was `invalid` at one operator, and then `valid`](acme/two-stamps-two-ends.md)
+- [Orders that could not be sealed stopped their door's line](acme/unsealed-orders-kept-the-lines-room.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
 - [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
@@ -130,6 +133,7 @@
 ## Front doors
 
 - [One address could keep the listener full by seeming busy](doors/a-client-seems-busy.md)
+- [A client let its first call be held for 20 s](doors/a-first-call-was-held-too-long.md)
 - [One lying operator could have any ACME revocation refused](doors/a-forged-ask-spoilt-a-revocation.md)
 - [A nearly full door took new certificates](doors/a-nearly-full-door-took-certificates.md)
 - [A rejection in a handover showed five yeses](doors/a-rejection-with-five-yeses.md)
@@ -445,6 +449,7 @@
 ## Protocol
 
 - [A request that a revocation had barred was called waiting](protocol/a-barred-request-was-called-waiting.md)
+- [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
 - [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
 - [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
 - [A liar had its junk charged to honest doors](protocol/a-liar-spends-honest-doors-shares.md)
@@ -633,9 +638,10 @@
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
 - [The lab excused stock clients that a door should have carried](testing/lab-excused-stock-clients.md)
 - [The lab's HTTPS proxy could cut an answer short](testing/labs-proxy-cut-a-chain-short.md)
+- [Any number of requests could expire after their turn](testing/lapses-had-no-bound.md)
 - [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
 - [CI passed however many good owners were refused](testing/lost-owners-did-not-gate.md)
-- [`ci/junk-overload` now and then breaks `P4/no-spare`](testing/no-spare-now-and-then.md)
+- [`ci/junk-overload` now and then broke `P4/no-spare`](testing/no-spare-now-and-then.md)
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
 - [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)
@@ -717,6 +723,7 @@
 - [A second address lifted the bound on a host's connections](validation/second-address-lifts-a-bound.md)
 - [Behind a CNAME, the second look was answered from the cache](validation/second-look-behind-a-cname.md)
 - [One silent lookup hid the parent's good `dns-persist-01` record](validation/silent-level-hides-a-persistent-record.md)
+- [A slow site waited for silent ones](validation/slow-site-waits-for-silent-ones.md)
 - [A stranger's own 429s throttled somebody else's host](validation/stranger-sets-a-hosts-pace.md)
 - [Silent sites with three addresses took every socket](validation/three-addresses-take-every-socket.md)
 - [Three refusals gave a reason that pointed the wrong way](validation/three-misleading-reasons.md)
