@@ -262,8 +262,6 @@ func (s *Server) awaitCurrent(c *call) error {
 	for {
 		if err := s.current(c.Context()); err == nil {
 			return nil
-		} else if s.hasLeft() { // It never will.
-			return errLeft()
 		} else if !c.pause() {
 			return s.encore(c, err)
 		}

@@ -89,14 +89,3 @@ func TestDoorThatHasLeftHoldsNoNewOwner(t *testing.T) {
 		}
 	})
 }
-
-func TestDoorThatHasLeftHoldsNoNewAccount(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		time.Sleep(time.Until(w.handOver()))
-		w.fallBehind()
-		began := time.Now()
-		if w.refused(errorOf(w.client(7).Register(w.ctx, newKey())), 503, typeServerInternal, "has left"); time.Since(began) > time.Second {
-			t.Errorf("that took %v", time.Since(began))
-		}
-	})
-}

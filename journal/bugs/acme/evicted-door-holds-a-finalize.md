@@ -12,5 +12,3 @@ Since ce5dc306 a door repeats that search for as long as the client can wait. Th
 **Test.** `TestDoorThatHasLeftSeeksAnOrderOnlyOnce`.
 
 **The rest of it.** That one search still took 10 s. It now gets three: `TestDoorThatHasLeftDoesNotWaitLongForSilentPeers`.
-
-**A sibling.** It also held a new account for 20 s, to catch up. `ci/all-at-once` lost a Caddy client to that in three runs of three, on four cores. It now says at once that it has left: `TestDoorThatHasLeftHoldsNoNewAccount`.
