@@ -106,6 +106,9 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()
 		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage == slicer.Included || stage == slicer.Complete):
+			if known.issued != nil {
+				s.Orders.Serve(o.ID)
+			}
 			return s.showOutcome(c.base, o, known), nil
 		case !inTime && u == nil:
 			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")

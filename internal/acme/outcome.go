@@ -71,6 +71,9 @@ func (s *Server) hasOneStamp(p *policy.Policy, o *order.Order, next uint64) bool
 
 // outcomeIfRevoked goes by a quorum's word on whether the revocation came before the certificate.
 func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *api.Status, next uint64) outcome {
+	if o.Served {
+		return s.outcomeOfEntry(o, status, next)
+	}
 	switch found, _ := s.survey(o, doubtBar); { // as in hasOneStamp
 	case found.Barred.Len() >= s.Policy.Quorum:
 		return s.abandon(ctx, o, status.Bar)

@@ -187,6 +187,9 @@ func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
 }
 
+// Serve is [order.Machine.Serve]. It never blocks.
+func (s *Orders) Serve(id mtc.Hash) { s.post(id, func(m *order.Machine) { m.Serve(id) }) }
+
 // Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.
 func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 	_, err := s.change(o.ID, func(m *order.Machine) error {

@@ -34,6 +34,7 @@ const (
 	partStarter // after its partAuthz
 	partGivenUp // after its partResult
 	partBarred
+	partServed
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
@@ -51,7 +52,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
-	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred}
+	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred, Served: o.Served}
 	return left.appendChanges(w, &blank)
 }
 
@@ -121,6 +122,7 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 		writeString(&w, o.Abandoned)
 	}
 	part(partBarred, o.Barred != old.Barred)
+	part(partServed, o.Served != old.Served)
 	return w
 }
 
@@ -197,6 +199,8 @@ func (o *Order) readPart(r *wire.Reader) {
 		at(r, o.Authzs, r.U8()).Starter = string(r.Bytes())
 	case partGivenUp:
 		at(r, o.Results, r.U8()).GivenUp = true
+	case partServed:
+		o.Served = true
 	case partBarred:
 		o.Barred = true
 	case partPasses:

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -61,4 +62,11 @@ func (m *Machine) findings(s *seek, heard policy.Set) Findings {
 	// A door with two stamps is one of the faulty, so f+1 other peers and this operator are f+1 honest ones.
 	sharing := s.saying(func(b Binding) bool { return b == Binding{o.KeyHash, o.Stamp, true} })
 	return Findings{sharing.Len() > m.Policy.Faults(), sharing.Has(o.door()), heard & barred, heard &^ barred}
+}
+
+// Serve sets [Order.Served].
+func (m *Machine) Serve(id mtc.Hash) {
+	if o, err := m.order(id); err == nil && !o.Served {
+		m.edit(o).Served = true
+	}
 }

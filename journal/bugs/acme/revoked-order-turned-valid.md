@@ -19,3 +19,5 @@ Five store a certificate's signatures before it is given, so an order that was `
 **Tests.** `TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature`. In `TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched`, two operators now lack the signatures for 100 s, where all seven did for 5.
 
 **Cost.** A new message and stored part. The first poll of a revoked order asks the peers, and gets 503 with no quorum. If the last signature splits the operators three to four, the order is `processing` until it expires.
+
+That 503 failed `TestDoorKeepsItsWordAcrossARestart`. So a door that answers a finalize with `valid` stores that, in one byte, and asks nobody.
