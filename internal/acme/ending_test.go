@@ -201,9 +201,10 @@ func TestAFinalizeWhoseEntryIsShortSaysProcessingAndToPollSoon(t *testing.T) {
 }
 
 func TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched(t *testing.T) {
-	inInstantWorld(t, func(w *world) {
+	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
+		w.nextBatch()
 		signed := w.statusOf(o.Request)
 		signed.Bar = request.AlreadyRevoked
 		w.locked(func() { w.statuses[o.Request] = signed })
@@ -225,9 +226,10 @@ func TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched(t *testing.T)
 }
 
 func TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature(t *testing.T) {
-	inInstantWorld(t, func(w *world) {
+	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
+		w.nextBatch()
 		signed := w.statusOf(o.Request)
 		signed.Bar = request.AlreadyRevoked
 		w.stop(6)
