@@ -54,6 +54,7 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		`"POST "+api.PathStatus`:            {api.PathStatus, `{"ids":["` + id + `"]}`, api.TypeTryLater},
 		`"GET "+api.PathRequests+"/{id}"`:   {api.PathRequests + "/" + id, "", api.TypeTryLater},
 		`"GET "+api.PathOrigins+"/{index}"`: {api.PathOrigins + "/1000000000", "", api.TypeTryLater},
+		`api.PathNotice`:                    {api.PathNotice, "", api.TypeTryLater},
 		`statuspage.Pattern`:                {"/?q=a.test", "", "This operator is behind"},
 	}
 	open := map[string]string{
@@ -63,7 +64,6 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		`"POST "+api.PathAmendments`: "a quorum has signed what it takes, and a refusal is gated",
 		`"GET "+api.PathPolicy`:      "it is signed",
 		`"GET "+api.PathEvidence`:    "it is signed",
-		`api.PathNotice`:             "it is signed",
 		`"/"`:                        "the log is signed, and mirrors need it in an outage",
 		`nameindex.Pattern`:          "it is a hint, which its reader checks against the log",
 		`"GET "+api.PathHealth`:      "it is the operator's word on itself",

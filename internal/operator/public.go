@@ -51,7 +51,7 @@ func (o *Operator) publicHandler() http.Handler {
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
 	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.names)
-	mux.Handle(api.PathNotice, o.board)
+	mux.HandleFunc(api.PathNotice, o.board.ServePublic)
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

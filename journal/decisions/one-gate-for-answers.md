@@ -7,7 +7,7 @@
 
 | Not gated | Why |
 |---|---|
-| Log data, the policy, notices, evidence, certificates | They are signed, and mirrors need them in an outage |
+| Log data, the policy, a notice that it has, evidence, certificates | They are signed, and mirrors need them in an outage |
 | Polls of an order that is finalized, or has a challenge under way | A stock client exits at a 503, and its order would be lost |
 | A new order, and its pending challenges | They bind no key, and the finalize is gated. Gating them lost certbot in a cut of 45 s |
 | A renewal that is due | Nothing that was missed can put it off |

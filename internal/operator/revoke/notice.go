@@ -1,6 +1,7 @@
 package revoke
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/request"
@@ -142,8 +144,26 @@ func refuseNotice(err error) error {
 	return &api.Problem{Type: request.Malformed.String(), Detail: request.Printable(err.Error(), request.MaxDetailSize)}
 }
 
-// ServeHTTP serves api.PathNotice.
-func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// ServeHTTP serves api.PathNotice to peers, who become sure by asking each other.
+func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) { b.serve(w, r, false) }
+
+// ServePublic serves it to owners, and tells them that there is no newer notice only if it is sure.
+func (b *Board) ServePublic(w http.ResponseWriter, r *http.Request) { b.serve(w, r, true) }
+
+// lastingDoubt is doubt, once the next poll has had time to end it.
+func (b *Board) lastingDoubt(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollPause+time.Second)
+	defer cancel()
+	for b.doubt() != nil {
+		if !pace.For(ctx, pollPause/20) {
+			return &api.RetryError{Reason: errUnheard.Error(), After: pollPause}
+		}
+	}
+	return nil
+}
+
+func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
+	var err error
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	answer := []byte("{}")
@@ -152,24 +172,27 @@ func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
 		if p := b.posted.Load(); p != nil && p.Beats(after, r.URL.Query().Get("place")) && !b.isSpent(p.Decision) {
 			answer = p.body
+		} else if public {
+			err = b.lastingDoubt(r.Context())
 		}
 		if most, err := strconv.Atoi(r.URL.Query().Get("most")); err == nil && len(answer) > most {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
 			return
 		}
 	case http.MethodPost:
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
+		var body []byte
+		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
 		if err = refuseNotice(err); err == nil {
 			err = b.take(body)
-		}
-		if err != nil {
-			problem := api.NewProblem(err)
-			w.WriteHeader(problem.StatusCode())
-			answer, _ = json.Marshal(problem) // It has only text and a number.
 		}
 	default:
 		w.Header().Set("Allow", "GET, POST")
 		w.WriteHeader(http.StatusMethodNotAllowed)
+	}
+	if err != nil {
+		problem := api.NewProblem(err)
+		w.WriteHeader(problem.StatusCode())
+		answer, _ = json.Marshal(problem) // It has only text and a number.
 	}
 	_, _ = w.Write(answer) // fails only if the caller has gone
 }
