@@ -182,3 +182,10 @@ Of a tenth of the good owners, which the record has, 47% got no acknowledgement.
 
 The busiest door spent a quarter of its CPU on TLS handshakes, and finalized under ten orders a second just after the deaths. So the fall in a lasting overload is not cured.
 The run led to [one fix](../bugs/acme/unsealed-orders-kept-the-lines-room.md).
+
+### `acme-hour.toml --scale 0.05 --seed 7`, at a period of two minutes
+
+That loses 110 of 12,500 good owners, 109 of them at a challenge. The scale cuts the throttling host to a twentieth of its rate, while the short period leaves half of the load's. So that host gets ten times its share, and an order has only minutes to wait.
+One of two invalid orders was read: the host had answered 429 to three operators.
+
+With that host's limit set to ten times as much, one owner was lost. It took 100 names one by one, and its order expired. Each form ran once.
