@@ -50,12 +50,12 @@ func (c *Client) Learn(view window.View) error {
 
 func (c *Client) openBatch() uint64 { return c.policy.OpenBatch(c.Now()) }
 
-// checkClock is for a request that has failed. If the operators call it too old while its batch
-// is open by our clock, that is slow, and their windows will say by how much.
-func (c *Client) checkClock(ctx context.Context, batch uint64, failure error) {
+// checkClock is for a request that has failed. If it grew too old, our clock may be slow, and
+// the operators' windows will say by how much.
+func (c *Client) checkClock(ctx context.Context, failure error) {
 	c.clockMu.Lock()
 	defer c.clockMu.Unlock()
-	if !errors.Is(failure, api.ErrExpired) || batch < c.openBatch() || time.Since(c.clockChecked) < minRest {
+	if !errors.Is(failure, api.ErrExpired) || time.Since(c.clockChecked) < minRest {
 		return
 	}
 	c.hearEnough(ctx, hedgeDelay)

@@ -85,7 +85,7 @@ func (c *Client) signListings(ctx context.Context, all []*keyListing) {
 // listAgain reports whether another request could fare better. One that grew too old
 // while the lists were full is no let-down.
 func (c *Client) listAgain(ctx context.Context, l *keyListing, err error) bool {
-	if c.checkClock(ctx, l.request.Batch, err); !errors.Is(err, api.ErrExpired) || !c.cameToNothing(l.request, err) {
+	if c.checkClock(ctx, err); !errors.Is(err, api.ErrExpired) || !c.cameToNothing(l.request, err) {
 		l.letDowns++
 	}
 	return ctx.Err() == nil && l.letDowns < maxLetDowns

@@ -176,7 +176,7 @@ func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 		if der == nil {
 			err = errors.Join(err, a.unpresented)
 		}
-		p.checkClock(ctx, a.Request.Batch, err)
+		p.checkClock(ctx, err)
 		refusal, refused := errors.AsType[*RefusedError](err)
 		rekey := refused && refusal.compromised() && a.Rekey != nil && a.Account != nil
 		replace := ctx.Err() == nil && (rekey || p.deservesAnother(a))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,6 +120,31 @@ func TestTwoLiarsGiveARequestNoEntry(t *testing.T) {
 		w.set(http.HandlerFunc(silence), 3, 4)
 		if got := w.client.Entries(t.Context(), r.ID(w.Policy)); len(got) != 1 || got[0] != own {
 			t.Errorf("got %v, want %d", got, own)
+		}
+	})
+}
+
+func TestAClockThatIsTwoPeriodsSlowIsFoundOut(t *testing.T) {
+	instantly(t, "though each request is only put off until it expires", func(t *testing.T, w *world) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*w.Policy.Period)
+		defer cancel()
+		w.runBatches(t, 3)
+		var closing sync.WaitGroup
+		t.Cleanup(closing.Wait)
+		closing.Go(func() {
+			for ctx.Err() == nil {
+				w.RunBatch(ctx, everyone)
+			}
+		})
+		w.client = client.New(w.Policy, client.Options{HTTP: &http.Client{Transport: w.net}, Now: func() time.Time { return time.Now().Add(-2 * w.Policy.Period) }})
+		w.gate(func(r *request.Request) error {
+			if r.Expired(w.Policy, w.Policy.OpenBatch(time.Now())) {
+				return &api.RetryError{Reason: "too late for this batch", After: time.Second}
+			}
+			return nil
+		}, 1, 2, 3, 4, 5, 6, 7)
+		if _, err := w.client.Obtain(ctx, w.order(t, "a.test", new(board), new(int))); err != nil {
+			t.Error(err)
 		}
 	})
 }

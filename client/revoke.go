@@ -57,7 +57,7 @@ func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err er
 			return 0, err
 		}
 		outcome := c.revokeOnce(ctx, v, r)
-		c.checkClock(ctx, r.Batch, outcome.Err)
+		c.checkClock(ctx, outcome.Err)
 		if hasReceipt || wasJudged(outcome.Err) {
 			letDowns++
 		}

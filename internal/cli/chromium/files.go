@@ -42,6 +42,9 @@ type file struct {
 // files returns a profile's files. All that changes from one window to the next
 // is in one of them, so that no head is ever trusted without its revoked ranges.
 func files(p *policy.Policy, w *window.Window, revoked *revocation.List, now time.Time) []file {
+	if closed := p.Close(w.Number); now.Before(closed) { // The clock is slow.
+		now = closed
+	}
 	return []file{
 		{issuersComponent, "crs.pb", rootStore()},
 		{issuersComponent, "mtc_config.pb", issuers(p, now)},

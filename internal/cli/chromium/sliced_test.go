@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -66,5 +67,13 @@ func TestAProfileAnnouncesNoBatchOfDraft9(t *testing.T) {
 	}
 	if want := message(2, number(2, mtc.Landmark(l.View()[0].First())), number(3, mtc.Landmark(last))); last == l.View()[0].Number || !bytes.Contains(landmarks(p, l.View()[0].Window), want) {
 		t.Errorf("the landmarks do not end with batch %d", last)
+	}
+}
+
+func TestASlowClockDatesNoProfileBeforeItsWindow(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5, 3)
+	p, w, none := l.Policy(), l.View()[0].Window, revocation.New(nil, nil)
+	if closed := p.Close(w.Number); !reflect.DeepEqual(files(p, w, none, closed.AddDate(0, -2, 0)), files(p, w, none, closed)) {
+		t.Error("Chromium would take the files for stale")
 	}
 }

@@ -1,30 +1,48 @@
 package owner
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
-// The operators' clocks stand still for two days of the site's.
+// runAhead renews a site, and runs its timer with a clock that is ahead of the operators'. It returns the older certificate.
+func (w *world) runAhead(by func(older *mtc.Certificate) time.Duration) *mtc.Certificate {
+	first := w.issue()
+	w.closeAfter(26)
+	w.issue()
+	date := time.Now().UTC().Format(http.TimeFormat)
+	slow := &issuertest.Network{Policy: w.Policy, Handlers: map[int]http.Handler{}}
+	for operator, honest := range w.net.Handlers {
+		slow.Handlers[operator] = http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			out.Header().Set("Date", date)
+			honest.ServeHTTP(out, r)
+		})
+	}
+	w.Client.HTTP = &http.Client{Transport: slow}
+	time.Sleep(by(first))
+	w.timer()
+	return first
+}
+
 func TestAFastClockAgesNoCertificate(t *testing.T) {
 	simulate(t, "that clients have not heard of", func(w *world) {
-		first := w.issue()
-		w.closeAfter(26)
-		w.issue()
-		date := time.Now().UTC().Format(http.TimeFormat)
-		slow := &issuertest.Network{Policy: w.Policy, Handlers: map[int]http.Handler{}}
-		for operator, honest := range w.net.Handlers {
-			slow.Handlers[operator] = http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				out.Header().Set("Date", date)
-				honest.ServeHTTP(out, r)
-			})
+		w.wantServed(w.runAhead(func(*mtc.Certificate) time.Duration { return 48 * time.Hour }))
+	})
+}
+
+func TestKnownBugAClockPastTheOlderCertificateMovesServerPEM(t *testing.T) {
+	simulate(t, "to one that clients have not heard of", func(w *world) {
+		older := w.runAhead(func(c *mtc.Certificate) time.Duration { return time.Until(c.NotAfter) + time.Minute })
+		var failure error
+		if served := certificateIn(w.Dir, serverFile); served.Index != older.Index {
+			failure = fmt.Errorf("it has entry %d", served.Index)
 		}
-		w.Client.HTTP = &http.Client{Transport: slow}
-		time.Sleep(48 * time.Hour)
-		w.timer()
-		w.wantServed(first)
+		knownbug.Shows(w, failure)
 	})
 }

@@ -35,6 +35,11 @@ func TestALateRenewalLocksNoBrowserOut(t *testing.T) {
 		}
 		w.wantForm(serverFile, certificateIn(w.Dir, certificateFile), false)
 	})
+	simulateInstant(t, "for longer than the close, once it has expired", func(w *world) {
+		time.Sleep(time.Until(w.compactSite().NotAfter) + day/8)
+		w.wantState(w.timer(), Renewed, "")
+		w.wantForm(serverFile, certificateIn(w.Dir, certificateFile), false)
+	})
 	simulateInstant(t, "by a request in its last hours", func(w *world) {
 		time.Sleep(time.Until(w.compactSite().NotAfter) - day/8)
 		w.wantForm(serverFile, certificateIn(must(Run(w.Context(), w.Job))), false)

@@ -22,7 +22,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 	} else if served != nil {
 		s.judge(ctx, served)
 	}
-	now := s.now()
+	now, hadCompact := s.now(), served != nil && served.compact != nil
 	var unserved error
 	if k := s.toServe(all, served, now); k != nil && slices.Contains(all, k) {
 		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {
@@ -32,7 +32,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		served = k
 	}
 	s.needsClose = time.Time{}
-	if served != nil && served.compact != nil && !served.holdsOut(now) && all[0].compact == nil && s.usable(all[0], all[0], now) {
+	if served != nil && (served.compact == nil && hadCompact || served.compact != nil && !served.holdsOut(now)) && all[0].compact == nil && s.usable(all[0], all[0], now) {
 		s.needsClose = s.Policy.Close(s.batchOf(all[0]))
 	}
 

@@ -153,6 +153,8 @@ func (s *session) authorize(v *client.Revocation, job Revocation, cert *mtc.Cert
 	if v.Signer, err = newKey(nil); err != nil {
 		return err
 	}
-	v.Solver, err = s.solver(job.Challenge)
+	if v.Solver, err = s.solver(job.Challenge); job.Challenge.Standalone != "" {
+		v.Solver = briefServer{v.Solver, &s.server, job.Challenge.Standalone}
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -74,4 +75,19 @@ func (c *challengeServer) Close() error {
 	}
 	c.http, c.listeners = nil, nil
 	return err
+}
+
+// A briefServer has its address only while its one request's responses are up.
+type briefServer struct {
+	client.Solver
+	server  *challengeServer
+	address string
+}
+
+func (b briefServer) Present(ctx context.Context, challenges []client.Challenge) error {
+	return errors.Join(b.server.listen(b.address, 0), b.Solver.Present(ctx, challenges))
+}
+
+func (b briefServer) Remove(ctx context.Context, challenges []client.Challenge) error {
+	return errors.Join(b.Solver.Remove(ctx, challenges), b.server.Close())
 }

@@ -46,3 +46,17 @@ func TestSpellingsOfAnAddressShareItsServer(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationFreesItsPortBeforeTheClose(t *testing.T) {
+	s, v := new(session), client.Revocation{}
+	defer s.Close()
+	must(0, s.authorize(&v, Revocation{Challenge: Challenge{Standalone: "127.0.0.1:0"}}, nil))
+	for range 2 {
+		if must(0, v.Solver.Present(t.Context(), nil)); len(s.server.listeners) != 1 {
+			t.Error("it does not listen")
+		}
+		if must(0, v.Solver.Remove(t.Context(), nil)); len(s.server.listeners) != 0 {
+			t.Error("it listens with no response up")
+		}
+	}
+}

@@ -76,7 +76,7 @@ func relocate(answer *http.Response, target *url.URL) {
 	if call.TLS == nil {
 		return
 	}
-	for _, host := range []string{target.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
+	for _, host := range []string{target.Host, call.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
 		if rest, ok := strings.CutPrefix(location, target.Scheme+"://"+host+strings.TrimSuffix(target.EscapedPath(), "/")+"/"); ok {
 			answer.Header.Set("Location", "https://"+call.Host+"/"+rest)
 		}
