@@ -42,16 +42,18 @@ type file struct {
 // files returns a profile's files. All that changes from one window to the next
 // is in one of them, so that no head is ever trusted without its revoked ranges.
 func files(p *policy.Policy, w *window.Window, revoked *revocation.List, now time.Time) []file {
-	if closed := p.Close(w.Number); now.Before(closed) { // The clock is slow.
-		now = closed
-	}
 	return []file{
 		{issuersComponent, "crs.pb", rootStore()},
-		{issuersComponent, "mtc_config.pb", issuers(p, now)},
+		{issuersComponent, "mtc_config.pb", issuers(p, provedTime(p, w, now))},
 		{issuersComponent, "manifest.json", []byte(manifest)},
 		{headsComponent, "mtc_metadata.pb", heads(p, w, revoked, now)},
 		{headsComponent, "manifest.json", []byte(manifest)},
 	}
+}
+
+// provedTime is now, unless the window shows the clock to be slow.
+func provedTime(p *policy.Policy, w *window.Window, now time.Time) time.Time {
+	return time.Unix(max(now.Unix(), p.Close(w.Number).Unix()), 0)
 }
 
 // rootStore is older than the built-in one, so it leaves the public roots alone.
@@ -82,7 +84,7 @@ func heads(p *policy.Policy, w *window.Window, revoked *revocation.List, now tim
 		ranges = append(ranges, message(4, number(1, mtc.Serial(r.Start)), number(2, mtc.Serial(r.End)))...)
 	}
 	return slices.Concat(
-		number(1, uint64(min(now.Unix(), p.Close(w.Number+1).Unix()))), // update time, which an old window does not renew
+		number(1, uint64(min(provedTime(p, w, now).Unix(), p.Close(w.Number+1).Unix()))), // update time, which an old window does not renew
 		message(2, ranges, message(5, mtc.KeyID(p.CAID)), landmarks(p, w)),
 	)
 }

@@ -1,12 +1,10 @@
 package owner
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -34,15 +32,7 @@ func TestAFastClockAgesNoCertificate(t *testing.T) {
 	simulate(t, "that clients have not heard of", func(w *world) {
 		w.wantServed(w.runAhead(func(*mtc.Certificate) time.Duration { return 48 * time.Hour }))
 	})
-}
-
-func TestKnownBugAClockPastTheOlderCertificateMovesServerPEM(t *testing.T) {
-	simulate(t, "to one that clients have not heard of", func(w *world) {
-		older := w.runAhead(func(c *mtc.Certificate) time.Duration { return time.Until(c.NotAfter) + time.Minute })
-		var failure error
-		if served := certificateIn(w.Dir, serverFile); served.Index != older.Index {
-			failure = fmt.Errorf("it has entry %d", served.Index)
-		}
-		knownbug.Shows(w, failure)
+	simulate(t, "even past the older one's end", func(w *world) {
+		w.wantServed(w.runAhead(func(c *mtc.Certificate) time.Duration { return time.Until(c.NotAfter) + time.Minute }))
 	})
 }

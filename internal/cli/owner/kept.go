@@ -162,7 +162,7 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	for _, k := range all {
 		if s.judge(ctx, k); k.revoked {
 			errs = append(errs, s.setAside(k))
-		} else if k.standalone != nil && k.compact != nil && (!k.widelyKnown(s.now()) || k == all[0]) && !s.soundStandalone(k) {
+		} else if k.standalone != nil && k.compact != nil && (!k.widelyKnown(s.now().Add(-k.fast)) || k == all[0]) && !s.soundStandalone(k) {
 			k.standalone = nil
 		}
 	}

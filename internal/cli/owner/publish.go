@@ -22,7 +22,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 	} else if served != nil {
 		s.judge(ctx, served)
 	}
-	now, hadCompact := s.now(), served != nil && served.compact != nil
+	now, hadCompact := s.now().Add(-all[0].fast), served != nil && served.compact != nil
 	var unserved error
 	if k := s.toServe(all, served, now); k != nil && slices.Contains(all, k) {
 		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {

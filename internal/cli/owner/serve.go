@@ -117,7 +117,7 @@ func (k *kept) lag() time.Duration {
 }
 
 func (k *kept) widelyKnown(now time.Time) bool {
-	return k.compact != nil && now.Sub(cmp.Or(k.arrived, k.NotBefore)) >= k.lag()+k.fast
+	return k.compact != nil && now.Sub(cmp.Or(k.arrived, k.NotBefore)) >= k.lag()
 }
 
 func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }
