@@ -363,6 +363,7 @@
 - [Adding a name took the old names down for a day](owners/new-name-skips-the-day.md)
 - [A refused directory never gave exit status 3](owners/no-alert-for-refused-directory.md)
 - [A renewal.toml with no dns_wait waited 0 s](owners/no-dns-wait-by-default.md)
+- [After an expiry or a revocation, `renew` left browsers out until its next run](owners/no-wait-after-an-expiry.md)
 - [`Obtain` returned a certificate that the same client had revoked](owners/obtain-returned-a-revoked-certificate.md)
 - [An odd host or target reached the web server's private hosts](owners/odd-host-passes-the-proxy.md)
 - [One door's odd refusal kept `renew` from replacing a listed key](owners/odd-refusal-spoiled-the-others.md)
@@ -408,6 +409,7 @@
 - [revoke of a file with two certificates revoked one](owners/revoke-drops-second-certificate.md)
 - [`revoke --compromised DIR` exited with 1 after it had succeeded](owners/revoke-failed-after-succeeding.md)
 - [revoke gave up in an outage, and the steps for a stolen key hid it](owners/revoke-gives-up-in-an-outage.md)
+- [`revoke --standalone` held its port until the close](owners/revoke-held-its-port.md)
 - [`revoke --compromised DIRECTORY` passed over a certificate in silence](owners/revoke-skips-a-key.md)
 - [A run that reached no operator put a revoked certificate back in service](owners/revoked-certificate-served-again.md)
 - [A running Go server went on presenting a certificate that `renew` had set aside](owners/running-go-server-misses-a-revocation.md)
@@ -417,6 +419,7 @@
 - [server.pem got a certificate with no key](owners/server-pem-without-key.md)
 - [The steps for a stolen key could revoke the new key of sites that share one](owners/shared-new-key-is-revoked.md)
 - [Silent sites held up a large run](owners/silent-sites-hold-up-a-large-run.md)
+- [At a short period, a clock that was two periods slow made `request` loop](owners/slow-clock-looped-a-request.md)
 - [With a slow clock, `renew` called an expired certificate "not due" and exited with 0](owners/slow-clock-never-renews.md)
 - [A slow DNS hook kept other sites from being renewed](owners/slow-hook-starves-sites.md)
 - [With many DNS sites due, no request was ever sent in time](owners/slow-hooks-never-finish.md)
@@ -563,6 +566,7 @@
 - [With a slow clock, commands believed the first stale source](relying-parties/slow-clock-believed-a-stale-source.md)
 - [An updater with a slow clock went on taking a revoked certificate](relying-parties/slow-clock-delayed-a-revocation.md)
 - [A slow clock refused a fresh standalone certificate, despite the window](relying-parties/slow-clock-refuses-a-fresh-certificate.md)
+- [A very slow clock spoiled a Chromium profile](relying-parties/slow-clock-spoiled-a-profile.md)
 - [One stale source kept a Go client on an old view for five minutes](relying-parties/stale-source-ends-a-round.md)
 - [Each stale source delayed a revocation by 15 to 30 s](relying-parties/stale-sources-delayed-a-revocation.md)
 - [One stall made `Selector.Watch` stop looking for a hundred times as long](relying-parties/stall-blinds-watch.md)

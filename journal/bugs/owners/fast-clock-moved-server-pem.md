@@ -4,10 +4,10 @@
 
 **Cause.** A certificate's 25 hours went by the local clock alone.
 
-**Fix.** If a window is overdue, and all the sources' `Date` headers are behind the clock, that much does not count. It can only put off a move that is not needed yet.
+**Fix.** If a window is overdue, and all the sources' `Date` headers are behind the clock, that much does not count. A first fix applied that only to the newer certificate's age, and a model-run test with a clock past the older one's end still moved the file.
 
 **Tests.** `TestAFastClockAgesNoCertificate`.
 
 **Not taken.** Counting only up to the newest window cannot tell a fast clock from an outage, in which the hours do pass.
 
-**Cost.** Sources that all withhold a window and lie in `Date` can keep the older certificate in service until its last day.
+**Cost.** Sources that all withhold a window and lie in `Date` can keep the older certificate in service, even past its end. The alarm goes by the local clock, and so reports that.

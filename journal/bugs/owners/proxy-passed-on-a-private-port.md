@@ -4,8 +4,8 @@
 
 **Cause.** nginx makes a redirect from its own scheme and port, and the proxy passed that on.
 
-**Fix.** A `Location` with the scheme, port and path of `--to`, and its host or the visitor's, becomes one for the visitor's host over HTTPS.
+**Fix.** A `Location` with the scheme, port and path of `--to`, and its host or the visitor's, becomes one for the visitor's host over HTTPS. So does Apache's, which has the visitor's port.
 
 **Tests.** `TestARedirectToTheWebServersOwnPortLeadsToTheProxy`.
 
-**Cost.** A web server at port 80 cannot send a visitor from HTTPS to plain HTTP at the same name.
+**Cost.** A web server cannot send a visitor from HTTPS to plain HTTP at the same name.
