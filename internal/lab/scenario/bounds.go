@@ -10,9 +10,6 @@ import (
 
 // Bounds is the [bounds] table. A run that passes one has a violation.
 type Bounds struct {
-	// KnownMisses names the bounds whose miss is a known issue. It counts as one of speed.
-	KnownMisses []string `toml:"known_misses,omitempty"`
-
 	// Failed is the largest share of good requests that may be refused,
 	// rejected or left unusable.
 	Failed float64 `toml:"failed"`
@@ -47,6 +44,8 @@ type Bounds struct {
 	Lapsed float64 `toml:"lapsed"`
 	// Issued is the least number of good requests that must be issued.
 	Issued int `toml:"issued"`
+	// KnownShortfall is how many fewer are a known issue, and count only as a miss of speed.
+	KnownShortfall int `toml:"known_shortfall"`
 	// Goodput is the least ratio of the good requests issued in a batch of
 	// Overloaded, on average, to those in the best two other batches in a row.
 	Goodput    float64 `toml:"goodput"`
