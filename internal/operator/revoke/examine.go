@@ -10,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -79,11 +78,7 @@ func (q *inquiry) check(r *request.Request) error {
 			return q.noEntry(r.Batch, list.End()-1)
 		}
 	}
-	if listing := proof.Listing(q.policy, r); listing != nil {
-		if err := q.checkFollows(listing); err != nil {
-			return err
-		}
-	} else if r.Method != request.Approval { // whose proof is all its authority
+	if r.Method != request.Approval { // whose proof is all its authority
 		if err := q.checkOwner(r); err != nil {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +49,6 @@ type Judge struct {
 	Options
 	queues     *queues
 	complaints rate.Sometimes
-	unusual    sync.Map // by key, the encoded listings whose usual form may be owed
 	negations  atomic.Pointer[[]negation]
 }
 
@@ -142,7 +140,6 @@ func (j *Judge) decide(job validate.Job) error {
 	case job.Request.Method.IsChallenge():
 		j.Validate(job)
 	default:
-		j.noteListing(job.Request)
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err

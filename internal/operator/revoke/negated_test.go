@@ -34,8 +34,7 @@ func (w *world) sweepABatch() (sent int) {
 	for range 2 {
 		for w.next(); len(asked) > 0; {
 			for _, r := range <-asked {
-				list, revoked := r.Revocation.List, w.Slices.Revoked()
-				if sent++; !revoked.HasIndex(list.End()-1) || len(list.Keys()) > 0 && !revoked.HasKey(list.Keys()[0]) { // It asks again after each close.
+				if sent++; !w.Slices.Revoked().HasIndex(r.Revocation.List.End() - 1) { // It asks again after each close.
 					w.want(r, "")
 					w.Grant(r)
 				}

@@ -81,7 +81,7 @@ func (j *Judge) sweep(ctx context.Context, submit Submitter, last swept) (swept,
 		requests = append(requests, more...)
 	}
 	err = cmp.Or(err, request.Sign(q.policy, sweepKey, requests...))
-	for some := range slices.Chunk(append(requests, q.usualListings()...), api.MaxBulk) {
+	for some := range slices.Chunk(requests, api.MaxBulk) {
 		if err == nil {
 			_, err = submit(ctx, some)
 		}

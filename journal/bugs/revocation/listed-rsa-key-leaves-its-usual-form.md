@@ -1,14 +1,16 @@
-# A listed RSA key with an unusual exponent left its usual form free
+# A listed RSA key with an unusual exponent leaves its usual form free (open)
 
 **Found by** a model's reading of the threat model. Only `5c28eba` and `e9294e5` certified such keys.
 
 **Cause.** A list has the key's hash, which shows nothing of its modulus.
 
-**Fix.** Listing both in `apply` would give a mix of releases two heads. So each operator that passes such a listing has its sweep send a second request, which lists the usual form.
-Its proof is the owner's first request, and it passes only once the log has that. `apply` sees an ordinary listing. `3e43c57d` refuses the proof, and follows if five others grant it.
+**Tried, and undone.** Listing both in `apply` would give a mix of releases two heads. So in 88405302 each operator that passed such a listing sent a second request, which listed the usual form and had the owner's request for its proof.
 
-An operator keeps the duty in memory. It is lost if all that passed the listing restart within a minute, and nobody has it for a listing from before the upgrade, whose proof no archive keeps. The operators' decision lists both forms of a whole key.
+Its unit test passed. A model-run test on real processes showed that it did nothing, in three of three runs: a check keeps a request without its proof, and the test had called the judge directly.
+To keep the proof is not enough. Verdicts go by a request's ID, which does not cover the proof, and the thief has the private key. He can send the same ID first with a plain signature, and leave a final no for it.
 
-**Tests.** `TestAListedRSAKeyBarsItsUsualForm`, which fails without it.
+**Left to try.** List the usual form in `apply`, as the negated point is, between releases that refuse each other. The operators' decision lists both forms of a whole key already.
 
-**Cost.** The usual form is listed up to a minute later. A certificate that it gets meanwhile is revoked with it.
+**Test.** `TestKnownBugAListedRSAKeyLeavesItsUsualFormFree`.
+
+**Cost.** None. It can happen only while a certificate of those two releases is live.
