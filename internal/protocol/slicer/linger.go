@@ -40,7 +40,8 @@ func (e *env) isFirst() bool {
 }
 
 func (e *env) lingers() bool {
-	return e.isFirst() && !e.state.Closes(e.state.Earliest()) &&
+	halfSpent := e.newest.Close(e.state.Batch() + uint64(e.newest.WindowLength+1)/2) // of its certificates' life
+	return e.isFirst() && e.now.Before(halfSpent) && !e.state.Closes(e.state.Earliest()) &&
 		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing()
 }
 

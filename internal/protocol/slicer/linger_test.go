@@ -50,6 +50,13 @@ func TestTheFirstBatchTakesTheHeldRequestsHoweverLateAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestABatchPastHalfItsLifeTakesNoHeldRequest(t *testing.T) {
+	c, _ := upgraded(t, 8*24*time.Hour)
+	if c.wait(maxLull / 2); c.op(1).summary().Batch == 0 {
+		t.Error("batch 0 is still open")
+	}
+}
+
 func TestAHopelessHeldRequestDelaysTheCloseOnlyBriefly(t *testing.T) {
 	c, _ := upgraded(t, time.Second)
 	if c.wait(maxLull + 5*time.Second); c.op(1).summary().Batch != 1 {

@@ -9,3 +9,5 @@
 **Tests.** `TestTheFirstBatchTakesTheHeldRequestsHoweverLateAndNoOthers` fails without it, and the two tests after it without their bounds. "A long pause" of `TestUpgrade` now asserts the batch. Both of the first runs were repeated, and had their outcomes in the receipts' own batch.
 
 **Cost.** The upgrade's pause lasts up to five minutes longer.
+
+**A mistake in the fix.** A model-run test paused an upgrade for longer than a short window, and held requests got certificates that had already expired. The batch now waits only while half of its certificates' life is left: `TestABatchPastHalfItsLifeTakesNoHeldRequest`.
