@@ -646,6 +646,7 @@
 - [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
 - [CI passed however many good owners were refused](testing/lost-owners-did-not-gate.md)
 - [`ci/junk-overload` now and then broke `P4/no-spare`](testing/no-spare-now-and-then.md)
+- [The simulator gave a door no time to answer after a handover](testing/no-time-after-a-handover.md)
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
 - [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)

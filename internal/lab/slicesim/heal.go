@@ -121,6 +121,7 @@ func (r *run) owed() (owed bool) {
 		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
 			continue
 		}
+		inHandover := r.inHandover() // First, since it may set handedOver.
 		ends := max(r.settled, r.handedOver, u.began, r.closeOf(r.endOf(u))) + 2*closeBound
 		due, isDue := r.dueAt(u)
 		if !isDue {
@@ -129,7 +130,7 @@ func (r *run) owed() (owed bool) {
 		switch {
 		case isDue && r.now > due:
 			r.violate("progress", "%v has waited at door %d since %v, with entries %v", u.site, u.door.number, r.owedSince(u), u.site.entries)
-		case r.now > ends && !r.inHandover():
+		case r.now > ends && !inHandover:
 			r.violate("progress", "%v has no final answer from door %d, and batch %d is open", u.site, u.door.number, r.open)
 		}
 		owed = owed || isDue || r.policy.Period < time.Minute
