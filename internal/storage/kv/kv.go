@@ -213,14 +213,25 @@ func (db *DB) Commit(b *Batch) error {
 	if db.use(failure) != nil {
 		db.reopen()
 	}
-	_, err := db.try(func() error { // only once, for an append would be made twice
+	fs, err := db.try(func() error { // only once, for an append would be made twice
 		if err := failure(); err != nil {
 			return err
 		}
 		own := db.pebble.NewBatch() // Pebble takes each only once.
 		return cmp.Or(own.Apply(&b.b, nil), own.Commit(pebble.Sync), own.Close(), failure())
 	})
+	if errors.Is(err, wal.ErrDamaged) && fs != nil && db.mend(fs, err) {
+		return errors.New("a damaged file was made good during the write")
+	}
 	return err
+}
+
+// Freeze gives up on a damaged map. Its files stand still from now on, and it can still be read.
+func (db *DB) Freeze() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.fs.fail(wal.ErrDamaged)
+	db.hopeless = db.fs
 }
 
 // reopen starts again from the disk, as after a crash at its failure.

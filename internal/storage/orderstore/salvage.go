@@ -22,6 +22,9 @@ const (
 func (s *Store) setAside(cause error) (unsent []*order.Order, _ error) {
 	s.Logger.Error("setting the ACME orders aside, and copying those that can still be read", "folder", s.Dir, "error", cause)
 	s.damage.CompareAndSwap(nil, &cause)
+	if db := s.db.Load(); db != nil {
+		db.Freeze()
+	}
 	if _, err := os.Stat(s.Dir); err == nil { // or an earlier try has come so far
 		if err := s.salvage(); err != nil {
 			return nil, err

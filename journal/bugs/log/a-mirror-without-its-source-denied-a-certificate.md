@@ -8,4 +8,4 @@
 
 **Test.** `TestAMirrorThatLacksASliceDeniesNothing`.
 
-**Cost.** A mirror copies no slice that has only revocations. After one, it says that it cannot tell until the next entry or close.
+**Cost.** A mirror copies no slice that has only revocations. After one, it says that it cannot tell until the next entry or close. So it does for up to 15 s after the first entry that follows a quiet minute.
