@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -150,6 +151,40 @@ func TestReadersThatMeetDamageGetEachKeyOnce(t *testing.T) {
 		t.Errorf("%d files were made good", mended.Load())
 	}
 	must(t, errors.Join(commit(db, 2), db.Close(), kv.Check(dir)))
+}
+
+func TestDamageThatIsMendedDuringACommitIsNotThatCommitsError(t *testing.T) {
+	dir, table := withATable(t)
+	var during atomic.Pointer[func()]
+	db, err := kv.Open(func(path string, flag int, perm os.FileMode) (disk.File, error) {
+		f, err := disk.Disk(nil).Open(path, flag, perm)
+		return syncing{f, &during}, err
+	}, dir, nil)
+	must(t, err)
+	read := make(chan error, 1)
+	during.Store(new(func() {
+		flip(t, table, 100)
+		go func() { _, err := db.Get(key(0)); read <- err }()
+		time.Sleep(500 * time.Millisecond) // The reader meets the damage, and waits for the commit.
+	}))
+	if err := commit(db, 2); errors.Is(err, wal.ErrDamaged) {
+		t.Errorf("the commit says %v", err)
+	}
+	must(t, errors.Join(<-read, commit(db, 2)))
+	wantPairs(t, db, 3)
+	must(t, db.Close())
+}
+
+type syncing struct {
+	disk.File
+	during *atomic.Pointer[func()]
+}
+
+func (f syncing) Sync() error {
+	if do := f.during.Swap(nil); do != nil {
+		(*do)()
+	}
+	return f.File.Sync()
 }
 
 func TestAReleaseThatKeepsNoTwinsDoesNoDamage(t *testing.T) {

@@ -451,39 +451,6 @@ func TestDamageAfterAFailedWriteStopsNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestDamageThatIsMetDuringACommitSetsNothingAside(t *testing.T) {
-	var during atomic.Pointer[func()]
-	s := rotten(t, func(path string, flag int, perm os.FileMode) (disk.File, error) {
-		f, err := disk.Disk(nil).Open(path, flag, perm)
-		return syncing{f, &during}, err
-	}, "*.sst")
-	read := make(chan error, 1)
-	during.Store(new(func() {
-		go func() { read <- s.db.Load().Scan(nil, nil, func(_, _ []byte) bool { return true }) }()
-		time.Sleep(300 * time.Millisecond) // It meets the damage, and waits for the commit.
-	}))
-	if s.put(placedIn(3)) != nil {
-		must(t, s.put(placedIn(3)))
-	}
-	must(t, <-read, Check(s.Dir))
-	for batch := range uint64(3) {
-		_, err := s.uncached(placedIn(batch + 1).ID)
-		must(t, err)
-	}
-}
-
-type syncing struct {
-	disk.File
-	during *atomic.Pointer[func()]
-}
-
-func (f syncing) Sync() error {
-	if do := f.during.Swap(nil); do != nil {
-		(*do)()
-	}
-	return f.File.Sync()
-}
-
 type filling struct {
 	disk.File
 	full *atomic.Bool
