@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -70,13 +71,29 @@ func TestARecordServesUntilThreeOperatorsRefuseItsDomain(t *testing.T) {
 	}
 }
 
+func TestKnownBugLegosOwnRecordIsNotEnough(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
+	o := newOwner(t, lab, 1, "alone.test")
+	out, err := o.persistWithLego()
+	if err != nil && !strings.Contains(string(out), "accounturi") {
+		t.Fatalf("lego fails for another reason: %s", out)
+	}
+	knownbug.Shows(t, err)
+}
+
+// persistWithLego has lego order with no record but the one that it puts up.
+func (o *owner) persistWithLego() ([]byte, error) {
+	return o.command(o.Context(), o.build("lego"), "-directory", o.directory, "-name", o.name,
+		"-add-record", o.lab.Sites.URL()+"/v1/add-record", "-resolver", must(config.Load(o.lab.Operator(1).Config)).Validation.Resolver).CombinedOutput()
+}
+
 func TestALyingDoorGetsNoCertificateByARecordThatItDictates(t *testing.T) {
 	t.Parallel()
 	lab, key := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)}), newKey()
 	takeOver(t, lab.Operator(1), operator.Parts{Public: nameAccount(must(request.Thumbprint(spki(key))))})
 	o := newOwner(t, lab, 1, "victim.test")
-	out, _ := o.command(t.Context(), o.build("lego"), "-directory", o.directory, "-name", o.name,
-		"-add-record", lab.Sites.URL()+"/v1/add-record", "-resolver", must(config.Load(lab.Operator(1).Config)).Validation.Resolver).CombinedOutput()
+	out, _ := o.persistWithLego()
 	if !strings.Contains(string(out), "/acme/new-order") {
 		t.Fatalf("lego has not put its record up: %s", out)
 	}

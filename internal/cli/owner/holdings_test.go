@@ -3,10 +3,12 @@ package owner
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 )
 
@@ -59,5 +61,20 @@ func TestASiteVouchesForAnEntryThatItNeverHad(t *testing.T) {
 			w.vouchesOnlyFor(first)
 			time.Sleep(day)
 		}
+	})
+}
+
+func TestKnownBugASiteDoesNotVouchForWhatItsClientGotBetweenTwoRuns(t *testing.T) {
+	simulateDays(t, "the client has replaced it", func(w *world) {
+		c := newStockClient(w)
+		c.order("a.test")
+		missed := certificateIn(c.theirs, certificateFile).KeyHash
+		c.order("a.test")
+		c.serves(Renewed, "")
+		var alarm error
+		if !slices.ContainsFunc(must(Holdings(w.Policy, []string{c.ours})), func(k logsearch.Key) bool { return k.Hash == missed }) {
+			alarm = errors.New("its own key is unknown")
+		}
+		knownbug.Shows(w, alarm)
 	})
 }
