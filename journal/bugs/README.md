@@ -74,8 +74,8 @@
 - [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
 - [A customer's new key left bound the accounts that a leaked key had bound](acme/new-key-leaves-accounts-bound.md)
-- [In a handover, accounts could not change while certificates were issued](acme/no-account-changes-in-a-handover.md)
 - [Newcomers were not asked for an order that passed before they came](acme/newcomers-were-not-asked.md)
+- [In a handover, accounts could not change while certificates were issued](acme/no-account-changes-in-a-handover.md)
 - [One operator down stopped ACME in a handover](acme/no-acme-in-a-handover.md)
 - [The consortium's URL gave 503 at an operator with a new disk and no peers](acme/no-directory-before-the-start.md)
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
@@ -174,12 +174,16 @@
 ## The log and mirrors
 
 - [`watch` exited with 0, and had missed a batch](log/a-close-hid-a-batch-from-watch.md)
+- [An operator that was copying the log called a revoked certificate valid](log/a-copying-operator-called-a-revoked-certificate-valid.md)
 - [A cut run of the open batch was cached as whole](log/a-cut-run-was-cached-as-whole.md)
 - [A damaged bundle of the open batch gave no proofs until the close](log/a-damaged-open-bundle-waited-for-the-close.md)
 - [A source that forged slices stayed `up`, and passed an audit](log/a-forged-slice-dropped-no-source.md)
+- [A fork within the open batch left no evidence](log/a-fork-in-the-open-batch-left-no-evidence.md)
 - [A fork within the open batch went unseen](log/a-fork-in-the-open-batch-went-unseen.md)
 - [One hung operator kept new entries from every mirror](log/a-hung-source-stalled-mirrors.md)
 - [An operator or mirror without `format` never started again](log/a-lost-format-file-stopped-the-start.md)
+- [A mirror whose source was down denied a certificate](log/a-mirror-without-its-source-denied-a-certificate.md)
+- [A watch that had no window slept for a minute](log/a-watch-with-no-window-slept-a-minute.md)
 - [Damage that an export met waited a day for the mirror](log/an-export-could-not-tell-its-mirror.md)
 - [`audit` convicted an earlier release behind a cache that ignores the query](log/an-old-mirror-behind-a-cache.md)
 - [A full audit passed a source that withheld signatures at `/v1/windows/N`](log/audit-misses-withheld-signatures.md)
@@ -225,6 +229,7 @@
 - [The audit blamed honest sources in three ways](log/the-audit-blamed-honest-sources.md)
 - [A full audit passed wrong tiles](log/the-audit-passed-wrong-tiles.md)
 - [One GET for the last index made an operator unhealthy](log/the-last-index-panicked.md)
+- [The three operators that kept the whole log lost it by changing disks in turn](log/the-last-keepers-of-history-lost-it-in-turn.md)
 - [Nobody could read the open batch at a mirror that was copying history](log/the-open-batch-waited-for-history.md)
 - [The status page misled around a close, and in an outage](log/the-page-misleads-in-an-outage.md)
 - [The status page said what was not so](log/the-page-said-what-was-not-so.md)
@@ -255,6 +260,7 @@
 - [`doctor` told a leaver to destroy keys that certificates still needed](operating/doctor-has-a-leaver-destroy-its-keys.md)
 - [`doctor` could make an operator's start fail](operating/doctor-makes-a-start-fail.md)
 - [`doctor` passed a disk that lacked live files](operating/doctor-misses-absent-files.md)
+- [`doctor` passed a link that was down one way](operating/doctor-passed-a-link-that-was-down.md)
 - [`doctor` passed a key file on which the operator would not start](operating/doctor-passed-a-read-only-key.md)
 - [`doctor` passed a widened listener that met another program's port](operating/doctor-passed-a-widened-listener.md)
 - [`doctor` passed a live backup on which the operator could not start](operating/doctor-passes-a-live-backup.md)
@@ -291,6 +297,7 @@
 - ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)
 - [An operator locked itself out by deciding its own rotation first](operating/rotation-locks-out-by-deciding-first.md)
 - [`lantern_spare_operators` counted peers that heard nobody](operating/spares-that-were-not-there.md)
+- [The page and `lantern status` counted spares across broken links](operating/spares-were-counted-across-broken-links.md)
 - [`status --mirror` called a mirror with gaps ok](operating/status-passes-a-mirror-with-gaps.md)
 - [`status` exited with 0 while it held proof of a fork](operating/status-passes-a-proven-fork.md)
 - [`status` called a source `ok` though its view never came](operating/status-passes-a-source-with-no-view.md)
@@ -550,6 +557,7 @@
 - [No reader could use an export on a store that says 403 for a missing file](relying-parties/export-on-a-store-that-says-403.md)
 - [Two windows agreed, where a window and its slice conflicted](relying-parties/first-window-of-format-3-hides-a-fork.md)
 - [A Go client with a full disk refused a good certificate](relying-parties/full-disk-refuses-a-certificate.md)
+- [Go's TLS client cannot parse a certificate of draft 9 (open)](relying-parties/go-cannot-parse-draft-9.md)
 - [A Go server had nothing to present after a revocation, or kept presenting what was revoked](relying-parties/go-server-and-revoked-certificates.md)
 - [A Go server went back to a revoked certificate when a site had no other](relying-parties/go-server-falls-back-to-revoked.md)
 - [A Go server that was out of files for a moment forgot every site's certificates](relying-parties/go-server-forgets-its-sites.md)
@@ -576,6 +584,7 @@
 
 ## Revocation
 
+- [An operator that was cut off said that there was no notice](revocation/a-cut-off-operator-denied-a-notice.md)
 - [A lying door's revocations could hold up every door's](revocation/all-doors-shared-one-queue.md)
 - [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
 - [A decision that was dated back counted retired keys](revocation/dated-back-decision-counts-retired-keys.md)
@@ -588,7 +597,7 @@
 - [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
 - [An account key that was listed as compromised still got certificates](revocation/listed-account-key-got-certificates.md)
 - [A listed key revoked the owner's new certificates by its DNS record](revocation/listed-key-revoked-by-its-record.md)
-- [A listed RSA key with an unusual exponent left its usual form free](revocation/listed-rsa-key-leaves-its-usual-form.md)
+- [A listed RSA key with an unusual exponent leaves its usual form free (open)](revocation/listed-rsa-key-leaves-its-usual-form.md)
 - [Nobody could revoke a certificate whose record three or four operators had lost](revocation/lost-records-block-a-revocation.md)
 - [Operators that missed a key change refused the new key's revocation for good](revocation/missed-key-change-rejects-revocations.md)
 - [Through ACME, a newer certificate let its account revoke for 6 batches, not 24](revocation/newer-certificate-revokes-for-six-batches.md)
@@ -614,6 +623,7 @@
 
 - [One liar made every operator lose a batch's outcomes](storage/a-batch-loses-its-outcomes.md)
 - [The lost oldest file of `requests/` or `recent/` passed for pruned](storage/a-lost-first-file-passed-for-pruned.md)
+- [A lost or damaged table lost its orders, and stopped the door's writes](storage/a-lost-table-lost-its-orders.md)
 - [A second damage deleted the first `orders.damaged`](storage/a-second-damage-deleted-the-first.md)
 - [An old copy of `requests/` passed for current](storage/an-old-index-passed-for-current.md)
 - [A flooded list's marks were deleted when no peer could replace them](storage/damaged-marks-are-deleted.md)
@@ -623,6 +633,7 @@
 - [Going back to `e9294e5` lost a flooded batch's outcomes](storage/going-back-loses-outcomes.md)
 - [Half a filled tile hid entries that were replayed](storage/half-a-tile-hid-replayed-entries.md)
 - [A peer that hung held up each flooded list for 20 seconds](storage/hanging-peer-stalls-flooded-lists.md)
+- [An operator was `impaired` for an hour after its orders were mended](storage/mended-orders-impaired-an-operator-for-an-hour.md)
 - [After a flood, a request that was never made was called rejected](storage/never-made-is-rejected.md)
 - [New disks, one at a time, lost confirmed accounts](storage/new-disks-in-turn-lost-accounts.md)
 - [An operator of `e9294e5` never gets a flooded batch's outcomes (open)](storage/old-release-lacks-a-flooded-list.md)
@@ -632,8 +643,12 @@
 
 ## Testing
 
+- [A new validator excused any repeated entry](testing/a-new-validator-excused-any-repeat.md)
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
+- [A test raced the mending of a list's marks](testing/a-test-raced-the-mending-of-marks.md)
+- [The second checker excused an order for want of passers](testing/an-order-was-excused-for-want-of-passers.md)
 - [The simulator no longer checked that a signature leaves only after a recovery](testing/audit-of-recovery-left-out-signatures.md)
+- [The browser's drill counted on a sixth validator for every site](testing/browser-drill-counts-on-a-sixth-validator.md)
 - [The checker failed any run with an orderly stop](testing/checker-fails-an-orderly-stop.md)
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)

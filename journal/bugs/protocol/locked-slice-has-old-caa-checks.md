@@ -20,3 +20,5 @@ Nor can any rule bound the time of a fifth signature: once three honest operator
 A leader could cause the same with no outage, and [that is fixed](leader-ages-a-proposal.md).
 
 **Tests.** `TestKnownBugALockedSliceIsIssuedOnOldChecks`, which is expected to fail.
+
+**Cost.** None, since no cure was kept.

@@ -14,3 +14,5 @@ Without it, a provider lists about 7,700 alone, and three after one stranger. So
 Whatever is kept back from the first is kept back from a true breach. The room itself is as large as a list allows.
 
 **Tests.** `TestKnownBugOneAddressSpendsTheSavedRoomForKeys` is expected to fail.
+
+**Cost.** None, since no cure was kept.

@@ -7,3 +7,5 @@
 **Fix.** Nothing is reported once the context has ended. Every test's context ends before its folders go, so that covers the others too.
 
 **Tests.** `TestNothingIsReportedOnceAWatchHasEnded`.
+
+**Cost.** None.
