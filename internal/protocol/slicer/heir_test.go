@@ -236,3 +236,24 @@ func TestKnownBugAnOutageAcrossTwoClosesLeavesAnOrderShort(t *testing.T) {
 	}
 	knownbug.Shows(t, failure)
 }
+
+func TestSparesLeaveADoorItsLastEntry(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: time.Minute}, 7)
+	order := c.order()
+	c.op(1).stamps[order.ID(c.founding)] = order.Batch
+	c.op(6).crash()
+	c.op(7).crash()
+	c.passClose()
+	id := c.op(1).submit(order)
+	c.wait(30 * time.Second)
+	c.op(6).boot()
+	c.wait(8 * time.Second)
+	c.op(6).crash()
+	c.op(7).boot()
+	c.wait(8 * time.Second)
+	c.op(6).boot()
+	c.op(4).crash()
+	c.op(5).crash()
+	c.passClose()
+	c.expect(id, 5*time.Second, Complete)
+}

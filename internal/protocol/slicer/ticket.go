@@ -121,7 +121,7 @@ func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
 	if t.granted || t.spares > 0 && !d.seeksSpares(t) || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
 		return false
 	}
-	own := 0
+	own := min(t.spares, 1) // Spares must leave an entry for when one is needed.
 	for _, e := range t.entries {
 		if e.Door == d.Self {
 			own++
