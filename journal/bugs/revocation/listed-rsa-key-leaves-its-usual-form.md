@@ -7,7 +7,7 @@
 **Tried, and undone.** Listing both in `apply` would give a mix of releases two heads. So in 88405302 each operator that passed such a listing sent a second request, which listed the usual form and had the owner's request for its proof.
 
 Its unit test passed. A model-run test on real processes showed that it did nothing, in three of three runs: a check keeps a request without its proof, and the test had called the judge directly.
-To keep the proof is not enough. Verdicts go by a request's ID, which does not cover the proof, and the thief has the private key. He can send the same ID first with a plain signature, and leave a final no for it.
+A build that kept the proof did list the usual form, while nobody interfered. By reading, that is not enough. Verdicts go by a request's ID, which does not cover the proof, and the thief has the private key. He can send the same ID first with a plain signature, and leave a final no for it.
 
 **Left to try.** List the usual form in `apply`, as the negated point is, between releases that refuse each other. The operators' decision lists both forms of a whole key already.
 
