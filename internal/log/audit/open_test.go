@@ -3,7 +3,9 @@ package audit_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -48,13 +50,11 @@ func TestAForkWithinTheOpenBatchIsFlagged(t *testing.T) {
 			l := logtest.NewDense(t, mtc.Draft5, closed...)
 			fork := l.Fork()
 			l.Grow(300, logtest.Everyone)
-			behind := httptest.NewRecorder()
-			l.Handler.ServeHTTP(behind, httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.PathCheckpoint, nil))
+			lagging := frozen(t, l)
 			fork.Grow(entries, logtest.Everyone)
 			expect(t, l, run(t, l, audit.Options{}, fork.URL), audit.Wrong, "has forked")
 
 			l.Grow(600, logtest.Everyone)
-			lagging := altering(t, l.Handler, api.PathCheckpoint, func([]byte) []byte { return behind.Body.Bytes() })
 			expect(t, l, run(t, l, audit.Options{}, lagging), audit.OK, "")
 			expect(t, l, run(t, l, audit.Options{References: []string{lagging}}, l.URL), audit.OK, "")
 
@@ -62,4 +62,26 @@ func TestAForkWithinTheOpenBatchIsFlagged(t *testing.T) {
 			expect(t, l, run(t, l, audit.Options{}, fork.URL), audit.Wrong, "has forked")
 		}
 	}
+}
+
+func TestAReferenceThatHangsOnItsTilesIsAskedOnce(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5, 5)
+	l.Grow(3, logtest.Everyone)
+	lagging := frozen(t, l)
+	l.Grow(3, logtest.Everyone)
+	var asked atomic.Int64
+	hanging := http.NewServeMux()
+	hanging.Handle("/", l.Handler)
+	hanging.HandleFunc(api.PathTiles+"/", func(_ http.ResponseWriter, r *http.Request) { asked.Add(1); <-r.Context().Done() })
+	expect(t, l, run(t, l, audit.Options{References: []string{logtest.Serve(t, hanging)}, Timeout: 2 * time.Second}, lagging), audit.OK, "")
+	if asked.Load() > 1 {
+		t.Errorf("it was asked %d times", asked.Load())
+	}
+}
+
+// frozen serves a log with the checkpoint that it has now.
+func frozen(t *testing.T, l *logtest.Log) string {
+	now := httptest.NewRecorder()
+	l.Handler.ServeHTTP(now, httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.PathCheckpoint, nil))
+	return altering(t, l.Handler, api.PathCheckpoint, func([]byte) []byte { return now.Body.Bytes() })
 }

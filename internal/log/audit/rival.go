@@ -28,7 +28,9 @@ func (t *tree) checkRivals(ctx context.Context) error {
 			}
 		} else {
 			larger := &tree{exam: &exam{Options: e.Options, client: w.client}, log: log, checkpoint: w.checkpoint, windows: t.windows}
-			err = larger.checkExtends(ctx, t.checkpoint, t.log)
+			limited, cancel := context.WithTimeout(ctx, e.Timeout) // It gets no verdict, and so no second try.
+			err = larger.checkExtends(limited, t.checkpoint, t.log)
+			cancel()
 			if evidence := e.evidence(err); evidence != nil && evidence.Rival != nil { // Any other fault is the reference's.
 				evidence.Source = e.client.URL()
 				return err

@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -133,10 +135,15 @@ func damaged(cause error) error { return fmt.Errorf("%w: %w", wal.ErrDamaged, ca
 // use calls f again, if it has met damage that could be made good.
 func (db *DB) use(f func() error) error {
 	fs, err := db.try(f)
-	if errors.Is(err, wal.ErrDamaged) && fs != nil && db.mend(fs, err) {
+	if (errors.Is(err, wal.ErrDamaged) || isUnreadable(err)) && fs != nil && db.mend(fs, err) {
 		_, err = db.try(f)
 	}
 	return err
+}
+
+// isUnreadable reports whether a file is gone, is cut short or has a bad sector. That may pass, so only its twin can make it damage.
+func isUnreadable(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
 // try also returns the guard on which f ran, unless that is past mending.

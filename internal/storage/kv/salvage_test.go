@@ -187,6 +187,26 @@ func (f syncing) Sync() error {
 	return f.File.Sync()
 }
 
+func TestATableThatIsCutWhileOpenIsMended(t *testing.T) {
+	dir, table := withATable(t)
+	db, err := kv.Open(nil, dir, nil)
+	must(t, err)
+	_, err = db.Get(key(0))
+	must(t, errors.Join(err, os.Truncate(table, 100)))
+	wantPairs(t, db, 2)
+	must(t, errors.Join(commit(db, 2), db.Close()))
+}
+
+func TestAKillBeforeAManifestsTwinLeavesTheTablesTheirs(t *testing.T) {
+	dir, table := withATable(t)
+	twins, _ := filepath.Glob(filepath.Join(dir, "twin-MANIFEST-*"))
+	must(t, os.Remove(twins[len(twins)-1]))
+	flip(t, table, 100)
+	if found := contents(t, dir); len(found) != 4 {
+		t.Errorf("%d of 4 keys are left", len(found))
+	}
+}
+
 func TestAReleaseThatKeepsNoTwinsDoesNoDamage(t *testing.T) {
 	dir := t.TempDir()
 	for i := range 3 {

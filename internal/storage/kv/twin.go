@@ -81,18 +81,21 @@ func (t *twin) markSynced() error {
 }
 
 // dropStaleTwins returns the names in a directory, less any twins that a release which keeps none has left behind.
-// Each opening makes a manifest, so the newest then has no twin.
+// Each opening makes a manifest, so the newest then has no twin. A table never changes, so its twin stays true.
 func (g *guard) dropStaleTwins(dir string, names []string) []string {
 	var newest, newestTwin string
+	ofTables := map[string]bool{}
 	for _, name := range names {
-		if strings.HasPrefix(name, manifestPrefix) {
+		if isTable(name) {
+			ofTables[twinOf(name)] = true
+		} else if strings.HasPrefix(name, manifestPrefix) {
 			newest = later(newest, twinPrefix+name)
 		} else if strings.HasPrefix(name, twinPrefix+manifestPrefix) {
 			newestTwin = later(newestTwin, name)
 		}
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		stale := strings.HasPrefix(name, twinPrefix) && later(newest, newestTwin) != newestTwin
+		stale := strings.HasPrefix(name, twinPrefix) && !ofTables[name] && later(newest, newestTwin) != newestTwin
 		if stale {
 			g.change(func() error { return errors.Join(os.Remove(filepath.Join(dir, name)), g.disk.SyncDir(dir)) })
 		}
@@ -129,7 +132,7 @@ func checkTwins(dir string, names []string, tables bool, restore func(name strin
 			return int64(len(b)) >= marked>>32 && crc32.ChecksumIEEE(b[:marked>>32]) == uint32(marked)
 		}
 		switch {
-		case err != nil && !errors.Is(err, os.ErrNotExist):
+		case err != nil && !errors.Is(err, os.ErrNotExist) && (!isTable(of) || !isUnreadable(err)):
 			return err
 		case isWhole(data):
 		case isWhole(copied[twinStart:]):

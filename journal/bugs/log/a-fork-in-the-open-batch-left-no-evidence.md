@@ -9,3 +9,5 @@
 **Tests.** `TestAForkWithinTheOpenBatchIsKept`, `TestAForkWithinTheOpenBatchIsFlagged`.
 
 **Cost.** An audit asks each reference for its checkpoint, and for a few tiles for each source that is behind it. A running mirror asks only for a larger log, so it meets a shorter side when that outgrows its own, or closes.
+
+A reference that hangs on its tiles costs a lagging source one timeout. At first that was three: `TestAReferenceThatHangsOnItsTilesIsAskedOnce`.
