@@ -68,13 +68,13 @@ func TestAReferenceThatHangsOnItsTilesIsAskedOnce(t *testing.T) {
 	l := logtest.NewDense(t, mtc.Draft5, 5)
 	l.Grow(3, logtest.Everyone)
 	lagging := frozen(t, l)
-	l.Grow(3, logtest.Everyone)
+	l.Grow(6, logtest.Everyone)
 	var asked atomic.Int64
 	hanging := http.NewServeMux()
 	hanging.Handle("/", l.Handler)
 	hanging.HandleFunc(api.PathTiles+"/", func(_ http.ResponseWriter, r *http.Request) { asked.Add(1); <-r.Context().Done() })
 	expect(t, l, run(t, l, audit.Options{References: []string{logtest.Serve(t, hanging)}, Timeout: 2 * time.Second}, lagging), audit.OK, "")
-	if asked.Load() > 1 {
+	if asked.Load() != 1 {
 		t.Errorf("it was asked %d times", asked.Load())
 	}
 }
