@@ -41,7 +41,7 @@ func (e *env) isFirst() bool {
 
 func (e *env) lingers() bool {
 	halfSpent := e.newest.Close(e.state.Batch() + uint64(e.newest.WindowLength+1)/2) // of its certificates' life
-	return e.isFirst() && e.now.Before(halfSpent) && !e.state.Closes(e.state.Earliest()) &&
+	return e.isFirst() && e.clock.Before(halfSpent) && !e.state.Closes(e.state.Earliest()) &&
 		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing()
 }
 
