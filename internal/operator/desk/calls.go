@@ -313,28 +313,34 @@ func (d *Desk) putOff(p *place) {
 
 // report gives a status to each request of a dismissed call that has had its turn.
 func (d *Desk) report(ctx context.Context, c *call) {
-	var rejected []request.ID
+	var doubted []request.ID
 	var waiting []*frontdoor.Result
 	for i, e := range c.entries {
 		r := &c.results[i]
+		if s := r.Status; s != nil && endsShort(s) {
+			doubted, waiting, r.Status = append(doubted, e.ID), append(waiting, r), nil
+			continue
+		}
 		if r.Err != nil || r.Status != nil {
 			continue
 		}
 		here := d.Status(e.ID) // First, or one that is settled in between would be in neither.
 		switch logged, err := d.operator.Logged(ctx, e.ID); {
+		case err == nil && endsShort(logged):
+			doubted, waiting = append(doubted, e.ID), append(waiting, r)
 		case err == nil:
 			r.Status = logged.Lean()
 		case here == nil:
 			r.Err = errUnanswered()
 		case here.State == api.Rejected: // This operator may be behind the log.
-			rejected, waiting = append(rejected, e.ID), append(waiting, r)
+			doubted, waiting = append(doubted, e.ID), append(waiting, r)
 		case errors.As(err, new(*api.RetryError)): // It cannot tell whether the log has the request.
 			r.Err = err
 		default:
 			r.Status = here
 		}
 	}
-	for status, err := range d.operator.Statuses(ctx, rejected) {
+	for status, err := range d.operator.Statuses(ctx, doubted) {
 		switch r := waiting[0]; {
 		case err == nil:
 			r.Status = status.Lean()
@@ -346,3 +352,6 @@ func (d *Desk) report(ctx context.Context, c *call) {
 		waiting = waiting[1:]
 	}
 }
+
+// endsShort reports whether a status sends its owner away with no certificate, which a late signature could overturn.
+func endsShort(s *api.Status) bool { return s.MissingSigners != 0 && s.LastChancePassed }

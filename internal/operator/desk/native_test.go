@@ -296,3 +296,13 @@ func TestADoorThatIsFetchingTheLogCallsNothingPending(t *testing.T) {
 		}
 	})
 }
+
+// A late signature has given it a certificate elsewhere.
+func TestADoorThatIsBehindSendsNoOwnerOfAShortEntryAway(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		list := o.entries("a")
+		set(o, &o.log, map[request.ID]*api.Status{list[0].ID: {State: api.Included, MissingSigners: 2, LastChancePassed: true}})
+		set(o, &o.behind, true)
+		o.want(o.call(o.t.Context(), time.Minute, list), "[certificate]", 0)
+	})
+}
