@@ -9,7 +9,10 @@ A liar with a stolen former key can no longer close the account by a change, so 
 
 **A mistake on the way.** The dropped key spread through the feeds, and became an account of its own. A successor is now copied only with the change that names it.
 
-**Tests.** `TestAFailedChangeDoesNotCloseTheAccountAfterAnother`, `TestAConfirmedChangeOutlastsEveryDiskAndAThiefsChanges`, `TestADeactivationIsNeverDropped`.
+**A hole in that.** With two operators down, a model-run test got one 401 for the confirmed key. The door's quorum had four backers, and a fifth that had only the failed change.
+A question now stays open while three back a disputed change, and the door offers that change to the rest. Only asking them again left 3 of 10 seeds waiting 20 s for a feed.
+
+**Tests.** `TestAQuestionOutlastsADisputeThatIsAboutToBeSettled`, `TestAFailedChangeDoesNotCloseTheAccountAfterAnother`, `TestAConfirmedChangeOutlastsEveryDiskAndAThiefsChanges`, `TestADeactivationIsNeverDropped`.
 
 **Cost.** A key change takes two more round trips, 84 more messages, and a few more writes at each operator: 0.45 s on loopback, where it took 0.16. Records have a new bit, and a new tail on disk.
 

@@ -128,6 +128,7 @@ func (m *Machine) reviewPoll(r *round) bool {
 // seekBackers begins the second step of each round that is to confirm a change, once this operator backs that.
 func (m *Machine) seekBackers() {
 	for _, r := range m.rounds {
+		m.hastenSettling(r)
 		if e, stands := r.subject().change(); stands && r.first == nil && r.second == nil {
 			if ours, err := m.record(r.Record.ID); err == nil && ours.backs(e) && !ours.Settled {
 				r.second = m.begin(ours)
@@ -157,4 +158,19 @@ func (m *Machine) maySettle(r *round) bool {
 	}
 	ours, err := m.record(r.Record.ID)
 	return err == nil && ours.isDisputed()
+}
+
+// hastenSettling keeps a question open while its dispute is bound to be settled, since f+1 back one change. It offers that to the rest.
+func (m *Machine) hastenSettling(r *round) {
+	if !r.backed || !r.onlyAsks() || r.owed != nil {
+		return
+	}
+	if ours, err := m.record(r.Record.ID); err == nil && ours.Backed && ours.isDisputed() {
+		if backers := ours.backersOf(ours.Backers[m.Self]); backers.Len() > m.Policy.Faults() {
+			if r.kept &= backers; r.second == nil {
+				r.second = m.begin(ours)
+				r.second.first = r
+			}
+		}
+	}
 }

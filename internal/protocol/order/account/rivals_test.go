@@ -245,3 +245,22 @@ func TestADoorsOwnChangeWaitsForARivalThatItHasPromised(t *testing.T) {
 		}
 	}
 }
+
+// Door 1's quorum has three backers, and a peer that has only the failed change.
+func TestAQuestionOutlastsADisputeThatIsAboutToBeSettled(t *testing.T) {
+	p, old, tried, next := newOperator().Policy, ordertest.NewKey(0), ordertest.NewKey(1), ordertest.NewKey(2)
+	for seed := range uint64(10) {
+		n := newNetwork(p, seed, old)
+		n.strand(t, old, tried)
+		n.confirm(t, 2, old, old.ChangeTo(old.Thumbprint, next))
+		n.apart = policy.Set(0).With(5).With(6)
+		ticket, _ := n.operators[1].Ask(old.Thumbprint)
+		end := n.now + 20*time.Second
+		for !slices.Contains(n.confirmed, ticket) && n.now < end {
+			n.run(tick)
+		}
+		if err := n.operators[1].allows(next); err != nil || n.now == end {
+			t.Errorf("seed %d: with %v left, it says: %v", seed, end-n.now, err)
+		}
+	}
+}
