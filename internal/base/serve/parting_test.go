@@ -5,12 +5,16 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // The client wakes from a long sleep just as the stop ends, and its poll arrives too late.
@@ -124,4 +128,24 @@ func TestAStopHasAGETOrHEADThatIsOnItsWaySentAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The proxy hands its answer on. dehydrated follows no redirect, and exits on badNonce.
+func TestKnownBugAStopCutsACallThatIsOnItsWayFromAProxy(t *testing.T) {
+	t.Parallel()
+	f := start(t, Server{Linger: time.Hour, Proxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerNonce, "next")
+		_, _ = io.WriteString(w, "ok")
+	})
+	pooled := &crossing{Conn: f.send(t, ""), stop: f.stop}
+	call := func() error {
+		_, _ = io.WriteString(pooled, post(0, 0, "X-Forwarded-For: 192.0.2.1\r\n")) // The answer shows whether it arrived.
+		if got := answer(pooled); got != "ok" {
+			return fmt.Errorf("the call got %s", got)
+		}
+		return nil
+	}
+	must(t, call())
+	knownbug.Shows(t, call())
+	must(t, <-f.ended)
 }

@@ -46,4 +46,4 @@ Real certbot 2.1 and lego 4.9 repeated a GET, a HEAD and a POST at a mock that a
 
 **Test.** `TestAStopHasAGETOrHEADThatIsOnItsWaySentAgain`. **Cost.** A client that follows no redirect, and heeds `badNonce` only with status 400, no longer repeats its POST.
 
-dehydrated repeats nothing, and a server cannot know that a call is on its way, so only its proxy can help it.
+dehydrated repeats nothing, and a server cannot know that a call is on its way, so only its proxy can help it: `TestKnownBugAStopCutsACallThatIsOnItsWayFromAProxy`.
