@@ -74,8 +74,12 @@ func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *a
 	if o.Served {
 		return s.outcomeOfEntry(o, status, next)
 	}
-	switch found, _ := s.survey(o, doubtBar); { // as in hasOneStamp
-	case found.Barred.Len() >= s.Policy.Quorum:
+	d, enough := doubtShort, s.Policy.Quorum
+	if status.Certificate != nil { // One that was barred, and has lost its disk, cannot find it so again.
+		d, enough = doubtBar, max(enough-1, s.Policy.Faults()+1)
+	}
+	switch found, _ := s.survey(o, d); { // as in hasOneStamp
+	case found.Barred.Len() >= enough:
 		return s.abandon(ctx, o, status.Bar)
 	case found.Unbarred.Len() >= s.Policy.Quorum, status.Certificate == nil:
 		return s.outcomeOfEntry(o, status, next)

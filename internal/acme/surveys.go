@@ -16,9 +16,24 @@ type doubt uint8
 
 const (
 	doubtStamp   doubt = iota // whether others have a later one
+	doubtShort                // whether its revocation has ended it, while it has no certificate
 	doubtBar                  // whether its revocation came before its certificate
 	doubtGivenUp              // whether this disk lacks a deactivation
 )
+
+// outlasts reports whether a doubt is left after a survey.
+func (d doubt) outlasts(f order.Findings, quorum int) bool {
+	switch d {
+	case doubtStamp:
+		return !f.PeersShareStamp && !f.DoorSharesStamp
+	case doubtShort: // Those that are not barred may yet be.
+		return f.Barred.Len() < quorum
+	case doubtBar:
+		return max(f.Barred.Len(), f.Unbarred.Len()) < quorum
+	default:
+		return false
+	}
+}
 
 // surveys has the latest about each doubt, so that polls cost the peers little. It is safe for concurrent use.
 type surveys struct {
@@ -66,7 +81,7 @@ func (s *Server) survey(o *order.Order, d doubt) (order.Findings, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), overtime)
 		defer cancel()
 		f, err := s.Orders.Survey(ctx, o)
-		if err != nil || d == doubtStamp && !f.PeersShareStamp && !f.DoorSharesStamp || d == doubtBar && max(f.Barred.Len(), f.Unbarred.Len()) < s.Policy.Quorum {
+		if err != nil || d.outlasts(f, s.Policy.Quorum) {
 			u.stale = time.Now().Add(pollAgain)
 		}
 		u.findings, u.err = f, err

@@ -98,3 +98,14 @@ func (m *Machine) hearRenunciation(from int, id AuthzID) {
 		}
 	}
 }
+
+// mayBeRenounced reports whether some peers recall a deactivation that this disk lacks, and those unheard could bear them out.
+func (m *Machine) mayBeRenounced(s *seek) bool {
+	for name, recalling := range s.renounced {
+		o, err := m.ownOrder(s.order)
+		if err == nil && o.Authzs[name].State <= Valid && (recalling|m.members&^m.heard(s)).Len() > m.Policy.Faults() {
+			return true
+		}
+	}
+	return false
+}

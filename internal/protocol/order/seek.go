@@ -80,6 +80,11 @@ func (s *seek) saying(test func(Binding) bool) (peers policy.Set) {
 	return peers
 }
 
+// heard returns the members that have answered, with this operator.
+func (m *Machine) heard(s *seek) policy.Set {
+	return m.members & (s.denied | s.saying(func(Binding) bool { return true })).With(m.Self)
+}
+
 // askPeers asks those that may have more to say.
 func (m *Machine) askPeers(s *seek) {
 	m.sendAll(m.members&^s.saying(func(b Binding) bool { return b.Stamped }).With(m.Self), Seek{Number: s.number, Order: s.order})
@@ -193,7 +198,7 @@ func (m *Machine) reviewSeeks() {
 			if !m.reviewSurvey(i) {
 				m.askPeers(s)
 			}
-		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
+		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1 && !m.mayBeRenounced(s):
 			m.endSeek(i, m.settleFor(s, ErrUnknown))
 		case m.now-s.began >= SeekWithin, m.now-s.began >= seekSettles && s.lacksOnlyAStamp(m.Policy):
 			m.endSeek(i, m.settleFor(s, ErrUnsure))

@@ -11,7 +11,8 @@ import (
 //
 // An order ends if it is revoked while its entry is short, and the log does not say whether the last signature came first.
 // An operator that is asked while it finds the entry so stores that, and repeats it for good. The order is invalid
-// if a quorum has, and valid if a quorum has not. No certificate is given before a quorum stores its signatures, so those never will.
+// if a quorum has, and valid if a quorum has not when the certificate is there. That is not before a quorum stores its
+// signatures, so those never will.
 
 // Findings are what a [Machine.Survey] has learnt of an order.
 type Findings struct {
@@ -42,9 +43,9 @@ func (m *Machine) bar(known *Order) {
 // reviewSurvey ends one that has waited enough.
 func (m *Machine) reviewSurvey(i int) (over bool) {
 	s := m.seeks[i]
-	heard := m.members & (s.denied | s.saying(func(Binding) bool { return true })).With(m.Self)
+	heard := m.heard(s)
 	switch waited := m.now - s.began; {
-	case heard == m.members, heard.Len() >= m.Policy.Quorum && waited >= seekSettles:
+	case heard == m.members, heard.Len() >= m.Policy.Quorum && waited >= seekSettles && !m.mayBeRenounced(s):
 		m.endSeek(i, Sought{Findings: m.findings(s, heard)})
 	case waited >= SeekWithin:
 		m.endSeek(i, Sought{Err: ErrUnsure})

@@ -13,3 +13,6 @@ The door must say that it is finalized: a first form let the message overtake th
 **Tests.** `TestADeactivationOutlastsItsDoorsDisk`, `TestABackupRevivesNoAuthorizationDeactivatedAfterItsFinalize`.
 
 **Cost.** A deactivation takes 200 ms more, and gets 503 without five operators. `3e43c57d` drops the message, which has packets of its own, so that also holds until five are upgraded.
+
+**A hole in that.** A model-run test of the fix read the authorization while two of the four peers that had stored the deactivation were down. Two reminders were too few, and the door never asked again.
+Its question now stays open while those that remind it and those that are silent make three. The call gets 503 until one of them answers. Test: `TestABackupRevivesNoAuthorizationWhileTwoThatRememberAreDown`.

@@ -18,6 +18,23 @@ Five store a certificate's signatures before it is given, so an order that was `
 
 **Tests.** `TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature`. In `TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched`, two operators now lack the signatures for 100 s, where all seven did for 5.
 
-**Cost.** A new message and stored part. The first poll of a revoked order asks the peers, and gets 503 with no quorum. If the last signature splits the operators three to four, the order is `processing` until it expires.
+**Cost.** A new message and stored part. The first poll of a revoked order asks the peers, and gets 503 with no quorum.
 
 That 503 failed `TestDoorKeepsItsWordAcrossARestart`. So a door that answers a finalize with `valid` stores that, in one byte, and asks nobody.
+
+## Two holes in that
+
+A model-run test of the fix found both.
+
+**An answer that was kept too early.** A door that had the revocation first heard "not barred" from five, while the entry was still short. It kept that, and said `valid` after the late signature: 5 of 6 orders, with its peers' disks 200 ms slower.
+Only a question that began with the certificate there now makes an order `valid`. A short order's polls ask the peers again, every 2 s at most, until five are barred.
+Test: `TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid`.
+
+**One lost disk.** Just five were barred, and one of them was rebuilt after the late signature. With four against three, the `invalid` order was `processing` everywhere.
+Once the certificate is there, four are now enough. That changes only answers that were `processing` with no way to `valid`.
+Test: `TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenOneLosesItsDisk`.
+
+**Cost.** Two liars, with two operators that had a revocation before the signatures, can make a revoked order `invalid` that was `valid`. Before, they could leave it `processing`.
+
+**What is left.** Three against four stays `processing`: `TestKnownBugAnOrderThatJustThreeFoundRevokedStaysProcessing`. Nobody copies a bar, so by reading, an order turns `valid`, with its revoked certificate, once only two disks have one.
+A second round, in which five store the verdict before it is told, was not tried.

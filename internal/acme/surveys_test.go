@@ -1,0 +1,106 @@
+package acme
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// signedLate returns an order that is polled at its door while it is short, and only the first operators have its
+// revocation. It calls meanwhile once all have that. The last signature then comes.
+func (w *world) signedLate(a *acmeclient.Account, first int, meanwhile func(*acmeclient.Order)) *acmeclient.Order {
+	o := w.finalized(a, "a.test")
+	w.nextBatch()
+	signed := w.statusOf(o.Request)
+	short := api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(7)}
+	barred := short
+	signed.Bar, barred.Bar = request.AlreadyRevoked, request.AlreadyRevoked
+	w.locked(func() { w.statuses[o.Request] = &short })
+	for n := 1; n <= first; n++ {
+		w.ownStatuses.Store(n, &barred)
+	}
+	must(w.pollAt(1, a, o))
+	w.locked(func() { w.statuses[o.Request] = &barred })
+	w.ownStatuses.Clear()
+	meanwhile(o)
+	w.locked(func() { w.statuses[o.Request] = signed })
+	return o
+}
+
+func (w *world) wantInvalidEverywhere(a *acmeclient.Account, o *acmeclient.Order) {
+	for n := range w.policy.Members().All() {
+		if status := must(w.pollAt(n, a, o)); status != statusInvalid {
+			w.t.Errorf("it is %s at operator %d", status, n)
+		}
+	}
+}
+
+func TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.wantInvalidEverywhere(a, w.signedLate(a, 1, func(o *acmeclient.Order) { must(w.pollAt(2, a, o)) }))
+	})
+}
+
+func TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenOneLosesItsDisk(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
+		w.restartFrom(1, t.TempDir())
+		w.wantInvalidEverywhere(a, o)
+	})
+}
+
+func TestKnownBugAnOrderThatJustThreeFoundRevokedStaysProcessing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		var failure error
+		if status := must(w.pollAt(1, a, w.signedLate(a, 3, func(*acmeclient.Order) {}))); status == statusProcessing {
+			failure = fmt.Errorf("it is %s", status)
+		}
+		knownbug.Shows(t, failure)
+	})
+}
+
+func TestABackupRevivesNoAuthorizationWhileTwoThatRememberAreDown(t *testing.T) {
+	for _, name := range []string{"ready", "finalized"} {
+		t.Run(name, func(t *testing.T) {
+			inInstantWorld(t, func(w *world) {
+				a, backup := w.owner(), t.TempDir()
+				o := w.ready(a, "a.test")
+				url, want := o.URL, statusInvalid
+				if name == "finalized" {
+					w.ok(a.Finalize(w.ctx, o, newKey()))
+					url, want = o.Authorizations[0], statusDeactivated
+				}
+				w.stop(1)
+				w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
+				w.start(1)
+				w.stop(6)
+				w.stop(7)
+				must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+				w.start(6)
+				w.start(7)
+				w.restartFrom(1, backup)
+				w.stop(4)
+				w.stop(5)
+				w.refused(errorOf(a.Post(w.ctx, url, nil, nil)), 503, typeServerInternal, "cannot tell")
+				w.start(4)
+				time.Sleep(pollAgain)
+				var shown struct{ Status string }
+				if must(a.Post(w.ctx, url, nil, &shown)); shown.Status != want {
+					t.Errorf("it is %s", shown.Status)
+				}
+				w.restartFrom(1, w.dirs[1])
+				w.stop(4)
+				must(a.Post(w.ctx, url, nil, nil)) // It knows now, and needs no third.
+			})
+		})
+	}
+}
