@@ -26,4 +26,10 @@ Three honest operators have signed any acknowledged entry, so four can never den
 **A mistake on the way.** At first a door that was still recovering answered 503 at once to the finalize of an order from before its start, and `bare-quorum` lost a Caddy client.
 The call is now held while the client can wait: `TestAFinalizeOutwaitsItsDoorsRecovery`.
 
-**The 404 has no fix at the poll.** Every disk is then the same as if the order had never been made, and an order's URL does not give its names or its account. Only copying every finalized order at each rebuild would keep it. That was not built: the order was promised nothing, and either answer ends its client.
+**The 404 has no fix at the poll.** Every disk is then the same as if the order had never been made, and an order's URL does not give its names or its account. Only copying every finalized order at each rebuild would keep it.
+
+**A trial of that copy.** In about 40 lines, an operator with an empty store asked its peers to name their finalized orders that have no entry, and sought each as a poll does.
+It works: in the story of `TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost`, the order was `invalid` after seven rebuilds. No index has such orders, so each peer reads all its orders: 0.35 s for 100,000, on a busy machine.
+
+It was not kept. It asked once, missed an old disk, and let a liar have any number of scans and searches made. It needs a new message with pages, repeats and a budget, as the accounts' copy has.
+Meanwhile, the order was promised nothing, and either answer ends its client.
