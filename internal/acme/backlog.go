@@ -8,14 +8,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
-const (
-	// leastBacklog is how many orders may wait for their seals with none to show. It doubles with each seal's round trip.
-	leastBacklog = 16
-	// mostIdle is how many ready orders take no room, since their clients may be in no hurry to finalize.
-	mostIdle = 48
-	// probes is how many may become ready in a span with no room, to overtake those that are stuck.
-	probes = 2
-)
+// leastBacklog is how many orders may wait for their seals with none to show. It doubles with each seal's round trip.
+const leastBacklog = 64
 
 // A backlog keeps a door's finalizes short: as many orders may be on their way to a seal as
 // were sealed in the last [line.Span]. It is safe for concurrent use.
@@ -77,14 +71,13 @@ func (b *backlog) remove(place *list.Element) (joined time.Time) {
 	return u.joined
 }
 
-// room returns how many more orders may become ready.
+// room returns how many more orders may become ready. One always may, to overtake those that are stuck.
 func (b *backlog) room() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
-	readied := b.readied.Sum(now)
-	coming := max(readied-b.joined.Sum(now)-mostIdle, 0)
-	return max(leastBacklog+b.sealed.Sum(now)-coming-b.waiting.Len(), min(probes-readied, 1), 0)
+	coming := max(b.readied.Sum(now)-b.joined.Sum(now), 0)
+	return max(leastBacklog+b.sealed.Sum(now)-coming-b.waiting.Len(), 1)
 }
 
 // roomToFinalize is for [order.Machine.LimitReady].

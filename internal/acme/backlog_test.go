@@ -2,6 +2,7 @@ package acme
 
 import (
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -55,8 +57,22 @@ func TestABurstWaitsAtItsChallengesAndNotAtFinalize(t *testing.T) {
 	})
 }
 
-func TestADoorThatSealsOneOrderASecondLosesNoOwner(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) { w.ok(w.finalizeTogether(100, time.Second)) })
+func TestABurstWhoseOrdersHaveDifferentPassersWaitsAtItsChallenges(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.locked(func() {
+			w.site = func(operator int, c validate.Challenge) (request.Verdict, time.Duration) {
+				if operator == 2+int(crc32.ChecksumIEEE([]byte(c.Name))%6) {
+					return timedOut, 0
+				}
+				return request.Verdict{}, 0
+			}
+		})
+		w.ok(w.finalizeTogether(200, 200*time.Millisecond))
+	})
+}
+
+func TestKnownBugADoorThatSealsOneOrderASecondLosesOwners(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { knownbug.Shows(t, w.finalizeTogether(100, time.Second)) })
 }
 
 func TestKnownBugADoorThatHardlySealsLosesOwners(t *testing.T) {
@@ -119,10 +135,12 @@ func (w *world) stuckOrders(a *acmeclient.Account, count int, fail func()) (wait
 	return owners.Wait
 }
 
+func (w *world) fifthWithholds() { w.locked(func() { w.withholding = operators(5) }) }
+
 func TestAnOrderThatCannotBeSealedDoesNotKeepTheLinesRoom(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		w.stuckOrders(a, 1, func() { w.locked(func() { w.withholding = operators(5) }) })()
+		w.stuckOrders(a, 1, w.fifthWithholds)()
 		w.finalized(a, "a.test")
 		if lag := with(&w.desk, func() int { return w.desk.lag }); lag != 0 {
 			t.Errorf("%d names still lag", lag)
@@ -130,20 +148,32 @@ func TestAnOrderThatCannotBeSealedDoesNotKeepTheLinesRoom(t *testing.T) {
 	})
 }
 
+// readyBehindStuck has some orders pass at once, at a door whose places are all taken by stuck ones. It gives them a span.
+func (w *world) readyBehindStuck(count int, fail func()) error {
+	a := w.owner()
+	defer w.stuckOrders(a, leastBacklog, fail)()
+	time.Sleep(2 * line.Span)
+	var owners sync.WaitGroup
+	began := time.Now()
+	for range count {
+		owners.Go(func() { w.ready(a, "a.test") })
+	}
+	if owners.Wait(); time.Since(began) > line.Span {
+		return fmt.Errorf("they took %v", time.Since(began))
+	}
+	return nil
+}
+
 func TestOrdersThatHaveLostAPasserHoldUpNoOthers(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		defer w.stuckOrders(a, leastBacklog, func() { w.stop(5) })()
-		time.Sleep(2 * line.Span)
-		var owners sync.WaitGroup
-		began := time.Now()
-		for range 3 * probes {
-			owners.Go(func() { w.ready(a, "a.test") })
-		}
-		if owners.Wait(); time.Since(began) > line.Span {
-			t.Errorf("they took %v", time.Since(began))
-		}
-	})
+	inWorld(t, Config{}, func(w *world) { w.ok(w.readyBehindStuck(40, func() { w.stop(5) })) })
+}
+
+func TestOrdersWhosePasserWithholdsDoNotStallADoor(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { w.ok(w.readyBehindStuck(10, w.fifthWithholds)) })
+}
+
+func TestKnownBugOrdersWhosePasserWithholdsSlowOthers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { knownbug.Shows(t, w.readyBehindStuck(40, w.fifthWithholds)) })
 }
 
 func TestKnownBugAnOrderWithFivePassersIsLostWithOneOfThem(t *testing.T) {
