@@ -5,7 +5,7 @@
 **Cause.** The hold had two leaks. It always allowed 64 orders to await a seal. And it always let one more become ready, which was meant as a probe, but was granted at each review: four a second.
 A door that sealed fewer than that gathered a queue at finalize, where stock clients wait for 25 s.
 
-**Fix.** Sixteen may await a seal with none to show. With no room, two become ready in five seconds. Forty-eight ready orders take no room, so clients that never finalize hold up no more than before.
+**Tried, and undone.** Sixteen could await a seal with none to show. With no room, two became ready in five seconds. Forty-eight ready orders took no room, so clients that never finalize held up no more than before.
 
 | Owners at once | Seals a second | Lost before | After |
 |---|---|---|---|
@@ -17,8 +17,7 @@ A door that sealed fewer than that gathered a queue at finalize, where stock cli
 
 Those are seven servers on a simulated clock.
 
-**Test.** `TestADoorThatSealsOneOrderASecondLosesNoOwner`.
+That cure [let stuck orders stall a door](stuck-orders-stall-a-door.md) at five orders a second, beside one liar or one slow disk. This bug needs a door that seals under four a second, so it was the one to keep.
+The fewer probes alone, with 64 places, still lost 76 of 100, and stalled the door too.
 
-**Cost.** If each seal takes over five seconds however few there are, a door finalizes a quarter as many as before.
-
-**What is left.** The hold ends at twice a challenge's time, since its client would soon give up there too. And sixteen are too many below two seals in three seconds: `TestKnownBugADoorThatHardlySealsLosesOwners`.
+**Still open.** `TestKnownBugADoorThatSealsOneOrderASecondLosesOwners` and `TestKnownBugADoorThatHardlySealsLosesOwners` show it. A smaller backlog is safe only once a door can tell a stuck order from a slow one.
