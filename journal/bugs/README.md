@@ -119,6 +119,7 @@
 - [Waiting for a sixth pass let an order expire](acme/sixth-pass-uses-up-an-order.md)
 - [For up to a minute after a short cut, a door obeyed ended keys](acme/stale-door-obeys-ended-keys.md)
 - [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
+- [Orders that cannot be sealed hold up a door's good owners](acme/stuck-orders-stall-a-door.md)
 - [A live backup of `accounts.db` passed the scrub, and revived deactivated accounts](acme/torn-backup-revives-accounts.md)
 - [Two accounts could change to the same key](acme/two-accounts-one-key.md)
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)

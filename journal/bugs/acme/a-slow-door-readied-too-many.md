@@ -15,7 +15,14 @@ A door that sealed fewer than that gathered a queue at finalize, where stock cli
 | 200 | 1 | 176 | 31 |
 | 60 | 0.5 | 48 | 48 |
 
-Those are seven servers on a simulated clock.
+Those are seven servers on a simulated clock. Real processes, with two dead and on a busy machine, showed no sure gain.
+
+| Fault | Lost before | After |
+|---|---|---|
+| A disk of 1 s | 211 of 900, and 0 in a repeat | 0 |
+| A disk of 1.3 s | 59 | 1 |
+| Across a close, two loads of 360 | 74; 196 | 179; 149 |
+| Links of 2 s | 149 of 900 | 213 |
 
 That cure [let stuck orders stall a door](stuck-orders-stall-a-door.md) at five orders a second, beside one liar or one slow disk. This bug needs a door that seals under four a second, so it was the one to keep.
 The fewer probes alone, with 64 places, still lost 76 of 100, and stalled the door too.

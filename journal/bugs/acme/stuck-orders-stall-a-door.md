@@ -18,7 +18,8 @@ Those are single runs of real processes on a busy machine, so the first and last
 
 **Cost.** A door that seals one order a second again loses 76 of 100 owners who come at once.
 
-**Still open.** A longer stream fills 64 places too. With the first load for two minutes, `8ae4f6ed` served 39 of 60 good owners in their batch, some after over 160 s. `TestKnownBugOrdersWhosePasserWithholdsSlowOthers` shows the cause.
+**Still open.** A longer stream fills 64 places too. With the first load for two minutes, `8ae4f6ed` lost 17 of 60 good owners, and others waited for up to 168 s. The smaller backlog lost 3, with waits of up to 208 s.
+That build also had [the fix of the line's room](unsealed-orders-kept-the-lines-room.md), which stays, and may be why it lost fewer. The long stream has not been run since the undoing. `TestKnownBugOrdersWhosePasserWithholdsSlowOthers` shows the cause.
 
 **What failed.** We gave no place to an order that lacked any passer of the order that was sealed last. The two waits fell to 4.5 s and 11 s, and the long stream served all 60.
 But passers also differ when nothing is stuck, and then the hold is off. With one operator timing out at each site, a burst of 200 at five seals a second lost 65 owners, against none. `TestABurstWhoseOrdersHaveDifferentPassersWaitsAtItsChallenges` has that story.
