@@ -14,3 +14,7 @@ Waiting for the challenge's whole 72 s was not taken: the source of Apache's mod
 
 **No fix is possible** for an order that only five passed, whose response is gone, while one of them is down: `TestKnownBugAnOrderThatOnlyFivePassedWaitsForEachOfThem`.
 A certificate needs five that each saw the response. To withhold `valid` until a sixth has passed would stop all issuance while two are down.
+
+**Seen in `ci/all-at-once`,** on four busy cores. Operator 8 lost its power 0.7 s before 6 lost its disk, and they validated again only after 3.7 and 6.8 s. Orders of those seconds had five passers that were up.
+One of them, 4, was put on an old disk before 18 finalizes were sealed, and at a period of 6 s their orders ended before it had recovered.
+`8ae4f6ed` does the same: with 8 down for 4 s, and 4 stopped sooner and for 6 s, it lost five finalizes with the same answer. Unforced, it lost no finalize in three runs.
