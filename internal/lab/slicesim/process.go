@@ -73,6 +73,8 @@ type life struct {
 	busy    bool            // with a sync
 	stepped time.Time       // the clock in the last step
 	written map[string]bool // its proposals and votes
+
+	examined map[examination]time.Time // by its clock, in an upgrade's first batch
 }
 
 func (r *run) addProcesses() {
@@ -136,6 +138,7 @@ func (p *process) start() {
 	}
 	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, lacking: lacking, written: map[string]bool{}}
 	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
+	p.life.examined = map[examination]time.Time{}
 	p.life.openOrders()
 	if lacking == 0 {
 		r.auditStart(p.life)

@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -140,10 +141,34 @@ func (r *run) owing() func() bool {
 	}
 }
 
-// givenAt undoes the slowing of an endorsement's date, in a first batch that is overdue.
-func (r *run) givenAt(e *seal.Endorsement) time.Time {
+// slowdown is that of endorsements' dates, which are in milliseconds, in a first batch that is overdue.
+const slowdown = 10_000
+
+type examination struct {
+	parcel seal.Ref
+	slice  uint64
+}
+
+func (l *life) noteExamined(t *slicer.Examine) {
+	for _, c := range t.Parcels {
+		if l.run.firstBatch > 0 && c.Batch == l.run.firstBatch {
+			l.examined[examination{c.Ref, t.Slice}] = seal.Rounded(t.Clock)
+		}
+	}
+}
+
+// givenAt returns what the process's clock said when it judged the parcel of its endorsement.
+func (l *life) givenAt(e *seal.Endorsement) time.Time {
+	if at, ok := l.examined[examination{e.Parcel, e.Slice}]; ok {
+		return at
+	}
+	return l.run.datedAt(e) // The date is not slowed, or was audited before a restart.
+}
+
+// datedAt undoes the slowing of an endorsement's date. It can be ten seconds early.
+func (r *run) datedAt(e *seal.Endorsement) time.Time {
 	if closes := r.policy.Close(r.firstBatch); r.firstBatch > 0 && e.Parcel.Batch == r.firstBatch && e.Clock.After(closes) {
-		return closes.Add(e.Clock.Sub(closes) * 10_000)
+		return closes.Add(e.Clock.Sub(closes) * slowdown)
 	}
 	return e.Clock
 }
@@ -156,7 +181,7 @@ func (r *run) ageAt(t time.Time, c *apply.Proposal, batch uint64) (age time.Dura
 	}
 	for _, s := range c.Seals {
 		for _, e := range s.Endorsements {
-			age = max(age, t.Sub(r.givenAt(e)))
+			age = max(age, t.Sub(r.datedAt(e)))
 		}
 	}
 	return min(age, t.Sub(c.Time))

@@ -38,6 +38,8 @@ func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
 		r.violate("synced first", "operator %d endorses %.8v before writing it", l.number, e.Parcel.Name)
 	case e.Slice > l.indexed:
 		r.violate("endorsement", "operator %d endorses at slice %d, and its index has %d", l.number, e.Slice, l.indexed)
+	case l.givenAt(e).Sub(r.datedAt(e)).Abs() > slowdown*time.Millisecond:
+		r.violate("endorsement", "operator %d endorses at %v, and its date says %v", l.number, l.givenAt(e).Sub(r.began), r.datedAt(e).Sub(r.began))
 	}
 	for i, it := range r.parcels[e.Parcel.Name].Items {
 		if !e.Yes.Has(i) {
@@ -71,7 +73,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	switch {
 	case !passed:
 		return "it has not passed it"
-	case s.Revocation == nil && r.givenAt(e).Sub(time.Unix(max(checked, s.atYes[l.number]), 0)) > maxCheckAge:
+	case s.Revocation == nil && l.givenAt(e).Sub(time.Unix(max(checked, s.atYes[l.number]), 0)) > maxCheckAge:
 		return "its check is too old"
 	case !f.evidence:
 		return "its evidence is not on disk"
@@ -83,7 +85,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 		return "the log has barred or granted it"
 	case fromDoor >= maxEntriesFromDoor:
 		return "it has three entries from that door"
-	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && r.givenAt(e).After(r.began.Add(u.began+u.took)):
+	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && l.givenAt(e).After(r.began.Add(u.began+u.took)):
 		return "it has itself handed out the certificate"
 	}
 	return ""

@@ -143,3 +143,21 @@ func TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed(t *testing.T) {
 		t.Errorf("with a stranger's listed, it gets %+v", v)
 	}
 }
+
+func TestAnOverdueBatchGivesAYesOnlyToAHeldRequest(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	held, other, notYet := sealtest.Item(p, 0, 0), sealtest.Item(p, 1, 0), request.Verdict{Problem: request.ServerInternal}
+	tools := slicedriver.Tools{Origins: &index{}, Desk: desk{}, Held: func(id request.ID, batch uint64) (uint64, bool) { return batch, id == held.ID }}
+	parcel := seal.Pack(p, 1, 0, 0, []seal.Item{held, other}, sealtest.Unsigned)
+	for _, overdue := range []bool{false, true} {
+		task := &slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}, OnlyHeld: overdue, Verdicts: [][]request.Verdict{{notYet, notYet}}}
+		if err := tools.Perform(task); err != nil {
+			t.Fatal(err)
+		}
+		for i, it := range parcel.Items {
+			if v := task.Verdicts[0][i]; v.Yes() != (!overdue || it.ID == held.ID) || v.Final {
+				t.Errorf("overdue is %t, and held is %t: got %+v", overdue, it.ID == held.ID, v)
+			}
+		}
+	}
+}

@@ -57,6 +57,13 @@ type world struct {
 	serial  int
 	served  map[int]uint64 // the windows of those that still run it
 	entered sync.Map       // the request of each entry in format 3, and each request's first batch
+	forge   forgery
+}
+
+// A forgery changes what the earlier release decides.
+type forgery struct {
+	entry  func(p *policy.Policy, subject []byte) []byte
+	window func(*window.Window)
 }
 
 type operator struct {
@@ -207,6 +214,9 @@ func (w *world) decide(outcomes ...tally.Outcome) {
 	w.must(err)
 	var bundles []bundle.Bundle
 	entry := w.Policy.Template(w.open()).AppendEntry(nil, subject, uint64(w.Policy.Members()))
+	if w.forge.entry != nil {
+		entry = w.forge.entry(w.Policy, subject)
+	}
 	for some := range slices.Chunk(slices.Repeat([][]byte{entry}, entries), bundle.Width) {
 		bundles = append(bundles, new(bundle.Builder).Encode(some))
 	}
@@ -214,6 +224,9 @@ func (w *world) decide(outcomes ...tally.Outcome) {
 	edge, head := window.Format2.AppendBatch(w.edge, outline.Full, outline.Last)
 	list := tally.NewList(w.Policy, tally.Header{Format: window.Format2, Batch: w.open(), Edge: edge}, outcomes)
 	next := window.Format2.Next(w.Policy, w.Window, head, edge, mtc.Hash{}, list.Name)
+	if w.forge.window != nil {
+		w.forge.window(next)
+	}
 	w.write(kindHeader, list.Name, list.Marshal())
 	for _, page := range list.Pages {
 		w.write(kindPage, page.Name, page.Body)

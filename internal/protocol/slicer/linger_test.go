@@ -96,3 +96,28 @@ func TestNoLeaderEndsTheLingering(t *testing.T) {
 		}
 	}
 }
+
+func TestADoorsWordGetsNoRequestIntoAnOverdueBatch(t *testing.T) {
+	c, _ := upgraded(t, 3*time.Hour)
+	c.wait(3 * time.Second)
+	other, replies := c.request(), 0
+	other.Batch = 0
+	c.op(1).stalls = func(task Task) bool { // The door packs it all the same.
+		if prepare, ok := task.(*Prepare); ok {
+			prepare.Items[0].OnlyHeld = false
+		}
+		return false
+	}
+	c.lose = func(from, _ int, m *message.Message) bool {
+		if reply, ok := m.Body.(*message.Reply); ok {
+			if replies++; reply.Endorsement != nil {
+				t.Errorf("operator %d endorses it", from)
+			}
+		}
+		return false
+	}
+	c.op(1).submit(other)
+	if c.wait(2 * time.Second); replies == 0 {
+		t.Error("nobody was asked")
+	}
+}
