@@ -58,11 +58,12 @@ func (h *clockHints) hasten(wait time.Duration, closes time.Time, step time.Dura
 	return wait, hastened
 }
 
-// Fast returns by how much the local clock is ahead of all the sources' that the updater has seen. Nothing vouches for that.
+// Fast returns by how much the local clock is ahead of all the sources' that the updater has seen, if those
+// are more than may be faulty. Nothing vouches for that.
 func (u *Updater) Fast() time.Duration {
 	u.hints.mu.Lock()
 	defer u.hints.mu.Unlock()
-	if len(u.hints.ahead) == 0 || !u.overdue(u.verifier.View()) {
+	if len(u.hints.ahead) <= u.policy.Faults() || !u.overdue(u.verifier.View()) {
 		return 0
 	}
 	return max(-slices.Max(slices.Collect(maps.Values(u.hints.ahead))), 0)

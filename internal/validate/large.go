@@ -38,7 +38,7 @@ func (l *largeAnswers) lostByResolver(ctx context.Context, failed *resolver.Look
 	}
 	return best(ctx, servers, func(ctx context.Context, server netip.AddrPort) finding {
 		query := new(dns.Msg).SetQuestion(name, failed.Type).SetEdns0(largestByUDP, true)
-		if reply, err := resolver.AskByTCP(ctx, l.sites.Guard.Dial, server, query); err == nil {
+		if reply, err := resolver.AskByTCP(ctx, l.sites.Guard.Dial, server, query); err == nil && (reply.Rcode == dns.RcodeSuccess || reply.Rcode == dns.RcodeNameError) {
 			if reply.Compress = true; reply.Authoritative && reply.Len() > largestByUDP {
 				return open
 			}

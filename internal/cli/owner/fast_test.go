@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"maps"
 	"net/http"
 	"testing"
 	"time"
@@ -34,5 +35,17 @@ func TestAFastClockAgesNoCertificate(t *testing.T) {
 	})
 	simulate(t, "even past the older one's end", func(w *world) {
 		w.wantServed(w.runAhead(func(c *mtc.Certificate) time.Duration { return time.Until(c.NotAfter) + time.Minute }))
+	})
+}
+
+func TestOneSlowSourceKeepsNoExpiredCertificate(t *testing.T) {
+	simulate(t, "though no other answers", func(w *world) {
+		older := w.runAhead(func(c *mtc.Certificate) time.Duration {
+			maps.DeleteFunc(w.Client.HTTP.Transport.(*issuertest.Network).Handlers, func(operator int, _ http.Handler) bool { return operator > 1 })
+			return time.Until(c.NotAfter) + time.Minute
+		})
+		if certificateIn(w.Dir, serverFile).Index == older.Index {
+			w.Error("it is still served")
+		}
 	})
 }

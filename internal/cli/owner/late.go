@@ -12,11 +12,29 @@ import (
 // A site that is renewed late has no certificate for browsers between its old one's end
 // and the timer's next run. So the run that renewed it waits for the close, and looks again.
 
+// lapseFile is there while server.pem, which has had a compact form, has none.
+const lapseFile = "compact-due"
+
+// noteLapse tells later runs too. If that fails, they only do not wait.
+func (s *site) noteLapse(lapsed bool) {
+	if s.lapsed = lapsed; !lapsed {
+		_ = s.remove(lapseFile)
+	} else if !s.has(lapseFile) {
+		_ = s.write(lapseFile, nil)
+	}
+}
+
+// owesCompactForm reports whether only a reload keeps browsers from the site.
+func (s *site) owesCompactForm() bool {
+	loaded, served := s.certificateIn(reloadFile), s.certificateIn(serverFile)
+	return loaded != nil && served != nil && loaded.compact == nil && served.compact != nil
+}
+
 // awaitsClose puts such a site off, once, and reports whether it has.
 func (r *renewer) awaitsClose(ctx context.Context, v *visit) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.needsClose.IsZero() || v.err != nil || ctx.Err() != nil || r.late[v.dir] != nil {
+	if r.noWait || v.needsClose.IsZero() || v.err != nil || ctx.Err() != nil || r.late[v.dir] != nil {
 		return false
 	}
 	_ = v.Close() // only a lock
@@ -45,17 +63,21 @@ func (r *renewer) takeLate(ctx context.Context) (dirs []string) {
 	return nil
 }
 
+// oneLook is time enough to fetch a window that came out during the run.
+const oneLook = 20 * time.Second
+
 // awaitClose waits for the window of a close, until that is overdue.
 func (s *session) awaitClose(ctx context.Context, at time.Time) error {
 	_ = s.server.Close() // No order is left, and a web server may want the port.
-	ctx, cancel := context.WithTimeout(ctx, at.Add(api.Deadline).Sub(s.now()))
+	ctx, cancel := context.WithTimeout(ctx, max(at.Add(api.Deadline).Sub(s.now()), oneLook))
 	defer cancel()
 	return s.awaitWindow(ctx, s.Policy.OpenBatch(at)-1)
 }
 
-// finishAlone reloads a run's one site, and waits for the close if it needs that.
+// finishAlone reloads a run's one site, and waits for the close if that keeps it up. After a lapse
+// it does not: its caller, such as certbot, may have more revoked sites to see to.
 func (s *site) finishAlone(ctx context.Context) error {
-	if err := s.reloadAlone(ctx); err != nil || s.needsClose.IsZero() {
+	if err := s.reloadAlone(ctx); err != nil || s.needsClose.IsZero() || s.lapsed {
 		return err
 	}
 	s.printf("%s needs the compact form before the timer's next run.", s.path(serverFile))

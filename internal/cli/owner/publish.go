@@ -32,7 +32,8 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		served = k
 	}
 	s.needsClose = time.Time{}
-	if served != nil && (served.compact == nil && hadCompact || served.compact != nil && !served.holdsOut(now)) && all[0].compact == nil && s.usable(all[0], all[0], now) {
+	s.noteLapse(served != nil && served.compact == nil && (hadCompact || s.has(lapseFile)))
+	if served != nil && (s.lapsed || served.compact != nil && !served.holdsOut(now)) && all[0].compact == nil && s.usable(all[0], all[0], now) {
 		s.needsClose = s.Policy.Close(s.batchOf(all[0]))
 	}
 

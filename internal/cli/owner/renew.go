@@ -35,6 +35,7 @@ type Renewal struct {
 	Report func(Result)
 
 	openFiles files.Limit // zero for the process's own
+	noWait    bool        // leaves any wait for a close to the caller
 }
 
 // A ReloadError means that the sites have their results, but a reload failed.
@@ -80,6 +81,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		return err
 	}
 	defer r.session.Close()
+	whole := ctx
 	if !r.Unbounded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, max(runPeriods*r.Policy.Period, time.Minute))
@@ -95,6 +97,11 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	r.waves(ctx, dirs)
 	stop()
 	r.Force, r.NewKey = false, false
+	if ctx.Err() != nil { // Others' orders have used up the time.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(whole, max(r.Policy.Period/2, time.Minute))
+		defer cancel()
+	}
 	r.waves(ctx, r.takeLate(ctx))
 	if !r.adopted && (r.ways() > 0 || r.Account+r.Key+r.CSR != "") {
 		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
@@ -160,7 +167,7 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 		v.owed = v.debt()
 	}
 	owed := len(v.owed.commands) > 0
-	v.down = owed && v.danger(ctx, reloadFile) != ""
+	v.down = owed && (v.danger(ctx, reloadFile) != "" || v.owesCompactForm())
 	held := (due || owed) && r.hold(v)
 	waits := (due || owed) && !held
 	if due && held {

@@ -32,6 +32,7 @@ type site struct {
 	unverified bool                             // cert.pem is new, and cannot be checked yet
 	mayBeStale bool                             // a reload that is owed has failed, or its command cannot be read
 	needsClose time.Time                        // if server.pem may not last until the timer's next run: when its successor gets a compact form
+	lapsed     bool                             // see lapseFile
 	say        func(format string, args ...any) // for what matters only when it is the one site
 
 	noting  sync.Mutex // held for changes and reloadFile, since a reload runs beside the order

@@ -183,7 +183,7 @@ func (r *recovery) note(s *site) error {
 
 func (r *recovery) renew(ctx context.Context) (results []Result, _ error) {
 	report := func(result Result) { results = append(results, result) }
-	err := Renew(ctx, Renewal{Options: r.Options, Dirs: slices.Sorted(maps.Keys(r.bySite)), Reload: r.Reload, Report: report})
+	err := Renew(ctx, Renewal{Options: r.Options, Dirs: slices.Sorted(maps.Keys(r.bySite)), Reload: r.Reload, Report: report, noWait: true})
 	return results, err
 }
 

@@ -44,7 +44,7 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 			return nil
 		},
 		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: headerTimeout, Control: from.bind}).DialContext, TLSHandshakeTimeout: headerTimeout,
+			DialContext: from.dial, TLSHandshakeTimeout: headerTimeout,
 			MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second, DisableCompression: true,
 		},
 		BufferPool: &buffers{sync.Pool{New: func() any { return new([bufferSize]byte) }}},

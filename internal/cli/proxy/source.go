@@ -44,9 +44,10 @@ func (e lackError) Error() string {
 
 // A source says where calls to the web server come from.
 type source struct {
-	chosen netip.Addr            // by the owner, if at all
-	public bool                  // other machines can reach the proxy
-	isOwn  func(netip.Addr) bool // reports whether this machine has an address
+	chosen   netip.Addr            // by the owner, if at all
+	public   bool                  // other machines can reach the proxy
+	isOwn    func(netip.Addr) bool // reports whether this machine has an address
+	resolver *net.Resolver         // nil for the system's
 }
 
 func newSource(from string, listeners ...net.Listener) (s source, err error) {
@@ -85,6 +86,19 @@ func (s source) to(target netip.Addr) (netip.Addr, error) {
 	return netip.Addr{}, nil
 }
 
+// dial tries a web server on this machine by IPv4 first, so that one at localhost need know only one outsider.
+func (s source) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: headerTimeout, Control: s.bind, Resolver: s.resolver}
+	host, port, _ := net.SplitHostPort(address)
+	all, _ := s.resolver.LookupNetIP(ctx, "ip4", host) // The last try reports any error.
+	if i := slices.IndexFunc(all, func(a netip.Addr) bool { return s.isOwn(a.Unmap()) }); i >= 0 {
+		if conn, err := dialer.DialContext(ctx, network, net.JoinHostPort(all[i].Unmap().String(), port)); err == nil {
+			return conn, nil
+		}
+	}
+	return dialer.DialContext(ctx, network, address)
+}
+
 // bind is a dialer's Control.
 func (s source) bind(_, address string, conn syscall.RawConn) error {
 	target, err := netip.ParseAddrPort(address)
@@ -109,7 +123,7 @@ func (s source) bind(_, address string, conn syscall.RawConn) error {
 // prepare gives the machine the addresses from which to call a host, if this process may. It fails
 // if none of the host's addresses can be called. One that has none yet is judged at each call.
 func (s source) prepare(ctx context.Context, host string, log *slog.Logger) error {
-	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	addresses, _ := s.resolver.LookupNetIP(ctx, "ip", host)
 	var faults []error
 	for _, address := range addresses {
 		_, err := s.to(address.Unmap())
