@@ -377,6 +377,7 @@
 - [One door's odd refusal kept `renew` from replacing a listed key](owners/odd-refusal-spoiled-the-others.md)
 - [A run that reaches no operator does not move `server.pem` on (by design)](owners/offline-run-keeps-an-old-certificate.md)
 - [One door that said pending held a resumed request for a whole period](owners/one-door-held-a-resumed-request.md)
+- [One slow `Date` kept an expired certificate in service](owners/one-slow-date-kept-an-expired-certificate.md)
 - [`renew` and `request` destroyed another CA's certificate](owners/ordinary-certificate-destroyed.md)
 - [An ordinary certificate in `cert.pem` stopped being served](owners/ordinary-certificate-in-cert-pem.md)
 - [Moving from another CA with --new-key destroyed its key](owners/other-cas-key-destroyed.md)
@@ -384,6 +385,7 @@
 - [A self-signed or staging certificate passed for a site's ordinary one](owners/placeholder-passed-for-ordinary.md)
 - [With a pointer to a `DNSHook`, each order waited for DNS in turn](owners/pointer-to-a-dns-hook.md)
 - [The record that `--dns-persist` printed did not cover a wildcard](owners/printed-record-covers-no-wildcard.md)
+- [The proxy called `localhost` from a second address, and the web server's bans lapsed](owners/proxy-called-localhost-by-ipv6.md)
 - [The proxy turned `%2F` into a slash](owners/proxy-decoded-a-path.md)
 - [The proxy dropped bytes of an upload](owners/proxy-dropped-bytes-of-an-upload.md)
 - [The proxy served an ordinary certificate without its whole chain](owners/proxy-dropped-part-of-a-chain.md)
@@ -432,6 +434,8 @@
 - [A slow DNS hook kept other sites from being renewed](owners/slow-hook-starves-sites.md)
 - [With many DNS sites due, no request was ever sent in time](owners/slow-hooks-never-finish.md)
 - [Four old copies of a wildcard hid all the renewed ones](owners/stale-copies-hid-a-wildcard.md)
+- [One site's stalled order kept another from its compact form](owners/stalled-order-held-back-a-compact-form.md)
+- [A site's stalled order kept its compact form from its server](owners/stalled-order-held-back-a-reload.md)
 - [After the steps for a stolen key, the thief could revoke each new certificate](owners/stolen-account-key-revokes.md)
 - [`lantern stolen` could end without the compact forms](owners/stolen-ends-a-batch-early.md)
 - [The steps for a stolen key missed the key of a dropped request](owners/stolen-key-of-a-dropped-request.md)
@@ -439,8 +443,10 @@
 - [The steps for a stolen key could leave the revoked certificate served](owners/stolen-key-steps-stop-short.md)
 - [The steps for a stolen key left the served key valid](owners/stolen-key-steps.md)
 - [`stolen` never finished for a `--csr` site](owners/stolen-never-ended-for-a-csr.md)
+- [`stolen --no-wait` waited for the close](owners/stolen-no-wait-waited.md)
 - [`stolen` said nothing of an account key behind a link](owners/stolen-silent-on-a-linked-account.md)
 - [A stopped request overwrote a later edit of `renewal.toml`](owners/stopped-request-undid-an-edit.md)
+- [A `renew` that was stopped in its wait left the next with none](owners/stopped-wait-was-forgotten.md)
 - [A rebuilt certificate for a stranger's name was served](owners/strangers-certificate-served.md)
 - [A stray file made `renew` exit with 3](owners/stray-file-is-urgent.md)
 - [The manual's `watch` called the owner's own key unknown](owners/the-manuals-watch-called-an-own-key-unknown.md)
@@ -721,6 +727,7 @@
 - [A rejection listed good names as failed](validation/good-names-listed-as-failed.md)
 - [Three addresses that hung used up the visit](validation/hanging-addresses-hide-the-rest.md)
 - [An operator's plain `reject` rule was blamed on good sites](validation/icmp-reject-blamed-on-sites.md)
+- [A name server's large error was blamed on the operators](validation/large-error-blamed-the-operators.md)
 - [Three gaps in the fixes for routers and shared hosts](validation/limits-of-the-host-rules.md)
 - [After a new link, a worker with no route was `ok` again and blamed good sites](validation/new-link-makes-a-worker-blame-sites.md)
 - [Observations recorded connections that were never tried](validation/notes-of-connections-never-tried.md)

@@ -8,4 +8,4 @@
 
 **Tests.** `TestALateRenewalLocksNoBrowserOut`.
 
-**Cost.** Such a `renew` or `request` lasts until the close, and reloads the server before and after it.
+**Cost.** Such a `renew` lasts until the close, and reloads the server before and after it.
