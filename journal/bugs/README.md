@@ -326,6 +326,7 @@
 - [A CSR for a new key replaces the working certificate at once (open)](owners/csr-key-change-skips-the-day.md)
 - [DNS records stayed up for good if a run ended just after its certificate](owners/cut-off-cleanup-leaves-records.md)
 - [One flipped bit in certs/ was copied over a sound server.pem](owners/damaged-copy-is-served.md)
+- [A damaged note of a dropped request stopped `watch --site`](owners/damaged-note-stopped-a-watch.md)
 - [A dangling link in a site's directory made `renew` exit with 2](owners/dangling-link-fails-renew.md)
 - [Different DNS hooks ran at once](owners/different-hooks-overlap.md)
 - [One lying door kept a renewal of many sites to itself](owners/door-drips-receipts.md)

@@ -71,11 +71,11 @@ func Holdings(p *policy.Policy, dirs []string) (keys []logsearch.Key, err error)
 		retired := func(c *mtc.Certificate) {
 			keys = append(keys, logsearch.Key{Hash: c.KeyHash, Entry: new(c.Index), Request: f.requestOf(c)})
 		}
-		dropped, damaged := f.dropped()
+		dropped, _ := f.dropped() // To lose one risks only a false alarm.
 		for _, r := range dropped {
 			keys = append(keys, logsearch.Key{Hash: sha256.Sum256(r.Key), Request: new(r.ID(p))})
 		}
-		err = errors.Join(err, unread, damaged,
+		err = errors.Join(err, unread,
 			f.eachCertificate(keptDir+"/*"+compactSuffix, func(c *mtc.Certificate) { held(c.PublicKey, c.Names) }),
 			f.eachCertificate(keptDir+"/*"+revokedSuffix, retired),
 			f.eachCertificate(keysDir+"/*"+retiredSuffix, retired))

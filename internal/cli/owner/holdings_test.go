@@ -47,6 +47,8 @@ func TestASiteVouchesForAnEntryThatItNeverHad(t *testing.T) {
 		dropped := must(load(&folder{dir: w.Dir}, pendingFile, parsePending))
 		must(Run(w.Context(), w.Job))
 		w.vouchesOnlyFor(dropped)
+		put("", w.Dir, keysDir, "damaged"+droppedSuffix)
+		w.vouchesOnlyFor(dropped)
 	})
 	simulateDays(t, "another of a revoked certificate's request", func(w *world) {
 		f := &folder{dir: w.Dir}
