@@ -84,6 +84,7 @@ func TestWatchFollowsFolders(t *testing.T) {
 
 		late := issue(t, ca, "*.wild.test")
 		time.Sleep(3 * time.Hour)
+		synctest.Wait() // for the look that is due at the same instant
 		write("b/certs/2.pem", userfile.ArrivalLine(time.Now()), certificatePEM(late), keyPEM(t, late))
 		selector.Lag = 90 * time.Second
 		expect("x.wild.test", wild, "")
