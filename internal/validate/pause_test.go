@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,8 +46,14 @@ func behindProxy(t *testing.T, limit *rate.Limiter, test func(*world, *Validator
 	withChecker(t, proxy{limit: limit}, test)
 }
 
+// inBubble runs a test on fake time. There, timers that fire on two threads at once crash the race detector (go.dev/issue/78156).
+func inBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
+
 func withChecker(t *testing.T, c Checker, test func(*world, *Validator)) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
 		w := &world{TB: t, policy: p}
 		v, err := New(p, Config{}, nil, t.TempDir(), slog.New(slog.DiscardHandler))

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -22,7 +21,7 @@ import (
 
 // besideAnOwner returns how long a neighbour's names take, once an owner has queued so many requests under a domain.
 func besideAnOwner(t *testing.T, host Checker, sockets, requests, names int, domain string, neighbours int) (took time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
 		w := &world{TB: t, policy: p}
 		v, err := New(p, Config{MaxConnections: sockets}, nil, t.TempDir(), slog.New(slog.DiscardHandler))

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -43,7 +42,7 @@ func (oneHost) Take(s *Step, caller Caller) {
 
 // atOneHost runs a test in a bubble. submit queues a job of a door's, with so many names under a domain.
 func atOneHost(t *testing.T, test func(w *world, v *Validator, submit func(domain string, names, door int) verdicts)) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: 10 * time.Second}, 7)
 		w := &world{TB: t, policy: p}
 		v, err := New(p, Config{MaxConnections: 100}, nil, t.TempDir(), slog.New(slog.DiscardHandler))

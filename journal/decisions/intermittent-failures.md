@@ -87,6 +87,7 @@ yet read that body's end then drops its connection. With full duplex turned on i
 
 One run of the race step ended with a segmentation fault in the detector, while a `synctest` bubble of `cli/owner` was running its timers. No test had failed, and twelve more runs passed.
 It looks like [a known fault of Go's](https://go.dev/issue/78156). The step now runs a package once more if the detector crashed and nothing else went wrong.
+Package `validate`, whose tests have thousands of timers fire at once, later crashed twice in a row. Those bubbles now run on one thread, as the pool's do.
 
 ## Downloads with no answer
 
