@@ -74,12 +74,12 @@ func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *a
 	if o.Served {
 		return s.outcomeOfEntry(o, status, next)
 	}
-	d, enough := doubtShort, s.Policy.Quorum
-	if status.Certificate != nil { // One that was barred, and has lost its disk, cannot find it so again.
-		d, enough = doubtBar, max(enough-1, s.Policy.Faults()+1)
+	d := doubtShort
+	if status.Certificate != nil {
+		d = doubtBar
 	}
 	switch found, _ := s.survey(o, d); { // as in hasOneStamp
-	case found.Barred.Len() >= enough:
+	case found.Barred.Len() >= s.Policy.Quorum:
 		return s.abandon(ctx, o, status.Bar)
 	case found.Unbarred.Len() >= s.Policy.Quorum, status.Certificate == nil:
 		return s.outcomeOfEntry(o, status, next)

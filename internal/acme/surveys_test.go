@@ -3,6 +3,7 @@ package acme
 import (
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,12 +49,16 @@ func TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid(t *testing.T) {
 	})
 }
 
-func TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenOneLosesItsDisk(t *testing.T) {
+func TestKnownBugAnOrderThatJustFiveFoundRevokedIsProcessingWhenOneLosesItsDisk(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
 		w.restartFrom(1, t.TempDir())
-		w.wantInvalidEverywhere(a, o)
+		var failure error
+		if status := must(w.pollAt(1, a, o)); status == statusProcessing {
+			failure = fmt.Errorf("it is %s", status)
+		}
+		knownbug.Shows(t, failure)
 	})
 }
 
@@ -103,4 +108,71 @@ func TestABackupRevivesNoAuthorizationWhileTwoThatRememberAreDown(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Nobody lies, and no disk is lost. Operators 6 and 7 are only behind.
+func TestTwoThatAreBehindGiveARevokedOrderNoSecondEnd(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		signed := w.statusOf(o.Request)
+		short := api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5)}
+		barred := short
+		signed.Bar, barred.Bar = request.AlreadyRevoked, request.AlreadyRevoked
+		have := func(s *api.Status, numbers ...int) {
+			for _, n := range numbers {
+				w.ownStatuses.Store(n, s)
+			}
+		}
+		have(&barred, 1, 2)
+		have(&short, 3, 4, 5, 6, 7)
+		must(w.pollAt(1, a, o))
+		have(signed, 1, 2, 3, 4, 5)
+		first := must(w.pollAt(1, a, o))
+		have(&barred, 6, 7)
+		second := must(w.pollAt(3, a, o))
+		have(signed, 6, 7)
+		time.Sleep(pollAgain)
+		if last := must(w.pollAt(4, a, o)); first == statusValid && (second == statusInvalid || last == statusInvalid) {
+			t.Errorf("it is %s at 1, %s at 3, %s at 4, and %s at 1 again", first, second, last, must(w.pollAt(1, a, o)))
+		}
+	})
+}
+
+func TestASecondPollRevivesNoAuthorization(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, backup := w.owner(), t.TempDir()
+		o := w.ready(a, "a.test")
+		w.stop(1)
+		w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
+		w.start(1)
+		w.stop(6)
+		w.stop(7)
+		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.start(6)
+		w.start(7)
+		w.restartFrom(1, backup)
+		w.stop(4)
+		w.stop(5)
+		var polls sync.WaitGroup
+		for range 2 {
+			polls.Go(func() {
+				var shown struct{ Status string }
+				_, err := a.Post(w.ctx, o.URL, nil, &shown)
+				if err == nil && shown.Status != statusInvalid {
+					t.Errorf("a poll says %s", shown.Status)
+				}
+			})
+			time.Sleep(2 * time.Second)
+		}
+		polls.Wait()
+		w.start(4)
+		w.start(5)
+		time.Sleep(pollAgain)
+		var shown struct{ Status string }
+		if must(a.Post(w.ctx, o.URL, nil, &shown)); shown.Status != statusInvalid {
+			t.Errorf("it is %s", shown.Status)
+		}
+	})
 }

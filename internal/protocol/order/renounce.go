@@ -2,7 +2,6 @@ package order
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/policy"
@@ -84,12 +83,13 @@ func (m *Machine) hearRenunciation(from int, id AuthzID) {
 	if r, awaited := m.door.renunciations[id]; awaited {
 		m.door.renunciations[id] = renunciation{r.stored.With(from), r.nextAsk}
 	}
-	i := slices.IndexFunc(m.seeks, func(s *seek) bool { return s.order == id.Order })
-	if i < 0 {
-		return
-	}
-	if o, err := m.ownOrder(id.Order); err == nil && id.Name < len(o.Names) {
-		s := m.seeks[i]
+	for _, s := range m.seeks {
+		if s.order != id.Order {
+			continue
+		}
+		if o, err := m.ownOrder(id.Order); err != nil || id.Name >= len(o.Names) {
+			return
+		}
 		if s.renounced == nil {
 			s.renounced = map[int]policy.Set{}
 		}

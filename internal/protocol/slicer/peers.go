@@ -136,7 +136,7 @@ func (ps *peers) hear(p *remote, s *message.Pulse) {
 		p.echoed = ps.serial
 	}
 	p.pulse, p.heard = s, ps.now
-	if n := len(s.Synced); n > 0 && (p.synced == nil || s.Synced[n-1].Number >= p.synced[len(p.synced)-1].Number) {
+	if n := len(s.Synced); n > 0 && (p.synced == nil || s.Synced[n-1].Number >= min(p.synced[len(p.synced)-1].Number, ps.next()-1)) {
 		p.synced = s.Synced
 	}
 	p.lag, p.arrived = s.Clock.Sub(ps.clock), ps.load.Arrived

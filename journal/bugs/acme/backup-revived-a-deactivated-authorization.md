@@ -16,3 +16,5 @@ The door must say that it is finalized: a first form let the message overtake th
 
 **A hole in that.** A model-run test of the fix read the authorization while two of the four peers that had stored the deactivation were down. Two reminders were too few, and the door never asked again.
 Its question now stays open while those that remind it and those that are silent make three. The call gets 503 until one of them answers. Test: `TestABackupRevivesNoAuthorizationWhileTwoThatRememberAreDown`.
+
+A model's review found that a second poll, while the first was open, heard no peer's reminder and said `ready`. Each search now gets them: `TestASecondPollRevivesNoAuthorization`.

@@ -32,7 +32,7 @@ Test: `TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid`.
 
 **One lost disk.** Just five were barred, and one of them was rebuilt after the late signature. With four against three, the `invalid` order was `processing` everywhere.
 Once the certificate is there, four are now enough. That changes only answers that were `processing` with no way to `valid`.
-Test: `TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenOneLosesItsDisk`.
+That was undone. A model's review showed that four split an order between `valid` and `invalid` with no liar and no lost disk: `TestTwoThatAreBehindGiveARevokedOrderNoSecondEnd`. So it takes five, and `TestKnownBugAnOrderThatJustFiveFoundRevokedIsProcessingWhenOneLosesItsDisk` shows the price.
 
 **Cost.** Two liars, with two operators that had a revocation before the signatures, can make a revoked order `invalid` that was `valid`. Before, they could leave it `processing`.
 

@@ -9,3 +9,5 @@
 **Tests.** `TestSignaturesStaySpreadWhileAPeerCatchesUp`.
 
 **Cost.** None.
+
+**A mistake in the fix.** A model's review found that one false announcement, of a far slice, then stood until its hearer restarted. One that is level with the hearer now replaces any: `TestOneFalseAnnouncementDoesNotOutlastItsLiar`.
