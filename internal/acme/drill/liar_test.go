@@ -128,7 +128,7 @@ func (v *victim) termsOf(o *acmeclient.Order) order.Terms {
 	check(v.T, os.CopyFS(dir, os.DirFS(filepath.Join(v.lab.Operator(1).Data, "acme", "orders"))))
 	var id mtc.Hash
 	check(v.T, id.UnmarshalText([]byte(path.Base(o.URL))))
-	store, _, err := orderstore.Open(orderstore.Options{Dir: dir, Period: v.lab.Policy.Period})
+	store, _, err := orderstore.Open(orderstore.Options{Logger: slog.New(slog.DiscardHandler), Dir: dir, Period: v.lab.Policy.Period})
 	check(v.T, err)
 	defer store.Close()
 	return must(store.Order(id)).Terms

@@ -34,7 +34,5 @@ Test: `TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid`.
 Once the certificate is there, four are now enough. That changes only answers that were `processing` with no way to `valid`.
 That was undone. A model's review showed that four split an order between `valid` and `invalid` with no liar and no lost disk: `TestTwoThatAreBehindGiveARevokedOrderNoSecondEnd`. So it takes five, and `TestKnownBugAnOrderThatJustFiveFoundRevokedIsProcessingWhenOneLosesItsDisk` shows the price.
 
-**Cost.** Two liars, with two operators that had a revocation before the signatures, can make a revoked order `invalid` that was `valid`. Before, they could leave it `processing`.
-
 **What is left.** Three against four stays `processing`: `TestKnownBugAnOrderThatJustThreeFoundRevokedStaysProcessing`. Nobody copies a bar, so by reading, an order turns `valid`, with its revoked certificate, once only two disks have one.
 A second round, in which five store the verdict before it is told, was not tried.
