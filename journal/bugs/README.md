@@ -654,6 +654,7 @@
 - [A new validator excused any repeated entry](testing/a-new-validator-excused-any-repeat.md)
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
 - [A test raced the mending of a list's marks](testing/a-test-raced-the-mending-of-marks.md)
+- [A test wrote a file while a watch was looking](testing/a-test-wrote-a-file-during-a-look.md)
 - [The second checker excused an order for want of passers](testing/an-order-was-excused-for-want-of-passers.md)
 - [The simulator no longer checked that a signature leaves only after a recovery](testing/audit-of-recovery-left-out-signatures.md)
 - [The browser's drill counted on a sixth validator for every site](testing/browser-drill-counts-on-a-sixth-validator.md)

@@ -28,3 +28,5 @@ That cure [let stuck orders stall a door](stuck-orders-stall-a-door.md) at five 
 The fewer probes alone, with 64 places, still lost 76 of 100, and stalled the door too.
 
 **Still open.** `TestKnownBugADoorThatSealsOneOrderASecondLosesOwners` and `TestKnownBugADoorThatHardlySealsLosesOwners` show it. A smaller backlog is safe only once a door can tell a stuck order from a slow one.
+
+**Cost.** None, since the cure was undone.

@@ -9,3 +9,5 @@
 **Tests.** `TestAStalledOrderHoldsBackNoCompactForm`.
 
 **Cost.** Such a run can last half a period longer.
+
+The shipped unit passed `--timeout 3h`, which ends that last wait too. It now leaves the limit to the default, which is the same for the orders.
