@@ -9,3 +9,5 @@
 **Tests.** `TestADoorWhoseCoreHangsIsClosed`.
 
 **Cost.** A door whose sync takes that long refuses submissions meanwhile.
+
+**Left.** A later record showed that it still says so for the first 12 s: `TestKnownBugADoorThatHasJustFallenBehindCallsAnIssuedRequestPending`. To gate every `pending` of a submission has not been tried.
