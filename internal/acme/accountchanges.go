@@ -33,6 +33,10 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 		err = s.setContacts(c, in.Contact)
 	} else if in.Status != statusDeactivated {
 		err = s.refreshContacts(c)
+		// An owner whose change has failed finds out so which key to keep.
+		if n := len(c.account.Former); err == nil && n > 0 && !c.account.Former[n-1].Settled {
+			err = s.confirmChange(c)
+		}
 	}
 	if err != nil {
 		return response{}, err

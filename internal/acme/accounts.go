@@ -155,8 +155,10 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	switch {
 	case err != nil:
 		return response{}, err
-	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
+	case in.OnlyReturnExisting && (!a.Had(thumbprint) || !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint)):
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
+	case !a.Had(thumbprint):
+		return response{}, newProblem(http.StatusConflict, typeMalformed, "another account has asked to change to this key; use another key")
 	case c.customer != nil && a.Allows(thumbprint) == nil:
 		out := c.showAccount(status, &a)
 		out.body.(*accountObject).Binding = in.ExternalAccountBinding

@@ -64,7 +64,10 @@ func (s *Server) lookUp(c *call, by func(account.Records, string) (account.Accou
 	if err := s.askPeers(c, a.Thumbprint); err != nil {
 		return a, err
 	}
-	return by(records, thumbprint)
+	if a, err = by(records, thumbprint); a.Settling {
+		err = tryLater(time.Minute, "two changes of this account's key have failed, and the operators have yet to settle which of them stands")
+	}
+	return a, err
 }
 
 // record waits, if this operator has to ask its peers first.

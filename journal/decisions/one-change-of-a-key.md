@@ -15,6 +15,8 @@ The confirmed one must stand at every operator, also after all have been rebuilt
 An operator's echo is that it has this change alone, so one that is rebuilt stops echoing a thief's once it has copied the true one. Its "ready" is one bit in the record, which earlier releases pass over.
 Words of backing are stored, so a rebuilt operator gathers them from the feeds. Echoes count only within one round, or those of operators that were forgetful at different times would add up.
 
+Between changes that all failed, operators [go by their promises](../bugs/acme/two-failed-key-changes-closed-the-account.md).
+
 A peer answers a backed offer only once it backs the change too. An earlier release answers at once, so a mix confirms changes, with the old weakness.
 
 **A deactivation always stands,** even one whose call failed. To let a change beat it, each 200 for a deactivation would have to exclude a change that is still gathering backers, which takes consensus.

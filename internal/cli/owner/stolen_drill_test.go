@@ -190,7 +190,9 @@ func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
 	afterInterruption(u)
 	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
 	u.request(true, "--webroot", root, "site.test")
-	u.check(u.command("revoke", "--compromised", "site.test").Run())
-	out, _ := u.command("rebuild", "--key", "loot/next.key").CombinedOutput()
+	out, err := u.command("revoke", "--compromised", "site.test").CombinedOutput()
+	t.Logf("lantern revoke: %s", out)
+	u.check(err)
+	out, _ = u.command("rebuild", "--key", "loot/next.key").CombinedOutput()
 	u.want(string(out), "lists its key as compromised")
 }

@@ -16,4 +16,4 @@ A question now stays open while three back a disputed change, and the door offer
 
 **Cost.** A key change takes two more round trips, 84 more messages, and a few more writes at each operator: 0.45 s on loopback, where it took 0.16. Records have a new bit, and a new tail on disk.
 
-**What remains.** Two changes that both left their doors, and both got 503, close the account: `TestKnownBugTwoChangesThatBothFailedCloseTheAccount`. That takes two cuts, each just after a change's promises.
+[Two changes that both got 503](two-failed-key-changes-closed-the-account.md) still closed the account.

@@ -12,14 +12,15 @@ import (
 // A change whose call has failed may lie on a few disks, and turn up after its owner has made another. The one that
 // was confirmed must then stand, also at operators that have since been rebuilt. This is Bracha's reliable broadcast:
 //
-//   - An operator stands by a change that is the only one it has, or that it backs.
+//   - An operator stands by a change that is the only one it has, or that it backs. Of several, it stands by the one
+//     with the least new key, among those that it promised before it had any. So no quorum stands by a later thief's.
 //   - It backs one change of a key, for good: once a quorum stands by that, or f+1 back it.
 //   - Once a quorum backs a change it is settled, and the key's other changes are dropped.
 //
-// Two quorums share an honest operator, so honest ones all back the same. A change is confirmed only when a quorum backs it,
+// Two quorums share an honest operator, so only one change is settled. A change is confirmed only when a quorum backs it,
 // and f+1 honest feeds then bring all others along. Nothing drops a deactivation.
 
-// change returns the change that the record's keeper stands by.
+// change returns the change that the record shows its keeper to stand by.
 func (r *Record) change() (_ End, stands bool) {
 	if r.isDeactivated() || len(r.Ends) == 0 || len(r.Ends) > 1 && !r.Backed {
 		return End{}, false
@@ -27,12 +28,34 @@ func (r *Record) change() (_ End, stands bool) {
 	return r.Ends[0], true
 }
 
-func (r *Record) standsBy(e End) bool {
-	own, stands := r.change()
-	return stands && bytes.Equal(own.Next, e.Next)
+// choice is change for an operator's own record, beside which it has its promises.
+func (r *Record) choice(own Records) (least End, stands bool) {
+	if r.Backed || !r.isDisputed() {
+		return r.change()
+	}
+	for _, e := range r.Ends {
+		id, err := request.Thumbprint(e.Next)
+		if err != nil || stands && bytes.Compare(least.Next, e.Next) < 0 {
+			continue
+		}
+		if next, err := own.Record(id); err == nil && next.Follows == r.ID {
+			least, stands = e, true
+		}
+	}
+	return least, stands
 }
 
-func (r *Record) backs(e End) bool { return r.Backed && r.standsBy(e) }
+// wouldChoose reports whether this operator would stand by a change, if its record had room for that.
+func (m *Machine) wouldChoose(r Record, e End) bool {
+	r.Ends = append(slices.Clip(r.Ends), e)
+	chosen, stands := r.choice(RecordsFunc(m.record))
+	return stands && bytes.Equal(chosen.Next, e.Next)
+}
+
+func (r *Record) backs(e End) bool {
+	own, stands := r.change()
+	return r.Backed && stands && bytes.Equal(own.Next, e.Next)
+}
 
 func (r *Record) isDeactivated() bool { return r.Closed || r.hasEnd(nil) }
 
@@ -71,7 +94,7 @@ func (m *Machine) countBacker(from int, id string, e End) error {
 	next, _ := request.Thumbprint(e.Next) // It has passed addEnd.
 	backers := map[int]string{from: next}
 	maps.Copy(backers, r.Backers)
-	if r.Backers = backers; !r.Backed && (from == m.Self || r.backersOf(next).Len() > m.Policy.Faults()) {
+	if r.Backers = backers; !r.Backed && (from == m.Self || r.backersOf(next).Len() > m.Policy.Faults()) || m.knowsAll(r.backersOf(next)) {
 		ends := slices.Clone(with.Ends)
 		i := slices.IndexFunc(ends, func(own End) bool { return bytes.Equal(own.Next, e.Next) })
 		ends[0], ends[i] = ends[i], ends[0]
@@ -93,11 +116,20 @@ func (m *Machine) countStander(from int, r *round, theirs Record) {
 	if !stands {
 		return
 	}
-	if ours, err := m.record(theirs.ID); err == nil && !ours.Backed && ours.standsBy(e) {
-		if r.standing = r.standing.With(from); m.knowsAll(r.standing.With(m.Self)) {
-			_ = m.countBacker(m.Self, ours.ID, e) // The record has just been read, and has the change.
-		}
+	if r.standing == nil {
+		r.standing = map[string]policy.Set{}
 	}
+	standing := r.standing[string(e.Next)].With(from)
+	r.standing[string(e.Next)] = standing
+	ours, err := m.record(theirs.ID)
+	own, stands := ours.choice(RecordsFunc(m.record))
+	if err != nil || ours.Backed || stands && bytes.Compare(own.Next, e.Next) < 0 { // Those that answered may have chosen that since.
+		return
+	}
+	if bytes.Equal(own.Next, e.Next) {
+		standing = standing.With(m.Self)
+	}
+	r.carried = m.knowsAll(standing) && m.countBacker(m.Self, ours.ID, e) == nil
 }
 
 // answerOffer answers an offer that has been merged. If that is of a backed change, the answer says that this operator backs
@@ -107,6 +139,9 @@ func (m *Machine) answerOffer(from int, o Offer) {
 	switch e, stands := o.Record.change(); {
 	case err != nil:
 	case !stands || !o.Record.Backed || ours.backs(e) || ours.isDeactivated():
+		if own, stands := ours.choice(RecordsFunc(m.record)); stands && !ours.Backed {
+			ours.Ends = []End{own}
+		}
 		m.send(from, o.answer(ours))
 	case !m.isSpent(from, offered):
 		m.spend(from, offered, len(ours.Marshal()))
@@ -153,20 +188,21 @@ func (m *Machine) fate(r *round) (waits, beaten bool) {
 
 // maySettle reports whether a question that a quorum has answered waits a moment for the rest, who may end a dispute.
 func (m *Machine) maySettle(r *round) bool {
-	if !r.backed || m.peers()&^r.kept == 0 || m.now-r.began >= 4*repeatEvery {
+	if r.standing == nil || m.peers()&^r.kept == 0 || m.now-r.began >= 4*repeatEvery {
 		return false
 	}
 	ours, err := m.record(r.Record.ID)
 	return err == nil && ours.isDisputed()
 }
 
-// hastenSettling keeps a question open while its dispute is bound to be settled, since f+1 back one change. It offers that to the rest.
+// hastenSettling keeps a question open while its dispute is bound to be settled, since a quorum has stood by
+// one change, or f+1 back it. It offers that to the rest.
 func (m *Machine) hastenSettling(r *round) {
-	if !r.backed || !r.onlyAsks() || r.owed != nil {
+	if r.standing == nil || !r.onlyAsks() || r.owed != nil {
 		return
 	}
 	if ours, err := m.record(r.Record.ID); err == nil && ours.Backed && ours.isDisputed() {
-		if backers := ours.backersOf(ours.Backers[m.Self]); backers.Len() > m.Policy.Faults() {
+		if backers := ours.backersOf(ours.Backers[m.Self]); r.carried || backers.Len() > m.Policy.Faults() {
 			if r.kept &= backers; r.second == nil {
 				r.second = m.begin(ours)
 				r.second.first = r

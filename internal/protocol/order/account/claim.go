@@ -52,7 +52,9 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 	if err != nil {
 		return false, errUnproved
 	}
-	if late, err := m.isOvertaken(old, agreed.key); err != nil || late {
+	// No other door sees a change that waits for promises, so one may have confirmed another end of the old key.
+	former, err := m.record(old)
+	if err != nil || len(former.Ends) > 0 && !former.hasEnd(agreed.key) {
 		return false, err
 	}
 	if m.rivals.mustWait(m.now, from, old, id) && from != m.Self {
@@ -66,14 +68,11 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 		r.Promised = agreed.account
 		m.changed[id] = r
 	}
+	if r.Follows == "" && len(former.Ends) == 0 && m.recovered() {
+		r.Follows = old
+		m.changed[id] = r
+	}
 	return true, nil
-}
-
-// isOvertaken reports whether the old key has ended otherwise. No other door sees a change that waits
-// for promises, so one may have confirmed that end, and this change would now close the account.
-func (m *Machine) isOvertaken(id string, next []byte) (bool, error) {
-	old, err := m.record(id)
-	return len(old.Ends) > 0 && !old.hasEnd(next), err
 }
 
 // isReserved reports whether a change that this operator has yet to see may hand the key to an account.

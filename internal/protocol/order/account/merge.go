@@ -61,7 +61,7 @@ func (m *Machine) unite(from int, p purse, affordable bool, theirs Record) error
 	}
 	var successors []Record
 	for _, e := range theirs.Ends {
-		if r.hasEnd(e.Next) || e.Next != nil && (len(r.Ends) == maxEnds || r.Settled) {
+		if r.hasEnd(e.Next) || e.Next != nil && (len(r.Ends) == maxEnds && !m.wouldChoose(r, e) || r.Settled) {
 			continue
 		}
 		r.Ends = r.Ends[:min(len(r.Ends), maxEnds-1)] // A deactivation always has room.

@@ -74,8 +74,9 @@ type Record struct {
 
 	// Counted is the first batch of the policy under which Closers and Backers spoke. It is stored and never sent.
 	Counted uint64
-	// Promised is the account for which this operator keeps the key: see [Claim]. It is stored and never sent.
-	Promised string
+	// Promised is the account for which this operator keeps the key: see [Claim]. Follows is the key that it is to
+	// replace, if this operator then knew that no end of that one was confirmed. They are stored and never sent.
+	Promised, Follows string
 }
 
 // Feed returns the feed that carries the record to peers.
@@ -102,7 +103,7 @@ func (r *Record) Marshal() []byte {
 	if r.Write(&w); r.Counted > 0 || r.Promised != "" || r.Settled || len(r.Backers) > 0 {
 		w.U64(0) // Only earlier releases use this field.
 		w.U64(r.Counted)
-		w.Raw([]byte(r.Promised))
+		w.Raw([]byte(r.Promised + r.Follows))
 	}
 	if r.Settled || len(r.Backers) > 0 {
 		w.U8(0) // which no thumbprint has
@@ -122,7 +123,8 @@ func Unmarshal(stored []byte) Record {
 	r := ReadRecord(in)
 	r.Key, _, r.Counted = canonical(r.Key), in.U64(), in.U64()
 	promised, backing, found := bytes.Cut(in.Raw(in.Len()), []byte{0})
-	if r.Promised = string(promised); found {
+	split := min(len(promised), IDSize)
+	if r.Promised, r.Follows = string(promised[:split]), string(promised[split:]); found {
 		in = wire.NewReader(backing)
 		if r.Settled = in.Bool(); in.More() {
 			r.Backers = map[int]string{}
@@ -205,8 +207,9 @@ type Account struct {
 	Key        []byte
 	Thumbprint string
 	// Closed says that it is deactivated. So is an account with a key that has
-	// named two successors, while neither is settled. It is then Disputed too.
-	Closed, Disputed bool
+	// named two successors, while neither is settled. It is then Disputed too, and
+	// Settling if this operator stands by one of them.
+	Closed, Disputed, Settling bool
 	// Former has its earlier keys, oldest first.
 	Former []Record
 
@@ -225,7 +228,9 @@ func ByID(records Records, id string) (Account, error) {
 		if a.Key = r.Key; len(a.Former) == 0 {
 			a.Contacts = r.Contacts
 		}
-		a.Disputed = r.isDisputed()
+		if a.Disputed = r.isDisputed(); a.Disputed {
+			_, a.Settling = r.choice(records)
+		}
 		a.Closed = a.Disputed || r.isDeactivated() || len(a.Former) == MaxKeys
 		if a.Closed || len(r.Ends) == 0 {
 			return a, nil

@@ -7,7 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Two changes of one key close its account, so they must not both leave. Anyone can name any old key in a claim,
+// Two changes of one key hold its account up, so they should not both leave. Anyone can name any old key in a claim,
 // so a promise cannot bind that key: a liar would stop its changes for good. A claim that meets a rival only
 // waits, until the rival has had time to be stored. It is then refused as overtaken, or else it goes on.
 

@@ -193,6 +193,7 @@ func TestBackingIsStoredAndOnlyItsKeepersOwnIsSent(t *testing.T) {
 	k := ordertest.NewKey(0)
 	for _, r := range []account.Record{
 		{ID: k.Thumbprint, Backed: true, Settled: true},
+		{ID: k.Thumbprint, Promised: k.Thumbprint, Follows: ordertest.NewKey(1).Thumbprint},
 		{ID: k.Thumbprint, Closers: 6, Promised: k.Thumbprint, Backers: map[int]string{2: k.Thumbprint, 63: k.Thumbprint}},
 	} {
 		if stored := account.Unmarshal(r.Marshal()); !reflect.DeepEqual(stored, r) {
@@ -204,13 +205,115 @@ func TestBackingIsStoredAndOnlyItsKeepersOwnIsSent(t *testing.T) {
 	}
 }
 
-// Each of two doors was cut off with one peer, in the moment after its promises.
-func TestKnownBugTwoChangesThatBothFailedCloseTheAccount(t *testing.T) {
-	old, tried := ordertest.NewKey(0), []*ordertest.Key{ordertest.NewKey(1), ordertest.NewKey(2)}
-	n := newNetwork(newOperator().Policy, 0, old)
-	n.strand(t, old, tried[0])
-	n.operators[3].offer(2, recordOf(old, old.ChangeTo(old.Thumbprint, tried[1])))
+// leave has some operators promise a change, of which one alone then hears.
+func (n *network) leave(old, next *ordertest.Key, at int, promisers ...int) {
+	n.promise(old, next, promisers...)
+	n.operators[at].offer(at%7+1, recordOf(old, old.ChangeTo(old.Thumbprint, next)))
+}
+
+func (n *network) promise(old, next *ordertest.Key, promisers ...int) {
+	for range 2 { // The first may meet a rival.
+		for _, i := range promisers {
+			n.operators[i].Receive(i%7+1, claimOf(old, next))
+		}
+		n.run(7 * time.Second)
+	}
+}
+
+// wantSettled checks that one question at a door gives the account to one of the keys, there and then, and later everywhere.
+func (n *network) wantSettled(t *testing.T, door int, old *ordertest.Key, tried ...*ordertest.Key) {
+	t.Helper()
+	ticket, _ := n.operators[door].Ask(old.Thumbprint)
+	for end := n.now + 10*time.Second; !slices.Contains(n.confirmed, ticket) && n.now < end; {
+		n.run(tick)
+	}
+	i := slices.IndexFunc(tried, func(k *ordertest.Key) bool { return n.operators[door].allows(k) == nil })
+	if i < 0 || !slices.Contains(n.confirmed, ticket) {
+		t.Fatalf("door %d has no answer, or allows no key", door)
+	}
+	n.run(3 * time.Minute)
+	n.wantAllowed(t, tried[i], append(slices.Delete(slices.Clone(tried), i, i+1), old)...)
+}
+
+// twoFailed returns a network in which each of two doors was cut off with one peer, in the moment after its promises.
+func twoFailed(t *testing.T, p *policy.Policy, seed int, old, first, second *ordertest.Key) *network {
+	n := newNetwork(p, uint64(seed), old)
+	n.run(time.Second) // for each operator's first copy
+	n.strand(t, old, first)
+	n.leave(old, second, 3, 2, 3, 4, 5, 6)
 	n.apart = 0
+	n.run(3 * time.Minute)
+	return n
+}
+
+// ascending returns keys, the least first.
+func ascending(n int) (keys []*ordertest.Key) {
+	for i := range n {
+		keys = append(keys, ordertest.NewKey(1+i))
+	}
+	slices.SortFunc(keys, func(a, b *ordertest.Key) int { return slices.Compare(a.SPKI, b.SPKI) })
+	return keys
+}
+
+func TestOfTwoChangesThatBothFailedOneStands(t *testing.T) {
+	p, old, tried := newOperator().Policy, ordertest.NewKey(0), ascending(2)
+	for seed := range 14 {
+		twoFailed(t, p, seed, old, tried[seed%2], tried[1-seed%2]).wantSettled(t, 1+seed%7, old, tried...)
+	}
+}
+
+func TestOfThreeChangesThatAllFailedOneStands(t *testing.T) {
+	old, tried := ordertest.NewKey(0), ascending(3)
+	n := newNetwork(newOperator().Policy, 0, old)
+	for _, k := range tried {
+		n.promise(old, k, 1, 2, 3, 4, 5, 6, 7)
+	}
+	for i := 1; i <= 3; i++ {
+		n.operators[i].offer(7, recordOf(old, old.ChangeTo(old.Thumbprint, tried[0])))
+		n.operators[3+i].offer(7, recordOf(old, old.ChangeTo(old.Thumbprint, tried[1]), old.ChangeTo(old.Thumbprint, tried[2])))
+	}
+	n.run(3 * time.Minute)
+	n.wantSettled(t, 7, old, tried...)
+}
+
+func TestTheBackerOfABeatenChangeComesAlong(t *testing.T) {
+	old, tried := ordertest.NewKey(0), ascending(2)
+	n := twoFailed(t, newOperator().Policy, 0, old, tried[1], tried[0])
+	ticket, _ := n.operators[1].Ask(old.Thumbprint)
+	for peer := 4; peer <= 7; peer++ { // as they answered before they had the other
+		n.operators[1].Receive(peer, account.Kept{Ticket: ticket, Record: recordOf(old, old.ChangeTo(old.Thumbprint, tried[1]))})
+	}
+	n.wantSettled(t, 2, old, tried...)
+}
+
+// An earlier release has confirmed the change, so nobody backs it. Each operator is rebuilt, and promises the thief's key first.
+func TestAThiefsLesserKeyDoesNotBeatAChangeThatNobodyBacks(t *testing.T) {
+	old, keys := ordertest.NewKey(0), ascending(2)
+	n := newNetwork(newOperator().Policy, 0, old)
+	n.leave(old, keys[1], 7)
+	for i := 1; i <= 7; i++ {
+		n.run(2 * time.Minute)
+		store := new(ordertest.Accounts)
+		n.operators[i] = operator{account.New(account.Config{Policy: n.operators[i].Policy, Self: i, Life: uint64(i) << 32, Storage: store}), store}
+		n.operators[i].Receive(i%7+1, claimOf(old, keys[0]))
+	}
+	for range 2 {
+		n.run(2 * time.Minute)
+		n.leave(old, keys[0], 1, 1, 2, 3, 4, 5, 6, 7)
+	}
+	for _, o := range n.operators[1:] {
+		_, _ = o.Ask(old.Thumbprint)
+		if n.run(20 * time.Second); o.allows(keys[0]) == nil {
+			t.Fatalf("the thief has the account at operator %d", o.Self)
+		}
+	}
+}
+
+func TestKnownBugTwoFailedChangesWaitForFiveThatPromisedTheLesser(t *testing.T) {
+	old, tried := ordertest.NewKey(0), ascending(2)
+	n := twoFailed(t, newOperator().Policy, 0, old, tried[1], tried[0])
+	n.apart = policy.Set(0).With(6)
+	_, _ = n.operators[2].Ask(old.Thumbprint)
 	n.run(3 * time.Minute)
 	failure := n.operators[2].allows(tried[0])
 	if failure != nil {

@@ -32,9 +32,9 @@ type round struct {
 	claim   []byte
 	refused policy.Set
 
-	// standing have answered that they stand by this operator's change of the key.
-	standing policy.Set
-	backed   bool // some change, by one that has answered
+	// standing have answered that they stand by a change of the key, by its new key.
+	standing map[string]policy.Set
+	carried  bool // They were a quorum, so this operator backs that change.
 	// A round that confirms a change has a second, which nobody waits for, and whose kept are its backers.
 	first, second *round
 	// owed is the claimant's offer that gets its answer from this round.
@@ -79,7 +79,6 @@ func (m *Machine) takeKept(from int, answer Kept) {
 	if m.countStander(from, r, theirs); r.owed != nil && !theirs.Backed { // It is asked again.
 		return
 	}
-	r.backed = r.backed || theirs.Backed
 	if r.recalled != nil && !theirs.covers(r.recalled) {
 		r.lacking = r.lacking.With(from)
 	}
