@@ -16,16 +16,15 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
-	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
-	if free, _, err := datadir.Space(t.TempDir()); err != nil || free < 25e9 {
-		t.Skip("with under 25 GB free, other tests' files would move the shares")
-	}
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', lifetime = 20, cores = 2, capacity = 1_000_000 }"})
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', lifetime = 20, cores = 2, capacity = 1_000_000 }", Hooks: true})
+	for _, n := range lab.Operators {
+		n.SetFree(100e9) // or other tests' files would move the shares
+	}
 	c, account := client.New(lab.Policy, client.Options{}), issuertest.NewKey()
 	submit := func(door int, r *request.Request) error {
 		_, err := send(t.Context(), client.NewOperator(lab.Operator(door).URL, http.DefaultClient), r)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 	"golang.org/x/sys/unix"
 )
 
@@ -36,7 +37,7 @@ func TestAKeysACLIsKept(t *testing.T) {
 	f := &folder{dir: t.TempDir()}
 	put(newKeyText(), f.path(keyFile))
 	if err := unix.Setxattr(f.path(keyFile), aclAttribute, acl, 0); err != nil {
-		t.Skip("this file system has no ACLs:", err)
+		machine.Lacks(t, "a file system with ACLs: %v", err)
 	}
 	if must(0, f.writeSecret(serverFile, []byte(newKeyText()))); !bytes.Equal(aclOf(f.path(serverFile)), acl) {
 		t.Errorf("server.pem has the ACL %x", aclOf(f.path(serverFile)))
@@ -49,6 +50,7 @@ func TestAKeysACLIsKept(t *testing.T) {
 		t.Error("the key's ACL counts, though its folder keeps that user out")
 	}
 	must(0, unix.Removexattr(f.path(keyFile), aclAttribute))
+	acl[6] |= 1 // Only root can enter a folder of its own without x.
 	must(0, unix.Setxattr(f.dir, "system.posix_acl_default", acl, 0))
 	must(0, unix.Setxattr(f.dir, aclAttribute, acl, 0))
 	if must(0, os.Chmod(f.dir, 0o710)); !isShutAway() {

@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 	"golang.org/x/sys/unix"
 )
 
 func TestAUserOutsideTheServersGroupDoesNotLockItOut(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can give files away")
+		machine.Lacks(t, "root, to give files away")
 	}
 	const user, servers = 54321, 54322
 	f, key := &folder{dir: must(os.MkdirTemp("/tmp", "site"))}, newKeyText()
@@ -45,7 +46,7 @@ func TestAUserOutsideTheServersGroupDoesNotLockItOut(t *testing.T) {
 
 func TestAGoServerIsNotLockedOutInSilence(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can give files away")
+		machine.Lacks(t, "root, to give files away")
 	}
 	const user, servers = 54321, 54322
 	simulateDays(t, "of the newest certificate", func(w *world) {
@@ -84,7 +85,7 @@ func TestAGoServerIsNotLockedOutInSilence(t *testing.T) {
 
 func TestASetgidDirectoryGivesItsGroupEveryFile(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can give files away")
+		machine.Lacks(t, "root, to give files away")
 	}
 	const user, servers = 54321, 54322
 	f, key := &folder{dir: must(os.MkdirTemp("/tmp", "site"))}, newKeyText()

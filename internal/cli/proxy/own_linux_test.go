@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 )
 
 func TestAnAddressThatCanBeBoundMayBeAnothers(t *testing.T) {
@@ -21,7 +23,7 @@ func TestAnAddressThatCanBeBoundMayBeAnothers(t *testing.T) {
 		err = os.WriteFile("/proc/sys/net/ipv4/ip_nonlocal_bind", []byte("1"), 0o600)
 	}
 	if err != nil {
-		t.Skip("it needs a network namespace:", err)
+		machine.Lacks(t, "a network namespace: %v", err)
 	}
 	if isOwn(netip.MustParseAddr("192.0.2.1")) {
 		t.Error("another machine's address is this one's")
@@ -35,12 +37,12 @@ func TestRootNeedsNoSetUpToCallFromOutside(t *testing.T) {
 		err = exec.CommandContext(t.Context(), "ip", "link", "set", "lo", "up").Run()
 	}
 	if err != nil {
-		t.Skip("it needs a network namespace:", err)
+		machine.Lacks(t, "a network namespace: %v", err)
 	}
 	for host, want := range map[string]string{"127.0.0.1": "192.0.0.8", "::1": "100:0:0:1::8"} {
 		web, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 		if err != nil {
-			t.Skip(err)
+			machine.Lacks(t, "the address %s: %v", host, err)
 		}
 		defer web.Close()
 		s := source{public: true, isOwn: isOwn}

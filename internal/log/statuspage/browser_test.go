@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
@@ -41,7 +42,7 @@ type browser struct {
 func newBrowser(t *testing.T, screen string, width int64, flags ...chromedp.ExecAllocatorOption) *browser {
 	program, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not installed")
+		machine.Lacks(t, "chromium")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)

@@ -13,13 +13,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 )
 
 func listen(t *testing.T, address string) (*net.TCPListener, netip.AddrPort) {
 	t.Helper()
 	ln, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))
 	if err != nil {
-		t.Skipf("this machine cannot listen at %s: %v", address, err)
+		machine.Lacks(t, "the address %s: %v", address, err)
 	}
 	t.Cleanup(func() { ln.Close() })
 	return ln, ln.Addr().(*net.TCPAddr).AddrPort()
