@@ -18,7 +18,7 @@ const (
 	// bytesPerRequest, times the policy's capacity, is a door's allowance for a period.
 	bytesPerRequest = 512
 	// mostRequests caps that capacity. It allows one door about 2,000 usual orders a second.
-	mostRequests = 8_000_000
+	mostRequests = 16_000_000
 	// periodsOfCredit is how much of it may be spent at once. An order can be tried for two
 	// periods after it is placed.
 	periodsOfCredit = 3
@@ -26,6 +26,8 @@ const (
 	// recordSize bounds what one result takes on the disk, less its detail, with its frame and its
 	// line in the index.
 	recordSize = 128
+	// copies is how often the store writes each byte: every file has a twin.
+	copies = 2
 )
 
 // maxTrying bounds one door's challenges that an operator has in memory. A silent site's lasts for
@@ -38,7 +40,7 @@ func maxTrying(p *policy.Policy) int {
 type credit struct{ spent limit.Debt }
 
 func (c *credit) spend(p *policy.Policy, now time.Duration, bytes int) {
-	periods := float64(bytes) / (bytesPerRequest * float64(min(p.Capacity, mostRequests)))
+	periods := float64(copies*bytes) / (bytesPerRequest * float64(min(p.Capacity, mostRequests)))
 	c.spent = c.spent.Plus(now, time.Duration(periods*float64(p.Period)))
 }
 

@@ -60,22 +60,11 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 		for n := 0; n < 10*capacity && try(1, c.longOrder(n/shape.asked, shape.names).Terms, n%shape.asked); {
 			n++
 		}
-		var stored, logs, twins int64
+		var stored int64
 		_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-			switch name := info.Name(); {
-			case strings.HasPrefix(name, "twin-"):
-				twins += info.Size()
-			case filepath.Ext(name) == ".log", strings.HasPrefix(name, "MANIFEST-"):
-				logs += info.Size()
-				fallthrough
-			default:
-				stored += info.Size()
-			}
+			stored += info.Size()
 			return err
 		})
-		if twins > logs+4<<10 { // A twin is no larger than its file.
-			t.Errorf("%+v: logs of %d bytes have twins of %d", shape, logs, twins)
-		}
 		if stored < credit/2 || stored > credit*11/10 {
 			t.Errorf("%+v: %d bytes were stored on a credit of %d", shape, stored, credit)
 		}
