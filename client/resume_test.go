@@ -81,7 +81,7 @@ func TestAReceiptThatTheLogDoesNotBearOut(t *testing.T) {
 }
 
 func TestOneDoorsPendingHoldsUpNoResumedRequest(t *testing.T) {
-	for late, most := range map[time.Duration]time.Duration{time.Minute: 5 * time.Minute, 6 * time.Minute: 30 * time.Second} {
+	for late, most := range map[time.Duration]time.Duration{time.Minute: 5 * time.Minute, 6 * time.Minute: 10 * time.Second} {
 		simulateWith(t, late.String()+" after its expiry", policy.Policy{Instant: true, Period: time.Hour}, func(t *testing.T, w *world) {
 			var replaced int
 			w.AtOnce = passedBy(everyone)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/choose"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 const (
@@ -36,6 +37,15 @@ func (c *Client) newRota(first int) *rota {
 		r.queue = append(r.queue, turn{door: d})
 	}
 	return r
+}
+
+// shun puts some operators last for the jobs that begin soon.
+func (r *rota) shun(operators policy.Set) {
+	for _, d := range r.known {
+		if operators.Has(d.number) {
+			d.shun()
+		}
+	}
 }
 
 // ready returns when the next operator may be called. The queue must not be empty.

@@ -228,6 +228,9 @@ func (s *submission) receive(ctx context.Context, r reply) {
 		if finishing := it.ack.Checked && it.id.CountsIn(p, batch); !it.answered() && !finishing && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
 		}
+		if errors.Is(it.ack.Err, api.ErrExpired) {
+			s.rota.shun(it.pendingAt) // or its replacement would wait there too
+		}
 	}
 	if s.sweep(); stays {
 		s.part(ctx, r.Operator)
