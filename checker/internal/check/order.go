@@ -47,20 +47,9 @@ func (c *checker) checkSpare(s *site) {
 	c.count("ACME orders that were owed a spare validator", 1)
 	// A liar may say that it passed without having looked.
 	passed, earlier := c.validated(s, s.acked.Add(skew).UnixNano()), c.validated(s, s.acked.Add(skew-spareWait).UnixNano())
-	if (passed|c.liars).Len() <= c.policy.Quorum && (earlier|c.liars).Len() < c.policy.Quorum && !c.allMissedAName(s, sound&^passed) {
+	if (passed|c.liars).Len() <= c.policy.Quorum && (earlier|c.liars).Len() < c.policy.Quorum {
 		c.violate("P4/no-spare", "%v was acknowledged as soon as %v had passed it", s, passed)
 	}
-}
-
-// allMissedAName reports whether each of some operators was waited for at one of an order's names, and had still
-// not passed it by the acknowledgement. It can then be no spare, so the names that follow need not wait for it.
-func (c *checker) allMissedAName(s *site, operators format.Set) bool {
-	for shown := range slices.Chunk(s.shown, c.policy.Highest()) {
-		if (shownBy(shown, s.acked.Add(skew-spareWait).UnixNano()) | c.liars).Len() >= c.policy.Quorum {
-			operators &= shownBy(shown, s.acked.Add(skew).UnixNano())
-		}
-	}
-	return operators == 0
 }
 
 // checkEnd tests that an order ends once it has an outcome, and by its expiry in any case. While its

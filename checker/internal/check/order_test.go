@@ -132,27 +132,6 @@ func TestOrders(t *testing.T) {
 	})
 }
 
-func TestOnlyAMissedNameExcusesASpare(t *testing.T) {
-	c := &checker{policy: newDoctor().policy}
-	acked := c.policy.Close(0)
-	early, late := acked.Add(-spareWait).UnixNano(), acked.UnixNano()
-	second := []int64{late, late, late, late, late, 0, 0}
-	for _, test := range []struct {
-		name    string
-		first   []int64
-		excused bool
-	}{
-		{"both missed the first name", []int64{early, early, early, early, early, 0, 0}, true},
-		{"one passed it", []int64{early, early, early, early, early, early, 0}, false},
-		{"nobody waited for them", second, false},
-	} {
-		s := &site{shown: slices.Concat(test.first, second), answers: answers{acked: acked}}
-		if got := c.allMissedAName(s, format.SetOf(6, 7)); got != test.excused {
-			t.Errorf("%s: excused is %v", test.name, got)
-		}
-	}
-}
-
 func TestCrashes(t *testing.T) {
 	crash := func(d *doctor) { d.add("fault", line{"operator": 7, "action": "crash"}) }
 	tryEach(t, []doctoring{

@@ -73,6 +73,8 @@ type siblings struct {
 	lost policy.Set
 	// told are the operators that should have the order's terms by now.
 	told policy.Set
+	// graceEnd is [passes.Grace] after the latest pass that gave a name its quorum.
+	graceEnd time.Duration
 }
 
 // An inquiry is a front door's wait for the operators' results on one challenge.
@@ -250,7 +252,7 @@ func (m *Machine) hear(from int, a Answer) {
 		}
 	}
 	if in.overdue == 0 && in.Passed.Len() >= m.Policy.Quorum {
-		in.overdue = m.now + max(lateBy, m.now-in.began)
+		in.overdue, in.graceEnd = m.now+max(lateBy, m.now-in.began), m.now+passes.Grace
 		if !m.hasLagged(in) {
 			m.door.promptAt = max(m.door.promptAt, in.began)
 		}
@@ -337,6 +339,9 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
 	)
+	if valid && m.awaitsLastSpare(in, counted) {
+		return
+	}
 	if in.awaitsRoom = valid && waited < 2*patience && !m.mayPass(in); in.awaitsRoom {
 		return
 	}
@@ -349,6 +354,14 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 func (m *Machine) awaitsSpare(in *inquiry, awaited policy.Set) bool {
 	graced, _ := in.Due()
 	return awaited&^in.tardy != 0 && m.now < graced-passes.Grace+min(spareWait, m.Policy.Period/4)
+}
+
+// awaitsLastSpare reports whether an order's last name would leave it just a quorum, and waits
+// for any other. One that is always late, or has missed an earlier name, may yet pass them all.
+func (m *Machine) awaitsLastSpare(in *inquiry, counted policy.Set) bool {
+	passers := in.Passed & counted
+	others := m.lasting &^ (passers | in.Failed | in.order.Failed | m.pace.silent | m.pace.mute)
+	return passers.Len() == m.Policy.Quorum && others != 0 && m.now < min(in.graceEnd, in.lastCall) && in.open == 1 && !in.order.Has(Pending)
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and could endorse it now.
