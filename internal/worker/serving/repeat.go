@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // When a worker or its link is lost, its calls are sent again, by the worker or by a load
@@ -69,16 +71,7 @@ func (s *spent) succeed(v *visit) (last *visit) {
 	return last
 }
 
-func (v *visit) isLost() bool { return isClosed(v.over) && v.lost }
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
+func (v *visit) isLost() bool { return pace.IsClosed(v.over) && v.lost }
 
 // Spend holds the lock, so that a try which finds the nonce spent also finds who spent it.
 func (v *visit) Spend(redeem func() bool) bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
@@ -84,8 +85,8 @@ func (s *spent) drain() (all []*trace) {
 			case <-ctx.Done():
 			}
 		}
-		if v.settled == nil || isClosed(v.settled) { // or else it may yet act
-			all = append(all, v.trace(!isClosed(v.over) || v.lost))
+		if v.settled == nil || pace.IsClosed(v.settled) { // or else it may yet act
+			all = append(all, v.trace(!pace.IsClosed(v.over) || v.lost))
 		}
 	}
 	return all
