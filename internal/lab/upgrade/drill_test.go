@@ -39,14 +39,7 @@ const (
 
 func TestUpgrade(t *testing.T) {
 	dir, slots := t.TempDir(), make(chan struct{}, atOnce)
-	current := filepath.Join(dir, "current")
-	for _, commit := range []string{first, second, third, fourth, fifth} {
-		buildRelease(t, commit, filepath.Join(dir, commit))
-	}
-	for _, command := range []string{"lantern", "lantern-lab"} {
-		_, err := process.Find(t.Context(), command, current)
-		check(t, err)
-	}
+	current := buildAll(t, dir, first, second, third, fourth, fifth)
 	var drills sync.WaitGroup
 	defer drills.Wait()
 	for _, d := range []struct {
@@ -72,6 +65,19 @@ func TestUpgrade(t *testing.T) {
 			t.Run(d.commit[:7]+" "+d.name, func(t *testing.T) { d.run(builds{d.commit, filepath.Join(dir, d.commit), current}, t) })
 		})
 	}
+}
+
+// buildAll builds some releases and this tree under dir, and returns the folder of the last.
+func buildAll(t *testing.T, dir string, commits ...string) string {
+	current := filepath.Join(dir, "current")
+	for _, commit := range commits {
+		buildRelease(t, commit, filepath.Join(dir, commit))
+	}
+	for _, command := range []string{"lantern", "lantern-lab"} {
+		_, err := process.Find(t.Context(), command, current)
+		check(t, err)
+	}
+	return current
 }
 
 func buildRelease(t *testing.T, commit, dir string) {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -145,15 +146,30 @@ func TestMarksThatHaveRunOutOfRoomDenyNothing(t *testing.T) {
 }
 
 // Release 0c3b93c keeps no marks, and nobody can make them from thin pages.
+func findWithoutMarks(t *testing.T) error {
+	w := newWorld(t, time.Hour)
+	f := w.flood(40_000)
+	a, _ := w.start(Options{Self: 1, Read: w.read})
+	settle()
+	must(t, os.Remove(droppedPath(a.Dir, 0)))
+	_, _, err := find(a, f.lapsed.ID)
+	return err
+}
+
 func TestAListWithoutMarksDeniesNoLapsedRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, time.Hour)
-		f := w.flood(40_000)
-		a, _ := w.start(Options{Self: 1, Read: w.read})
-		settle()
-		must(t, os.Remove(droppedPath(a.Dir, 0)))
-		if _, _, err := find(a, f.lapsed.ID); !errors.Is(err, ErrUnsure) {
+		if err := findWithoutMarks(t); !errors.Is(err, ErrUnsure) {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestKnownBugAListWithoutMarksCannotRejectALapsedRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failure := findWithoutMarks(t)
+		if errors.Is(failure, ErrLapsed) {
+			failure = nil
+		}
+		knownbug.Shows(t, failure)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -140,5 +141,19 @@ func TestAWarrantIsFoundOrInDoubtWithNoIndexOfNames(t *testing.T) {
 		if doubt == nil {
 			t.Error("a batch that was not read leaves no doubt")
 		}
+	})
+}
+
+func TestKnownBugARebuiltOperatorEndorsesNoRevocationByTheOrderer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		r := w.revocation("owner", site, index)
+		w.want(r, "")
+		w.Leap()
+		var failure error
+		if v := w.Screen(r); !v.Yes() {
+			failure = errors.New(v.Detail)
+		}
+		knownbug.Shows(w.T, failure)
 	})
 }
