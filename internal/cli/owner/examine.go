@@ -37,7 +37,7 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 		err = r.adopt(v.site, all)
 	}
 	if err == nil && v.settings.Certificate != "" {
-		if err = v.follow(ctx, all); r.Force {
+		if err = v.follow(ctx, all); v.force {
 			err = errors.Join(err, errors.New("--force cannot renew it: only its ACME client can"))
 		}
 		return false, errors.Join(unkept, err)
@@ -46,7 +46,7 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	if len(all) > 0 {
 		v.result.describe(all[0]) // It may be due sooner.
 	}
-	return err == nil && (r.Force || v.isDue(all)), errors.Join(err, unkept, untidy)
+	return err == nil && (v.force || v.isDue(all)), errors.Join(err, unkept, untidy)
 }
 
 // isDue reports whether a site that has been tidied needs an order.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -37,38 +38,48 @@ func (r *renewer) awaitsClose(ctx context.Context, v *visit) bool {
 	if r.noWait || v.needsClose.IsZero() || v.err != nil || ctx.Err() != nil || r.late[v.dir] != nil {
 		return false
 	}
-	_ = v.Close() // only a lock
-	v.lock, r.late[v.dir] = nil, v
+	r.unlock(v)
+	r.late[v.dir] = v
+	r.latecomers <- v // which has room for all
 	return true
 }
 
-// takeLate returns those sites, once their batches are published or overdue. If the run's time is up, it reports them instead.
-func (r *renewer) takeLate(ctx context.Context) (dirs []string) {
-	var last time.Time
-	for dir, v := range r.late {
-		if dirs = append(dirs, dir); v.needsClose.After(last) {
-			last = v.needsClose
+// lookAfterCloses looks at those sites again, once their batch is published. If that is overdue, or the
+// run's time is up, it only reports them, and their alarms say how they stand.
+func (r *renewer) lookAfterCloses(ctx context.Context) {
+	for first := range r.latecomers {
+		for waiting := []*visit{first}; len(waiting) > 0; {
+			at := slices.MinFunc(waiting, func(a, b *visit) int { return a.needsClose.Compare(b.needsClose) }).needsClose
+			r.session.once("Some sites need a compact form before the timer's next run.")
+			err := r.session.awaitPublished(ctx, at)
+			for range len(r.latecomers) {
+				waiting = append(waiting, <-r.latecomers)
+			}
+			var dirs []string
+			for _, v := range only(waiting, func(v *visit) bool { return !v.needsClose.After(at) }) {
+				if err == nil {
+					dirs = append(dirs, v.dir)
+				} else {
+					r.leave(ctx, v)
+				}
+			}
+			r.waves(ctx, dirs)
+			waiting = only(waiting, func(v *visit) bool { return v.needsClose.After(at) })
 		}
 	}
-	if dirs == nil {
-		return nil
-	}
-	r.session.printf("%d sites need a compact form before the timer's next run.", len(dirs))
-	if r.session.awaitClose(ctx, last) == nil {
-		return dirs
-	}
-	for _, v := range r.late { // The alarm says how they stand.
-		r.leave(ctx, v)
-	}
-	return nil
 }
 
 // oneLook is time enough to fetch a window that came out during the run.
 const oneLook = 20 * time.Second
 
-// awaitClose waits for the window of a close, until that is overdue.
+// awaitClose is awaitPublished for a run that has no order left.
 func (s *session) awaitClose(ctx context.Context, at time.Time) error {
-	_ = s.server.Close() // No order is left, and a web server may want the port.
+	_ = s.server.Close() // A web server may want the port.
+	return s.awaitPublished(ctx, at)
+}
+
+// awaitPublished waits for the window of a close, until that is overdue.
+func (s *session) awaitPublished(ctx context.Context, at time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, max(at.Add(api.Deadline).Sub(s.now()), oneLook))
 	defer cancel()
 	return s.awaitWindow(ctx, s.Policy.OpenBatch(at)-1)

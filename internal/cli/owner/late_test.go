@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
@@ -152,7 +151,7 @@ func (w *world) expireBesideAStalledSite() string {
 	return other
 }
 
-func TestKnownBugAStalledOrderDelaysAnotherSitesCompactForm(t *testing.T) {
+func TestAStalledOrderDelaysNoOtherSitesCompactForm(t *testing.T) {
 	simulateInstant(t, "until the run's end", func(w *world) {
 		other, failure := w.expireBesideAStalledSite(), make(chan error, 1)
 		time.AfterFunc(day+day/2, func() {
@@ -162,6 +161,8 @@ func TestKnownBugAStalledOrderDelaysAnotherSitesCompactForm(t *testing.T) {
 			}
 		})
 		w.renew(Renewal{}, w.Dir, other)
-		knownbug.Shows(w, <-failure)
+		if err := <-failure; err != nil {
+			w.Error(err)
+		}
 	})
 }

@@ -18,7 +18,7 @@ const (
 // reloadInGroups takes a wave's sites as their orders end, and reloads together those that
 // change close together. Sites with no order are part of the first group. One with an order is
 // reloaded only after it, unless its server cannot wait.
-func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit) {
+func (r *wave) reloadInGroups(ctx context.Context, ended <-chan *visit) {
 	lull := max(r.Policy.Period/lullsPerPeriod, time.Second)
 	group := make(map[*visit]bool) // with whether each has no order left
 	var awaited int
@@ -55,7 +55,7 @@ func (r *renewer) reloadInGroups(ctx context.Context, ended <-chan *visit) {
 }
 
 // reload starts the commands that a group is owed, and leaves each site that has no order left after its own.
-func (r *renewer) reload(ctx context.Context, group map[*visit]bool) {
+func (r *wave) reload(ctx context.Context, group map[*visit]bool) {
 	var debts []debt
 	bySite := make(map[*site]*visit)
 	for _, v := range r.visits {
@@ -104,7 +104,7 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 	}
 	result.Alarm = v.alarm(ctx)
 	if errors.Is(v.err, errBusy) {
-		if result.State = Busy; r.Force {
+		if result.State = Busy; v.force {
 			result.Error = "another run is using it, so --force has done nothing: give it again when that has ended"
 		}
 	} else if v.err != nil {
@@ -120,10 +120,8 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 		result.Alarm = v.leftBehind(ctx)
 	}
 	result.Urgent = result.Alarm != ""
-	if v.lock != nil {
-		_ = v.Close() // only a lock
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.unlock(v)
 	r.Report(result)
 }

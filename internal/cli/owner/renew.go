@@ -49,13 +49,12 @@ type renewer struct {
 	csrKey  []byte // the public key of CSR
 
 	fileShares fileShares
-	reloads    sync.WaitGroup
 	working    chan struct{} // holds a token for each site whose files are in use, after the first look
+	latecomers chan *visit   // has those that wait for a close
 
 	mu         sync.Mutex        // held for the rest, the session's solvers, and Report
-	visits     []*visit          // that hold their locks beyond the first look
-	putOff     []*visit          // that have work, and found no lock to spare
-	late       map[string]*visit // that wait for a close, by directory
+	held       int               // locks, beyond the first look
+	late       map[string]*visit // that have waited for a close, by directory
 	adopted    bool              // some site recorded no settings
 	reloadErrs []error
 }
@@ -65,11 +64,14 @@ type visit struct {
 	*site
 	order   *client.Order
 	result  Result
-	trusted bool           // so its commands may be run
-	err     error          // of the whole visit
-	owed    debt           // after the first look
-	down    bool           // the server needs that reload at once
-	earlier sync.WaitGroup // the reload for what changed before its order
+	trusted bool // so its commands may be run
+	// force and newKey are the Renewal's, but not in the look after a close.
+	force, newKey bool
+	held          bool           // Its lock counts among the renewer's.
+	err           error          // of the whole visit
+	owed          debt           // after the first look
+	down          bool           // the server needs that reload at once
+	earlier       sync.WaitGroup // the reload for what changed before its order
 }
 
 // Renew sends the requests of all sites that are due together.
@@ -82,9 +84,12 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	}
 	defer r.session.Close()
 	whole := ctx
-	if !r.Unbounded {
+	if !r.Unbounded { // The looks after a close outlast the orders.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(runPeriods*r.Policy.Period, time.Minute))
+		forOrders := max(runPeriods*r.Policy.Period, time.Minute)
+		whole, cancel = context.WithTimeout(ctx, forOrders+max(r.Policy.Period/2, time.Minute))
+		defer cancel()
+		ctx, cancel = context.WithTimeout(ctx, forOrders)
 		defer cancel()
 	}
 	dirs := findSites(r.Dirs, func(dir string, err error) {
@@ -94,15 +99,14 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	})
 	r.session.connections, r.session.fileShares = r.fileShares.connections(len(dirs)), r.fileShares
 	stop := r.tally.show(len(dirs))
+	r.latecomers = make(chan *visit, len(dirs))
+	var looks sync.WaitGroup
+	looks.Go(func() { r.lookAfterCloses(whole) })
 	r.waves(ctx, dirs)
 	stop()
-	r.Force, r.NewKey = false, false
-	if ctx.Err() != nil { // Others' orders have used up the time.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(whole, max(r.Policy.Period/2, time.Minute))
-		defer cancel()
-	}
-	r.waves(ctx, r.takeLate(ctx))
+	_ = r.session.server.Close() // No order is left, and a web server may want the port.
+	close(r.latecomers)
+	looks.Wait()
 	if !r.adopted && (r.ways() > 0 || r.Account+r.Key+r.CSR != "") {
 		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
 	}
@@ -148,12 +152,14 @@ func (r *renewer) newVisit(dir string) *visit {
 	defer r.mu.Unlock()
 	if first := r.late[dir]; first != nil {
 		v.result.State = first.result.State
+	} else {
+		v.force, v.newKey = r.Force, r.NewKey
 	}
 	return v
 }
 
 // visit tidies a site, and then either leaves it or holds it for its order and its reload.
-func (r *renewer) visit(ctx context.Context, dir string) {
+func (r *wave) visit(ctx context.Context, dir string) {
 	defer r.tally.visited.Add(1)
 	v := r.newVisit(dir)
 	f, err := openFolder(dir)
@@ -172,8 +178,8 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 	waits := (due || owed) && !held
 	if due && held {
 		err = errors.Join(r.order(ctx, v), err)
-	} else if r.Force && (err != nil || waits) {
-		err = errors.Join(err, v.keepWish(r.NewKey))
+	} else if v.force && (err != nil || waits) {
+		err = errors.Join(err, v.keepWish(v.newKey))
 	}
 	if v.err = err; waits {
 		r.postpone(v)
@@ -209,12 +215,12 @@ func noRoom(err error) bool {
 
 func (r *renewer) makeOrder(v *visit) error {
 	wanted := *v.settings
-	wanted.NewKey = wanted.NewKey || r.NewKey
+	wanted.NewKey = wanted.NewKey || v.newKey
 	if err := wanted.check(); err != nil {
 		return err
 	}
 	wanted.NewKey = wanted.NewKey || v.wishesNewKey()
-	if r.Force || r.NewKey {
+	if v.force || v.newKey {
 		if err := v.noteWish(wanted.NewKey); err != nil {
 			return err
 		}

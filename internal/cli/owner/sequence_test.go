@@ -230,7 +230,7 @@ func TestACleanupThatIsCutOffIsMadeUpFor(t *testing.T) {
 		time.Sleep(2 * day)
 		ctx, cancel := context.WithCancel(w.Context())
 		defer cancel()
-		r := must(newRenewer(ctx, Renewal{Options: w.Options, Force: true, Report: func(Result) {}}))
+		r := &wave{renewer: must(newRenewer(ctx, Renewal{Options: w.Options, Force: true, Report: func(Result) {}}))}
 		r.visit(ctx, w.Dir)
 		v := r.visits[0]
 		v.order.Issued = func(der []byte) { must(v.accept(ctx, der)); cancel() }

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,15 +14,25 @@ import (
 // A site is locked by an open file from its first look until its reload. So a renewal
 // goes in waves, each of as many sites as leave it the files to work with.
 
+// A wave is one of those. That of the sites which have waited for a close runs beside the others.
+type wave struct {
+	*renewer
+	reloads sync.WaitGroup
+	// These need mu.
+	visits []*visit // that hold their locks beyond the first look
+	putOff []*visit // that have work, and found no lock to spare
+}
+
 func (r *renewer) waves(ctx context.Context, dirs []string) {
-	for ; len(dirs) > 0; dirs = r.takePutOff(ctx) {
-		r.wave(ctx, dirs)
+	for len(dirs) > 0 {
+		w := &wave{renewer: r}
+		w.run(ctx, dirs)
+		dirs = w.takePutOff(ctx)
 	}
 }
 
-// wave sees some sites through, or as many of those with work as can be locked at once.
-func (r *renewer) wave(ctx context.Context, dirs []string) {
-	r.visits = nil
+// run sees some sites through, or as many of those with work as can be locked at once.
+func (r *wave) run(ctx context.Context, dirs []string) {
 	var group errgroup.Group
 	group.SetLimit(r.fileShares.parallel)
 	for _, dir := range dirs {
@@ -33,7 +44,7 @@ func (r *renewer) wave(ctx context.Context, dirs []string) {
 }
 
 // takePutOff returns the directories for the next wave. If the run's time is up, it reports them instead.
-func (r *renewer) takePutOff(ctx context.Context) (dirs []string) {
+func (r *wave) takePutOff(ctx context.Context) (dirs []string) {
 	for _, v := range r.putOff {
 		if ctx.Err() == nil {
 			dirs = append(dirs, v.dir)
@@ -42,7 +53,6 @@ func (r *renewer) takePutOff(ctx context.Context) (dirs []string) {
 			r.leave(ctx, v)
 		}
 	}
-	r.putOff = nil
 	return dirs
 }
 
@@ -55,27 +65,36 @@ func (r *renewer) work(f func()) {
 }
 
 // postpone unlocks a site, and leaves it for the next wave.
-func (r *renewer) postpone(v *visit) {
-	_ = v.Close() // only a lock
-	v.lock = nil
+func (r *wave) postpone(v *visit) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.unlock(v)
 	r.putOff = append(r.putOff, v)
 }
 
-// hold keeps a site locked beyond the first look, if there is a file to spare.
-func (r *renewer) hold(v *visit) bool {
+// hold keeps a site locked beyond the first look, if there is a file to spare. Beside another wave, it still gets a few.
+func (r *wave) hold(v *visit) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.visits) == r.fileShares.locks {
+	if r.held >= r.fileShares.locks && len(r.visits) >= r.fileShares.parallel {
 		return false
 	}
-	r.visits = append(r.visits, v)
+	r.visits, r.held, v.held = append(r.visits, v), r.held+1, true
 	return true
 }
 
+// unlock lets other runs have a site. It needs mu.
+func (r *renewer) unlock(v *visit) {
+	if v.lock != nil {
+		_ = v.Close() // only a lock
+	}
+	if v.lock = nil; v.held {
+		r.held, v.held = r.held-1, false
+	}
+}
+
 // obtain sees the sites' orders through, and reloads each site soon after its own has ended.
-func (r *renewer) obtain(ctx context.Context, visits []*visit) {
+func (r *wave) obtain(ctx context.Context, visits []*visit) {
 	ended, orders := make(chan *visit, len(visits)), make([]client.Order, len(visits))
 	end := func(v *visit, err error) {
 		v.err = err
