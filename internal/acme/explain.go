@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -16,7 +17,25 @@ import (
 // explain returns the problem of a challenge that too few operators passed. It
 // all goes in the detail, which is the one part that every client prints.
 func explain(p *policy.Policy, name string, results []order.OperatorResult) *problem {
-	return explainVerdicts(p, name, verdictsOf(results, nil))
+	return explainVerdicts(p, name, blameForLoss(p, verdictsOf(results, nil)))
+}
+
+// blameForLoss turns the noes for a lost answer into noes about the site, if they are that.
+func blameForLoss(p *policy.Policy, verdicts []api.Verdict) []api.Verdict {
+	var passed, failed int
+	for _, v := range verdicts {
+		if v.Yes {
+			passed++
+		} else if v.Problem != typeServerInternal || v.Detail == verdict.LostAnswer {
+			failed++
+		}
+	}
+	for i, v := range verdicts {
+		if v.Detail == verdict.LostAnswer && verdict.IsSitesLoss(p, passed, failed) {
+			verdicts[i].Problem, verdicts[i].Detail = request.DNS.String(), verdict.LostEverywhere
+		}
+	}
+	return verdicts
 }
 
 func verdictsOf(results []order.OperatorResult, names []string) (verdicts []api.Verdict) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
@@ -44,8 +45,8 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 	r.Ours = r.Failure != nil && p.isOurs(ctx, r.Failure, began, p.stalls.total()-stalled > s.Timeout/10)
 	if f := r.Failure; f != nil && f.Lookup != nil && !r.Ours && s.Attempt > 0 && p.large.lostByResolver(ctx, f.Lookup, min(s.Timeout/8, maxProbeTime)) {
 		// It still uses up a try, since a name's own server can feign this.
-		f.Problem, f.Detail = request.ServerInternal, lostAnswer
-		p.canary.warn(&p.canary.lastLost, lostAnswer, "name", f.Lookup.Name)
+		f.Problem, f.Detail = request.ServerInternal, verdict.LostAnswer
+		p.canary.warn(&p.canary.lastLost, verdict.LostAnswer, "name", f.Lookup.Name)
 	}
 	return r
 }

@@ -17,8 +17,6 @@ const (
 	largestByUDP = 1232
 	// mostInquiries at once bound the files that failing names can take.
 	mostInquiries = 32
-
-	lostAnswer = "this operator's resolver cannot fetch a large answer that the name's server gives by TCP; its own firewall may block TCP to port 53"
 )
 
 // largeAnswers finds a block on DNS over TCP that only the resolver meets, and that [nameServers] therefore miss.

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -86,16 +84,5 @@ func TestAResolverThatTakesNoTCPBlamesNoSite(t *testing.T) {
 		if no := w.next(w.submit(v, w.request(request.DNS01, "a.test"), urgent)); no.Problem != request.ServerInternal || !strings.Contains(no.Detail, "its resolver by TCP") {
 			w.Errorf("got %+v", no)
 		}
-	})
-}
-
-func TestKnownBugANameServerCanFeignALostAnswer(t *testing.T) {
-	t.Parallel()
-	run(t, "by failing only the resolver", func(w *world) {
-		var failure error
-		if no := w.failLookup(20, dns.RcodeSuccess, false); no.Problem == request.ServerInternal {
-			failure = errors.New("no name is blamed")
-		}
-		knownbug.Shows(w, failure)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -109,8 +110,28 @@ func (m *Machine) hear(from int, a Answer) {
 	if a.Verdict.Yes() && in.Request.Method.IsChallenge() {
 		m.notePass(in, from)
 	}
+	if !a.Verdict.Yes() {
+		m.blameForLoss(in)
+	}
 	if m.decide(in) {
 		m.schedule(in)
+	}
+}
+
+// blameForLoss takes the noes for a lost answer as noes about the site, once they are that.
+func (m *Machine) blameForLoss(in *inquiry) {
+	var lost []slicer.Reason
+	for _, no := range in.noes {
+		if no.Problem == request.ServerInternal && no.Detail == verdict.LostAnswer {
+			lost = append(lost, no)
+		}
+	}
+	if !verdict.IsSitesLoss(m.Policy, in.count.Passed.Len(), len(lost)+in.blaming().Len()) {
+		return
+	}
+	for _, no := range lost {
+		no.Problem, no.Detail = request.DNS, verdict.LostEverywhere
+		in.note(no.Operator, no.Verdict)
 	}
 }
 

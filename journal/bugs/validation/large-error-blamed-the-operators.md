@@ -4,7 +4,7 @@
 
 **Cause.** [The test for a lost answer](blocked-dns-over-tcp.md) took any large reply for an answer.
 
-**Fix.** An error is none. A server can still feign a loss on purpose: `TestKnownBugANameServerCanFeignALostAnswer`. Keeping the type `dns` and changing only the reason was tried. It cures that, but blames a good site for a real block again, which takes no malice.
+**Fix.** An error is none. A server could still [feign a loss on purpose](a-name-server-feigned-an-operators-fault.md). Keeping the type `dns` and changing only the reason was tried. It cures that, but blames a good site for a real block again, which takes no malice.
 
 **Tests.** `TestALargeAnswerThatOnlyTheResolverCannotFetchBlamesNoSite`.
 
