@@ -108,11 +108,7 @@ func sizeOf(key []byte, contacts []string) int {
 }
 
 // newAccount creates or finds an account (RFC 8555, section 7.3).
-func (s *Server) newAccount(r *http.Request) (response, error) {
-	c, err := s.read(r)
-	if err != nil {
-		return response{}, err
-	}
+func (s *Server) newAccount(c *call) (response, error) {
 	if c.message.Key == nil {
 		return response{}, malformed(`a request for a new account needs a "jwk", not a "kid"`)
 	}
@@ -141,6 +137,9 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 		err = s.askPeers(c, thumbprint)
 	default:
 		status, err = s.register(c, thumbprint, &in)
+	}
+	if c.created = status == http.StatusCreated || s.encores.created(c); c.created {
+		status = http.StatusCreated
 	}
 	if err != nil {
 		return response{}, err

@@ -278,14 +278,18 @@ func (s *Server) byAccount(r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := c.claimedAccount()
-	if err == nil {
-		err = s.findAccount(c, id)
-	}
-	if err != nil {
+	if err := s.findClaimed(c); err != nil {
 		return nil, err
 	}
 	return c, s.authenticate(c)
+}
+
+func (s *Server) findClaimed(c *call) error {
+	id, err := c.claimedAccount()
+	if err != nil {
+		return err
+	}
+	return s.findAccount(c, id)
 }
 
 // asOwner is byAccount for the account that the path names.

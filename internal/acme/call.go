@@ -32,6 +32,8 @@ type call struct {
 	outOfTurn bool
 	// customer is the one whose external account binding it has, if any.
 	customer *Override
+	// created says that it has registered its account, in this try or an earlier one. certbot exits unless it gets 201.
+	created bool
 
 	account account.Account
 	// unconfirmed is the thumbprint of its signer, if this operator could not learn whether that still acts for the account.
@@ -40,6 +42,8 @@ type call struct {
 	// names are those of the order in the path. subject is the key in a CSR that is good for them.
 	names   []string
 	subject []byte
+	// misplaced says that the order is another door's, where its client may do better.
+	misplaced bool
 }
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
@@ -70,7 +74,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	}
 	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
-		return nil, err
+		return nil, s.encore(c, err)
 	}
 	return c, nil
 }

@@ -272,14 +272,16 @@ func TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute(t *testing.T) {
 	})
 }
 
-func TestKnownBugDehydratedIsLostAtADoorThatCatchesUpForHalfAMinute(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: "dehydrated/0.7.0", Timeout: time.Hour, FreshNonces: true})
-		a := w.owner()
-		o := w.ready(a, "a.test")
-		w.catchUpFor(30*time.Second + time.Millisecond)
-		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
-	})
+func (w *world) dehydratedFinalizesAtADoorThatCatchesUp() error {
+	w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: "dehydrated/0.7.0", Timeout: time.Hour, FreshNonces: true})
+	a := w.owner()
+	o := w.ready(a, "a.test")
+	w.catchUpFor(30*time.Second + time.Millisecond)
+	return a.Finalize(w.ctx, o, newKey())
+}
+
+func TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { w.ok(w.dehydratedFinalizesAtADoorThatCatchesUp()) })
 }
 
 func TestKnownBugAFormerKeyReadsAPendingOrderAtADoorThatIsCutOff(t *testing.T) {

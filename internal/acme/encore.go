@@ -1,6 +1,9 @@
 package acme
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"strings"
@@ -9,45 +12,102 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
-// certbot and lego exit at a 503, and no call may be held for over 25 s. But they follow redirects, lego for two minutes in all.
-// So a door that is catching up has them send the very same call again.
+// certbot, lego and dehydrated exit at a 503, and most clients give a call 30 s. But the first two follow redirects, lego for two
+// minutes in all, so a door that is slow has them send the very same call again. dehydrated has no time limit, so the door repeats its call itself.
 
 // encoreTime is how long after its first arrival a call may be sent round again.
 const encoreTime = 90 * time.Second
 
-// encores has that arrival, by nonce. It is safe for concurrent use.
+// A tour is what a call's earlier tries have left.
+type tour struct {
+	began   time.Time
+	created bool // see call
+}
+
+// encores has the tours, by nonce. It is safe for concurrent use.
 type encores struct {
 	mu    sync.Mutex
-	first map[string]time.Time
+	tours map[string]tour
 	swept time.Time
 }
 
 func (e *encores) allows(c *call) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.first == nil {
-		e.first = map[string]time.Time{}
+	if e.tours == nil {
+		e.tours = map[string]tour{}
 	}
 	if time.Since(e.swept) > encoreTime {
 		e.swept = time.Now()
-		maps.DeleteFunc(e.first, func(_ string, at time.Time) bool { return time.Since(at) > 2*encoreTime })
+		maps.DeleteFunc(e.tours, func(_ string, t tour) bool { return time.Since(t.began) > 2*encoreTime })
 	}
-	if e.first[c.message.Nonce].IsZero() {
-		e.first[c.message.Nonce] = c.arrived
+	t, known := e.tours[c.message.Nonce]
+	if !known {
+		t.began = c.arrived
 	}
-	return time.Since(e.first[c.message.Nonce]) < encoreTime
+	t.created = t.created || c.created
+	e.tours[c.message.Nonce] = t
+	return time.Since(t.began) < encoreTime
 }
 
-// encore returns a redirect in the place of err, for a call that has had no effect and has waited for this door as long as it may.
+func (e *encores) created(c *call) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.tours[c.message.Nonce].created
+}
+
+// again has the body of a call that is to be served once more.
+type again []byte
+
+func (again) Error() string { return "the call is to be served again" }
+
+// untilAnswered serves a call as often as [Server.encore] asks.
+func (h handler) untilAnswered(r *http.Request) (response, error) {
+	for {
+		out, err := h(r)
+		body, ok := errors.AsType[again](err)
+		if !ok {
+			return out, err
+		}
+		r = r.WithContext(r.Context())
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	}
+}
+
+// repeatable is for signed calls that it does no harm to serve twice.
+func (s *Server) repeatable(h func(*call) (response, error)) handler {
+	return func(r *http.Request) (out response, err error) {
+		c, err := s.read(r)
+		if err != nil {
+			return out, err
+		}
+		out, err = h(c)
+		return out, s.encore(c, err)
+	}
+}
+
+// encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may at a door that has its quorum.
 func (s *Server) encore(c *call, err error) error {
-	follows := strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
-	own, _, _ := nonce.Split(c.message.Nonce)
-	if !follows || time.Until(c.deadline) > leastHold || !s.Issuer.CatchingUp() || !s.encores.allows(c) || !s.nonces.Restore(own) {
+	p, _ := errors.AsType[*problem](err)
+	passing := p != nil && p.Status == http.StatusServiceUnavailable || isPassing(err) || errors.Is(err, order.ErrUnsure)
+	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil || s.Issuer.Closed() != nil && !s.Issuer.CatchingUp() {
 		return err
 	}
-	p := newProblem(http.StatusTemporaryRedirect, typeServerInternal, "this operator is catching up; send the call again")
+	var (
+		follows   = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
+		stays     = strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
+		own, _, _ = nonce.Split(c.message.Nonce)
+	)
+	switch {
+	case !follows && !stays, !s.encores.allows(c), !s.nonces.Restore(own):
+		return err
+	case stays:
+		return again(c.signed)
+	}
+	p = newProblem(http.StatusTemporaryRedirect, typeServerInternal, "this operator is busy or catching up; send the call again")
 	p.location = serve.SameURL
 	return p
 }

@@ -61,13 +61,13 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathNewNonce, s.newNonce, get, head, post)
 	route(pathRenewalInfo+"/{certificate}", s.renewalInfo, get, head)
 
-	route(pathNewAccount, s.newAccount, post)
+	route(pathNewAccount, s.repeatable(s.newAccount), post)
 	route(pathAccount+"{account}", s.updateAccount, post)
 	route(pathAccount+"{account}/orders/{page}", s.listOrders, post)
 	route(pathKeyChange, s.changeKey, post)
 	route(pathRevoke, s.revoke, post)
 
-	route(pathNewOrder, s.newOrder, post)
+	route(pathNewOrder, s.repeatable(s.newOrder), post)
 	route(pathOrder+"{order}", s.inOrder(s.pollOrder), post)
 	route(pathAuthz+"{order}/{name}", s.inOrder(s.authorization), post)
 	route(pathChallenge+"{order}/{name}/{type}", s.inOrder(s.challenge), post)
@@ -99,7 +99,7 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err error
 		)
 		if slices.Contains(methods, r.Method) {
-			out, err = h(r)
+			out, err = h.untilAnswered(r)
 		} else {
 			header.Set("Allow", allow)
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)

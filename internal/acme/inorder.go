@@ -3,7 +3,6 @@ package acme
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -15,11 +14,7 @@ import (
 
 // inOrder admits only the account of the order that the path names.
 func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler {
-	return func(r *http.Request) (response, error) {
-		c, err := s.read(r)
-		if err != nil {
-			return response{}, err
-		}
+	return s.repeatable(func(c *call) (response, error) {
 		id, err := c.claimedAccount()
 		if err != nil {
 			return response{}, err
@@ -28,7 +23,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err != nil {
 			return response{}, err
 		}
-		c.names = o.Names
+		c.names, c.misplaced = o.Names, !o.MayPack(s.Self)
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
@@ -39,7 +34,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 			return response{}, err
 		}
 		return h(c, o)
-	}
+	})
 }
 
 // recallDeactivations asks the peers before an authorization of an order that ended in an earlier life is shown as
@@ -137,9 +132,6 @@ func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.
 			o, err = look(ctx, id)
 			cancel()
 		}
-	}
-	if errors.Is(err, order.ErrUnsure) {
-		return nil, s.encore(c, err)
 	}
 	return o, err
 }

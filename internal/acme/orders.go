@@ -36,9 +36,11 @@ type identifier struct {
 
 // newOrder makes an order (section 7.4). No other operator hears of it until
 // the client asks for a challenge.
-func (s *Server) newOrder(r *http.Request) (response, error) {
-	c, err := s.byAccount(r)
-	if err != nil {
+func (s *Server) newOrder(c *call) (response, error) {
+	if err := s.findClaimed(c); err != nil {
+		return response{}, err
+	}
+	if err := s.authenticate(c); err != nil {
 		return response{}, err
 	}
 	names, wishes, err := s.readOrder(c)
@@ -72,7 +74,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	)
 	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, wishes, random), m.Scarcity() })
-	if err := paid.add(s.limits.newOrder(r, c.account.ID, names, scarcity)); err != nil {
+	if err := paid.add(s.limits.newOrder(c.Request, c.account.ID, names, scarcity)); err != nil {
 		return response{}, err
 	}
 	if err := paid.add(s.payForOrder(c, names)); err != nil {

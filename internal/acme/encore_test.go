@@ -1,0 +1,77 @@
+package acme
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+)
+
+// asStockClients runs a test with each of the clients that exit at a 503.
+func asStockClients(t *testing.T, in func(*testing.T, func(*world)), test func(*world)) {
+	t.Parallel()
+	for name, agent := range map[string]string{"certbot": "CertbotACMEClient/2.1.0", "lego": "lego-cli/4.9.1 xenolf-acme/4.9.1", "dehydrated": "dehydrated/0.7.0"} {
+		t.Run(name, func(t *testing.T) {
+			in(t, func(w *world) {
+				w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent, Timeout: 2 * time.Minute}) // lego's, with redirects
+				test(w)
+			})
+		})
+	}
+}
+
+func inPlainWorld(t *testing.T, test func(*world)) { inWorld(t, Config{}, test) }
+
+func TestStockClientsOutwaitADoorThatSealsOneOrderASecond(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) { w.ok(w.finalizeTogether(100, time.Second)) })
+}
+
+func TestStockClientsOutwaitADoorThatHardlySeals(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) { w.ok(w.finalizeTogether(30, 2*time.Second)) })
+}
+
+func TestStockClientsOutwaitABurstThatOutlastsACall(t *testing.T) {
+	asStockClients(t, inBurstWorld, func(w *world) { w.ok(w.burst(300, 100)) })
+}
+
+func TestARepeatedRegistrationSaysWhetherItMadeTheAccount(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) {
+		a := &acmeclient.Account{Client: w.client(1), Key: newKey()}
+		for _, want := range []int{http.StatusCreated, http.StatusOK} {
+			w.lost.Store(new(""))
+			time.AfterFunc(time.Minute/2, func() { w.lost.Store(nil) })
+			got, err := a.Post(w.ctx, a.Directory.NewAccount, struct{}{}, nil)
+			if w.ok(err); got.Status != want {
+				w.t.Errorf("got %d, want %d", got.Status, want)
+			}
+		}
+	})
+}
+
+func TestACallIsNotRepeatedForEver(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		finalize := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
+		w.unsealed(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
+		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)), 400, typeBadNonce)
+	})
+}
+
+// promptWorker relays each call at once, and vouches for none.
+type promptWorker struct{}
+
+func (promptWorker) Vouches([]byte) bool           { return false }
+func (promptWorker) Spend(redeem func() bool) bool { return redeem() }
+func (promptWorker) Repeats() bool                 { return false }
+func (promptWorker) Began() time.Time              { return time.Now() }
+
+func TestKnownBugDehydratedIsLostBehindAWorkerAfterHalfAMinute(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.ctx = WithRelay(w.ctx, promptWorker{})
+		knownbug.Shows(t, w.dehydratedFinalizesAtADoorThatCatchesUp())
+	})
+}
