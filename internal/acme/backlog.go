@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
 // leastBacklog is how many orders may wait for their seals with none to show. It doubles with each seal's round trip.
@@ -15,13 +16,23 @@ const leastBacklog = 64
 // were sealed in the last [line.Span]. It is safe for concurrent use.
 //
 // Orders are sealed roughly in turn. One that a far later one has overtaken is stuck by its own fault, and takes no room.
+// Nor do those of a prospect that gets no seals take any from a better one.
 type backlog struct {
 	mu                      sync.Mutex
 	waiting                 list.List // of unsealed, oldest first
 	readied, joined, sealed line.Recent
+	byProspect              [len(order.Room{})]progress
+}
+
+// progress is that of the waiting orders of one prospect.
+type progress struct {
+	count  int
+	since  time.Time // there have been any
+	sealed time.Time // when one last was
 }
 
 type unsealed struct {
+	among  *progress
 	joined time.Time
 	gone   func()
 }
@@ -39,11 +50,15 @@ func (b *backlog) expect() {
 }
 
 // join returns the place of an order that has been given to the core. gone is called, once or more, when it takes no more room.
-func (b *backlog) join(gone func()) *list.Element {
+func (b *backlog) join(p order.Prospect, gone func()) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.joined.Add(time.Now(), 1)
-	return b.waiting.PushBack(unsealed{time.Now(), gone})
+	among := &b.byProspect[p]
+	if among.count++; among.count == 1 {
+		among.since = time.Now()
+	}
+	return b.waiting.PushBack(unsealed{among, time.Now(), gone})
 }
 
 // leave takes the place of an order on which the endorsers have spoken.
@@ -51,6 +66,7 @@ func (b *backlog) leave(place *list.Element) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sealed.Add(time.Now(), 1)
+	place.Value.(unsealed).among.sealed = time.Now()
 	overtaken := b.remove(place).Add(-slowSeal)
 	for b.waiting.Len() > 0 && b.waiting.Front().Value.(unsealed).joined.Before(overtaken) {
 		b.remove(b.waiting.Front())
@@ -66,24 +82,35 @@ func (b *backlog) drop(place *list.Element) {
 
 // remove needs mu.
 func (b *backlog) remove(place *list.Element) (joined time.Time) {
+	before := b.waiting.Len()
 	u := b.waiting.Remove(place).(unsealed)
+	u.among.count -= before - b.waiting.Len() // It may have been removed already.
 	u.gone()
 	return u.joined
 }
 
-// room returns how many more orders may become ready. One always may, to overtake those that are stuck.
-func (b *backlog) room() int {
+// room returns how many more orders may become ready. While none like it is sealed, one always may, to overtake those that are stuck.
+func (b *backlog) room() (room order.Room) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
 	coming := max(b.readied.Sum(now)-b.joined.Sum(now), 0)
-	return max(leastBacklog+b.sealed.Sum(now)-coming-b.waiting.Len(), 1)
+	free := leastBacklog + b.sealed.Sum(now) - coming - b.waiting.Len()
+	for p, these := range b.byProspect {
+		if room[p] = free; now.Sub(these.sealed) < slowSeal {
+			continue
+		}
+		if room[p] = max(free, 1); now.Sub(these.since) >= slowSeal {
+			free += these.count
+		}
+	}
+	return room
 }
 
 // roomToFinalize is for [order.Machine.LimitReady].
-func (s *Server) roomToFinalize() int {
+func (s *Server) roomToFinalize() order.Room {
 	if s.Issuer.Closed() != nil {
-		return 0
+		return order.Room{}
 	}
 	return s.backlog.room()
 }

@@ -3,6 +3,7 @@ package acme
 import (
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -106,13 +108,13 @@ func TestOrdersThatCannotBeSealedTakeNoRoomOnceOneHasOvertakenThem(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBacklog()
 		for range 10 * leastBacklog {
-			b.join(func() {})
+			b.join(order.Bare, func() {})
 		}
-		if room := b.room(); room != 1 {
+		if room := b.room()[order.Bare]; room != 1 {
 			t.Errorf("behind them there is room for %d", room)
 		}
 		time.Sleep(2 * slowSeal)
-		if b.leave(b.join(func() {})); b.room() < leastBacklog {
+		if b.leave(b.join(order.Bare, func() {})); b.room()[order.Bare] < leastBacklog {
 			t.Errorf("after one seal there is room for %d", b.room())
 		}
 	})
@@ -172,8 +174,53 @@ func TestOrdersWhosePasserWithholdsDoNotStallADoor(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) { w.ok(w.readyBehindStuck(10, w.fifthWithholds)) })
 }
 
-func TestKnownBugOrdersWhosePasserWithholdsSlowOthers(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) { knownbug.Shows(t, w.readyBehindStuck(40, w.fifthWithholds)) })
+func TestOrdersWhosePasserWithholdsHoldUpNoOthers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) { w.ok(w.readyBehindStuck(40, w.fifthWithholds)) })
+}
+
+// With operator 7 dead, good orders too have only five passers that endorse.
+func TestAStreamOfOrdersThatCannotBeSealedHoldsUpNoOthers(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Account: 1e6, Source: 1e6}}, func(w *world) {
+		a := w.owner()
+		w.stop(7)
+		w.fifthWithholds()
+		w.doubted.Store(uint64(operators(5)))
+		w.locked(func() {
+			w.site = func(operator int, c validate.Challenge) (request.Verdict, time.Duration) {
+				if operator == 6 && strings.HasPrefix(c.Name, "stuck") {
+					return timedOut, 0
+				}
+				return request.Verdict{}, 0
+			}
+		})
+		var owners sync.WaitGroup
+		defer owners.Wait()
+		for i := range 3 * leastBacklog {
+			time.Sleep(50 * time.Millisecond)
+			owners.Go(func() { w.unsealed(a.Finalize(w.ctx, w.ready(a, fmt.Sprintf("stuck%d.test", i)), newKey())) })
+		}
+		began := time.Now()
+		if w.finalized(a, "a.test"); time.Since(began) > line.Span {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestADoorThatSealsSlowlyReadiesNoMoreThanItSeals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBacklog()
+		for review := range 400 {
+			for range b.room()[order.Spare] {
+				b.join(order.Spare, func() {})
+			}
+			if time.Sleep(time.Second / 4); review%4 == 0 {
+				b.leave(b.waiting.Front())
+			}
+		}
+		if b.waiting.Len() > leastBacklog+int(line.Span.Seconds()) {
+			t.Errorf("%d orders wait for a seal", b.waiting.Len())
+		}
+	})
 }
 
 func TestKnownBugAnOrderWithFivePassersIsLostWithOneOfThem(t *testing.T) {

@@ -131,7 +131,9 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		s.Orders.Settle(o.ID, nil)
 		return u
 	case u.withdraw == nil:
-		u.place = s.backlog.join(s.lagIfSlow(len(u.names)))
+		var prospect order.Prospect
+		s.Orders.Look(func(m *order.Machine) { prospect = m.Prospect(m.Passers(o.ID)) })
+		u.place = s.backlog.join(prospect, s.lagIfSlow(len(u.names)))
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:

@@ -65,4 +65,6 @@ func (s *Orders) vacate(id mtc.Hash) {
 }
 
 // LimitReady is [order.Machine.LimitReady]. room must not block.
-func (s *Orders) LimitReady(room func() int) { s.enter(func(m *order.Machine) { m.LimitReady(room) }) }
+func (s *Orders) LimitReady(room func() order.Room) {
+	s.enter(func(m *order.Machine) { m.LimitReady(room) })
+}
