@@ -77,7 +77,9 @@ func TestKnownBugABurstThatOutlastsACallLosesOwners(t *testing.T) {
 }
 
 // burst brings new owners, who exit at their first error, to a door that reads at some rate.
-func (w *world) burst(owners, rate int) error {
+func (w *world) burst(owners, rate int) error { return w.burstOf(owners, rate, w.obtain) }
+
+func (w *world) burstOf(owners, rate int, obtain func(*acmeclient.Client, []string) error) error {
 	w.stop(7)
 	w.room.Store(new(serve.Ample)) // so that calls are parked
 	defer w.readSlowly(rate)()
@@ -90,7 +92,7 @@ func (w *world) burst(owners, rate int) error {
 			for i%100 == 0 && len(names) < 30 {
 				names = append(names, fmt.Sprint("n", len(names), ".", names[0]))
 			}
-			if err := w.obtain(w.client(1), names); err != nil {
+			if err := obtain(w.client(1), names); err != nil {
 				lost <- err
 			}
 		})

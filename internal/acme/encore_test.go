@@ -32,8 +32,13 @@ func TestStockClientsOutwaitADoorThatHardlySeals(t *testing.T) {
 	asStockClients(t, inPlainWorld, func(w *world) { w.ok(w.finalizeTogether(30, 2*time.Second)) })
 }
 
-func TestStockClientsOutwaitABurstThatOutlastsACall(t *testing.T) {
-	asStockClients(t, inBurstWorld, func(w *world) { w.ok(w.burst(300, 100)) })
+// The door needs about a minute to read the answers.
+func TestStockClientsOutwaitABurstOfAccountsThatOutlastsACall(t *testing.T) {
+	asStockClients(t, inBurstWorld, func(w *world) { w.ok(w.registerTogether(300, 100)) })
+}
+
+func (w *world) registerTogether(owners, rate int) error {
+	return w.burstOf(owners, rate, func(c *acmeclient.Client, _ []string) error { return errorOf(c.Register(w.ctx, newKey())) })
 }
 
 func TestARepeatedRegistrationSaysWhetherItMadeTheAccount(t *testing.T) {

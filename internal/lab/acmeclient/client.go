@@ -25,8 +25,9 @@ import (
 const (
 	maxResponse = 1 << 20
 	// nonceTries covers a restart, which voids every nonce in store.
-	nonceTries = 5
-	retryPause = 250 * time.Millisecond
+	nonceTries   = 5
+	maxRedirects = 10 // as in Go
+	retryPause   = 250 * time.Millisecond
 	// callTimeout is as long as the least patient stock client waits.
 	callTimeout = 30 * time.Second
 )
@@ -63,6 +64,7 @@ func (r *Response) RetryAfter() time.Duration {
 type Manner struct {
 	Agent       string        // its User-Agent
 	Timeout     time.Duration // of each call; default: 30 s
+	Redirects   time.Duration // if it is set, bounds a call with its redirects, and each of those has the Timeout
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
@@ -101,8 +103,25 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 	return c, json.Unmarshal(resp.Body, &c.Directory)
 }
 
-// Send makes one call. If the server refuses it, the error is a *Problem.
-func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
+// follow makes a call, and again while it is redirected. A server redirects only to the same URL.
+func (c *Client) follow(ctx context.Context, method, url string, body []byte) (*Response, error) {
+	limit := mannerOf(ctx).Redirects
+	if limit == 0 {
+		return exchange(ctx, c.http, method, url, body)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	client := *c.http
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	for range maxRedirects {
+		if resp, err := exchange(ctx, &client, method, url, body); err != nil || resp.Status != http.StatusTemporaryRedirect {
+			return resp, err
+		}
+	}
+	return nil, errors.New("too many redirects")
+}
+
+func exchange(ctx context.Context, client *http.Client, method, url string, body []byte) (*Response, error) {
 	manner := mannerOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(manner.Timeout, callTimeout))
 	defer cancel()
@@ -115,7 +134,7 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	if manner.Calls != nil {
 		manner.Calls.Add(1)
 	}
-	raw, err := c.http.Do(req)
+	raw, err := client.Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +143,16 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	if resp.Body, err = io.ReadAll(io.LimitReader(raw.Body, maxResponse)); err != nil {
 		return nil, err
 	}
+	return resp, nil
+}
 
+// Send makes one call. If the server refuses it, the error is a *Problem.
+func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
+	resp, err := c.follow(ctx, method, url, body)
+	if err != nil {
+		return nil, err
+	}
+	manner := mannerOf(ctx)
 	if manner.HeldBack != nil && (resp.Status == http.StatusTooManyRequests || resp.Status == http.StatusServiceUnavailable) {
 		manner.HeldBack(resp.Status)
 	}
@@ -132,7 +160,7 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	if resp.Status >= http.StatusBadRequest {
 		problem = &Problem{Status: resp.Status, RetryAfter: resp.RetryAfter()}
 		if json.Unmarshal(resp.Body, problem) != nil {
-			problem.Detail = raw.Status
+			problem.Detail = fmt.Sprint(resp.Status, " ", http.StatusText(resp.Status))
 		}
 	}
 	c.mu.Lock()

@@ -63,13 +63,13 @@ func defaultHabits(c scenario.Client) habits {
 	case scenario.Certbot:
 		return habits{
 			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second, maxProcessing: 90 * time.Second,
-			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead},
+			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead, Redirects: time.Hour},
 		}
 	case scenario.Lego:
 		// It polls an order at a sixtieth of its timeout.
 		return habits{
 			oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: 500 * time.Millisecond, maxProcessing: 30 * time.Second,
-			Manner: acmeclient.Manner{Agent: "lego-cli/4.9.1 xenolf-acme/4.9.1"},
+			Manner: acmeclient.Manner{Agent: "lego-cli/4.9.1 xenolf-acme/4.9.1", Redirects: 2 * time.Minute},
 		}
 	case scenario.Dehydrated:
 		return habits{
