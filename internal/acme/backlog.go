@@ -27,7 +27,7 @@ type backlog struct {
 // progress is that of the waiting orders of one prospect.
 type progress struct {
 	count  int
-	since  time.Time // there have been any
+	since  time.Time // they have had to wait, even if those that began it were overtaken
 	sealed time.Time // when one last was
 }
 
@@ -55,7 +55,7 @@ func (b *backlog) join(p order.Prospect, gone func()) *list.Element {
 	defer b.mu.Unlock()
 	b.joined.Add(time.Now(), 1)
 	among := &b.byProspect[p]
-	if among.count++; among.count == 1 {
+	if among.count++; among.count == 1 && !among.sealed.Before(among.since) {
 		among.since = time.Now()
 	}
 	return b.waiting.PushBack(unsealed{among, time.Now(), gone})

@@ -133,7 +133,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 	case u.withdraw == nil:
 		var prospect order.Prospect
 		s.Orders.Look(func(m *order.Machine) { prospect = m.Prospect(m.Passers(o.ID)) })
-		u.place = s.backlog.join(prospect, s.lagIfSlow(len(u.names)))
+		u.place = s.backlog.join(prospect, s.lagIfSlow(prospect, len(u.names)))
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:
@@ -151,7 +151,10 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 }
 
 // lagIfSlow makes an order that is slow to be sealed take room in the line, so that fewer follow it.
-func (s *Server) lagIfSlow(names int) (end func()) {
+func (s *Server) lagIfSlow(p order.Prospect, names int) (end func()) {
+	if p == order.Doubtful { // Its wait says nothing of the others'.
+		return func() {}
+	}
 	slow := time.AfterFunc(slowSeal, func() { s.Orders.Line.Lag(names) })
 	return sync.OnceFunc(func() {
 		if !slow.Stop() {

@@ -300,7 +300,7 @@ func (m *Machine) reviewInquiries() {
 		}
 		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++
-		} else if !in.concluded && in.awaitsRoom {
+		} else if !in.concluded && in.awaitsRoom && m.Prospect(in.Passed&^in.lost) > Doubtful {
 			lag += len(in.byName)
 		}
 		over := m.learnFrom(in) && in.concluded

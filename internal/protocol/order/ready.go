@@ -29,7 +29,11 @@ func (m *Machine) LimitReady(room func() Room) { m.door.readying.ask = room }
 
 // Prospect returns that of an order with those passers.
 func (m *Machine) Prospect(passers policy.Set) Prospect {
-	spares := (passers &^ (m.pace.silent | m.pace.doubted)).Len() - m.Policy.Quorum
+	sound := m.serving &^ m.pace.silent
+	if (sound &^ m.pace.doubted).Len() >= m.Policy.Quorum { // Otherwise every order needs some of the doubted.
+		sound &^= m.pace.doubted
+	}
+	spares := (passers & sound).Len() - m.Policy.Quorum
 	return min(max(Bare+Prospect(spares), Doubtful), Spare)
 }
 
@@ -62,5 +66,5 @@ func (r *Room) take(p Prospect) bool {
 // mayPass reports whether a name that a quorum has passed may become valid now, and if so takes the room for it.
 func (m *Machine) mayPass(in *inquiry) bool {
 	r := &m.door.readying
-	return r.ask == nil || in.open > 1 || in.order.Has(Pending) || m.now >= in.lastCall || r.room.take(m.Prospect(in.Passed&m.serving&^in.lost))
+	return r.ask == nil || in.open > 1 || in.order.Has(Pending) || m.now >= in.lastCall || r.room.take(m.Prospect(in.Passed&^in.lost))
 }
