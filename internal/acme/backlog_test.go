@@ -199,6 +199,9 @@ func TestAStreamOfOrdersThatCannotBeSealedHoldsUpNoOthers(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 			owners.Go(func() { w.unsealed(a.Finalize(w.ctx, w.ready(a, fmt.Sprintf("stuck%d.test", i)), newKey())) })
 		}
+		if lag := with(&w.desk, func() int { return w.desk.lag }); lag != 0 {
+			t.Errorf("they take the room of %d names in the line", lag)
+		}
 		began := time.Now()
 		if w.finalized(a, "a.test"); time.Since(began) > line.Span {
 			t.Errorf("it took %v", time.Since(began))

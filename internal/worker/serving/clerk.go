@@ -45,7 +45,7 @@ type job struct {
 type handlerState struct {
 	request http.Request
 	header  http.Header
-	values  [2]string
+	values  [3]string
 	body    body
 	answer  serve.Answer
 }
@@ -106,9 +106,9 @@ func (cs *clerks) dismiss(ctx context.Context) {
 func (c *clerk) serve(j job) {
 	if c.handlerState == nil {
 		c.handlerState = new(handlerState)
-		c.header = http.Header{"Content-Type": c.values[0:1:1], "Origin": c.values[1:2:2]}
+		c.header = http.Header{"Content-Type": c.values[0:1:1], "Origin": c.values[1:2:2], "User-Agent": c.values[2:3:3]}
 	}
-	c.values, c.body.Buffer = [...]string{j.ContentType, j.Origin}, *bytes.NewBuffer(j.Body)
+	c.values, c.body.Buffer = [...]string{j.ContentType, j.Origin, j.Agent}, *bytes.NewBuffer(j.Body)
 	r := http.Request{
 		Method: j.Method, URL: j.target, RequestURI: j.Target, RemoteAddr: j.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: c.header, Body: &c.body, ContentLength: int64(len(j.Body)),

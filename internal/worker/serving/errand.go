@@ -51,6 +51,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"), Stamp: stamp(^rand.Int64()),
+		Agent: r.UserAgent()[:min(len(r.UserAgent()), maxAgent)],
 	}}
 	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)

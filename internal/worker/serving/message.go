@@ -66,7 +66,10 @@ type call struct {
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
 	Stamp    stamp  `cbor:"10,keyasint,omitempty"`
+	Agent    string `cbor:"11,keyasint,omitempty"` // the start of its User-Agent
 }
+
+const maxAgent = 128
 
 // A stamp is the same in all tries of a call, and another in a replay. It is the balancer's
 // [HeaderReceived], or else a negative number that the worker draws. Zero is none.
@@ -77,7 +80,7 @@ func (s stamp) byBalancer() bool { return s > 0 }
 func (s stamp) matches(other stamp) bool { return s != 0 && s == other }
 
 func (c *call) size() int {
-	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Body)
+	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Agent) + len(c.Body)
 }
 
 // A task goes from the core to the worker. One field is set, beside the call's ID.

@@ -50,6 +50,15 @@ func TestACallArrivesAsItWasSentAndFromItsTrueSource(t *testing.T) {
 	r.await("the core has its memory back", func() bool { return r.used() == 0 })
 }
 
+func TestTheCoreLearnsWhichClientIsCalling(t *testing.T) {
+	t.Parallel()
+	w := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.UserAgent()) }).worker("a")
+	const agent = "lego-cli/4.9.1 xenolf-acme/4.9.1 \xff"
+	if got := w.post(acme.Prefix+"new-order", "body", "User-Agent", agent+strings.Repeat("é", 1000)); !strings.HasPrefix(got.body, agent) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestOnlyAServingWorkerPassesCallsOn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, plenty, func(http.ResponseWriter, *http.Request) { t.Error("the call was served") })
