@@ -183,6 +183,7 @@ func TestAStreamOfOrdersThatCannotBeSealedHoldsUpNoOthers(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{Account: 1e6, Source: 1e6}}, func(w *world) {
 		a := w.owner()
 		w.stop(7)
+		time.Sleep(2 * siteTimeout) // It is no longer awaited.
 		w.fifthWithholds()
 		w.doubted.Store(uint64(operators(5)))
 		w.locked(func() {

@@ -35,13 +35,17 @@ type footprint struct {
 	hugePages         bool // which gain little unless the CPU goes on the heap, and not on signatures and sockets
 }
 
-// footprintOf aims under 1 GiB, of which mapped files take a part. A core with workers has
+// besideHeap is what Go's limit does not count: the program itself (40 MiB), Pebble's cache and
+// memtables if cgo is on (100), and the pages of the accounts that are in use.
+const besideHeap = 256 << 20
+
+// footprintOf aims at 1 GiB in all. A core with workers has
 // 3 GiB: it is what limits its operator, and each collection marks its whole heap.
 func footprintOf(hasWorkers bool) footprint {
 	if hasWorkers {
 		return footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20, hugePages: true}
 	}
-	return footprint{aim: 880 << 20, busyHeadroom: 512 << 20}
+	return footprint{aim: 1<<30 - besideHeap, busyHeadroom: 512 << 20}
 }
 
 func (f footprint) headroom(rate uint64) uint64 {

@@ -41,7 +41,8 @@ func TestCollectorsLimitFollowsTheLiveHeap(t *testing.T) {
 func TestHeadroomGivesWayOnlyWhileThatIsCheap(t *testing.T) {
 	for name, c := range map[string]struct{ live, overhead, rate, want uint64 }{ // in MiB
 		"a small heap needs less":       {live: 100, overhead: 50, rate: 10, want: 150 + 288},
-		"a busy door keeps to the aim":  {live: 400, overhead: 250, rate: 130, want: 880},
+		"a busy door keeps to the aim":  {live: 400, overhead: 150, rate: 130, want: 768},
+		"or as near as is cheap":        {live: 400, overhead: 250, rate: 130, want: 650 + 195},
 		"fast allocation is given room": {live: 400, overhead: 250, rate: 400, want: 650 + 512},
 		"a large heap is given room":    {live: 2400, overhead: 250, rate: 130, want: 2650 + 800},
 	} {
