@@ -27,6 +27,6 @@ Those are seven servers on a simulated clock. Real processes, with two dead and 
 That cure [let stuck orders stall a door](stuck-orders-stall-a-door.md) at five orders a second, beside one liar or one slow disk. This bug needs a door that seals under four a second, so it was the one to keep.
 The fewer probes alone, with 64 places, still lost 76 of 100, and stalled the door too.
 
-**Still open.** `TestKnownBugADoorThatSealsOneOrderASecondLosesOwners` and `TestKnownBugADoorThatHardlySealsLosesOwners` show it. A smaller backlog is safe only once a door can tell a stuck order from a slow one.
+**Still open,** but not for certbot, lego and dehydrated, which [now wait](a-slow-door-ends-stock-clients.md). `TestKnownBugADoorThatSealsOneOrderASecondLosesOwners` and `TestKnownBugADoorThatHardlySealsLosesOwners` show it. A smaller backlog is safe only once a door can tell a stuck order from a slow one.
 
 **Cost.** None, since the cure was undone.

@@ -18,10 +18,27 @@ Those are single runs of real processes on a busy machine, so the first and last
 
 **Cost.** A door that seals one order a second again loses 76 of 100 owners who come at once.
 
-**Still open.** A longer stream fills 64 places too. With the first load for two minutes, `8ae4f6ed` lost 17 of 60 good owners, and others waited for up to 168 s. The smaller backlog lost 3, with waits of up to 208 s.
-That build also had [the fix of the line's room](unsealed-orders-kept-the-lines-room.md), which stays, and may be why it lost fewer. The long stream has not been run since the undoing. `TestKnownBugOrdersWhosePasserWithholdsSlowOthers` shows the cause.
+**What that left.** A longer stream fills 64 places too. With the first load for two minutes, `8ae4f6ed` lost 17 of 60 good owners, and others waited for up to 168 s. The smaller backlog lost 3, with waits of up to 208 s.
+That build also had [the fix of the line's room](unsealed-orders-kept-the-lines-room.md), which stays, and may be why it lost fewer.
 
 **What failed.** We gave no place to an order that lacked any passer of the order that was sealed last. The two waits fell to 4.5 s and 11 s, and the long stream served all 60.
 But passers also differ when nothing is stuck, and then the hold is off. With one operator timing out at each site, a burst of 200 at five seals a second lost 65 owners, against none. `TestABurstWhoseOrdersHaveDifferentPassersWaitsAtItsChallenges` has that story.
 
-**Left to try.** Have the core say which operators have lately endorsed anything, and give no place to an order with fewer than five passers among them. Or give the probes to the orders with the most passers.
+## The cure
+
+An order has one of three *prospects*: fewer than five, five, or more of its passers are up and not doubted.
+
+- Orders of a prospect that has had no seal for 4 s take no room from a better one. They still take it from their own, so the hold is never off.
+- Each prospect has its own probe, and only while it gets no seals. So probes no longer fill the queue of a door that is merely slow: at one seal a second it grew to 364 in 100 s, and now stays within 69.
+- An order with fewer than five counts as no lag in the line. That lag had taken the turns of good orders.
+
+| `stuck-orders.toml`, one run each | 3ac91a1a | With the cure |
+|---|---|---|
+| Issued, of 1,200 good orders among 10,800 that cannot be sealed | 187 | 1,200 |
+| Their longest wait | never | 20 s |
+
+With only the first two rules it also issued 187. At a tenth of that load, both builds served all 120 within 9 s.
+
+**Tests.** `TestOrdersWhosePasserWithholdsHoldUpNoOthers`, `TestAStreamOfOrdersThatCannotBeSealedHoldsUpNoOthers` and `TestADoorThatSealsSlowlyReadiesNoMoreThanItSeals`.
+
+**Cost.** One more look at the orders' machine for each finalize. If most orders rest on a doubted operator that does endorse, slow seals no longer slow their turns, and only the hold paces them.
