@@ -19,6 +19,7 @@ Real certbot 2.1, lego 4.9 and dehydrated 0.7 ran against real operators, once f
 | Fault | Exited before | After |
 |---|---|---|
 | The door's sync of its accounts takes 40 s | All three | None |
+| It takes 60 s, behind HAProxy and two workers; two certbots | Both, until workers passed the header on | None |
 | One of an order's five passers is paused for 100 s | certbot and lego | None |
 
 **Tests.** Those in `encore_test.go`, `TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute` and `TestTheCoreLearnsWhichClientIsCalling`.
