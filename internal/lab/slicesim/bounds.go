@@ -51,7 +51,10 @@ func (r *run) leftovers() string {
 		if held.Requests+held.Packs+held.Parcels+held.Unexamined+held.Unstored+held.Trail > 0 {
 			return fmt.Sprintf("operator %d holds %+v", p.number, held)
 		}
-		if slices.ContainsFunc(p.life.Wards(), func(w seal.Ward) bool { return r.open > w.Stamp+1 }) {
+		if slices.ContainsFunc(p.life.Wards(), func(w seal.Ward) bool {
+			s := r.byID[w.ID]
+			return r.open > r.lastBatch(s) || r.open > w.Stamp+1 && len(s.entries) == 0
+		}) {
 			return fmt.Sprintf("operator %d keeps the requests of orders that have ended", p.number)
 		}
 		if p.logged > p.pruned+r.policy.Lapse()+maxUnpruned {

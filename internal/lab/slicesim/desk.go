@@ -91,10 +91,11 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 		}
 		f := d.fileOf(s)
 		// This is audited here, since the order's own door may bind it between this yes and its leaving.
-		if mending := s.isOrder() && parcel.Door != s.door; mending && d.honest() && f.order.Bound && f.order != f.order.Bind(it) {
+		mending := s.isOrder() && (parcel.Door != s.door || s.isMendedBy(it))
+		if mending && d.honest() && f.order.Bound && (f.order.Key != f.order.Bind(it).Key || it.Stamp < f.order.Stamp) {
 			d.run.violate("endorsement", "operator %d says yes to %v from door %d with the stamp %d, and has %+v", d.number, s, parcel.Door, it.Stamp, f.order)
 		}
-		if f.evidence = true; s.isOrder() && parcel.Door == s.door {
+		if f.evidence = true; s.isOrder() && !mending {
 			f.order = was.Bind(it)
 		}
 		if s.placed == nil && parcel.Door != d.number && it.MakesWard() {

@@ -42,7 +42,7 @@ func (r *run) auditGuardians(s *site) {
 		suffices := func(e *entry) bool {
 			return e.validators == r.newest.At(e.batch).Members() || p.signersOf(e, p.writtenSize).Len() >= r.policy.Quorum
 		}
-		owes := first.validators.Has(p.number) && p.number != s.door && p.forgotAt == 0 && r.open <= first.stamp+1
+		owes := first.validators.Has(p.number) && p.number != s.door && p.forgotAt == 0 && r.open <= r.lastBatch(s)
 		if owes && !slices.ContainsFunc(s.entries, suffices) && p.Request(s.OrderID(r.policy)) == nil {
 			r.violate("entered", "operator %d has validated %v, with entries %v, and lacks its request", p.number, s, s.entries)
 		}
@@ -79,7 +79,7 @@ func (r *run) mendingDueAt(s *site) (due time.Duration, must bool) {
 	if !r.alwaysInstant() {
 		due = r.closeOf(batch) + closeBound
 	}
-	return due, batch <= first.stamp+1
+	return due, batch <= r.lastBatch(s)
 }
 
 // isComplete reports whether a healed operator has the signatures that an entry needs.
@@ -98,7 +98,7 @@ func (r *run) healedPassers(s *site) (passers policy.Set) {
 			}
 		}
 		bound := p.fileOf(s).order
-		agrees := !bound.Bound || bound.Stamp == s.entries[0].stamp && bound.Key == r.formsOf(s.Key)[0]
+		agrees := !bound.Bound || bound.Stamp <= s.entries[0].stamp && bound.Key == r.formsOf(s.Key)[0]
 		if passed && agrees && r.time().Sub(time.Unix(checked, 0)) < passRenewal {
 			passers = passers.With(p.number)
 		}

@@ -267,7 +267,7 @@ func (s *site) entriesFrom(door int) (n int) {
 	return n
 }
 
-// auditOrder checks that an order has one first door, one key and one stamp. Only an operator's
+// auditOrder checks that an order has one first door, one key and one first stamp. Only an operator's
 // disk has the last two, and so each lost disk leaves fewer that hold to them.
 func (r *run) auditOrder(s *site, e *entry) {
 	switch first := s.order.sealed; {
@@ -275,8 +275,10 @@ func (r *run) auditOrder(s *site, e *entry) {
 		r.violate("order", "%v was made at door %d, and has its first entry from %d", s, s.door, e.door)
 	case e.batch > e.stamp+1:
 		r.violate("order", "%v is stamped %d, and has an entry in batch %d", s, e.stamp, e.batch)
-	case (first.site != s || first.stamp != e.stamp) && !r.hasForgotten(first.at):
+	case (first.site != s || first.stamp != e.stamp && len(s.entries) == 0) && !r.hasForgotten(first.at):
 		r.violate("order", "%v has an entry under the stamp %d, after %v was sealed under %d", s, e.stamp, first.site, first.stamp)
+	case e.batch > first.stamp+1:
+		r.count("orders mended after their two batches")
 	}
 }
 

@@ -3,7 +3,6 @@ package slicesim
 import (
 	"bytes"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -12,13 +11,18 @@ import (
 func (r *run) auditParcel(l *life, c *seal.Parcel) {
 	for _, it := range c.Items {
 		if s := r.byID[it.ID]; s.isOrder() && s.door != l.number {
-			if r.count("orders packed by an heir"); len(s.entries) == 0 || !l.files[s.order].order.Bound && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.stamp == it.Stamp }) {
-				r.violate("order", "door %d packs %v with the stamp %d, and it has the entries %v", l.number, s, it.Stamp, s.entries)
+			if r.count("orders packed by an heir"); !s.isMendedBy(it) {
+				r.violate("order", "door %d packs %v as new, and it has the entries %v", l.number, s, s.entries)
 			}
-		} else if s.isOrder() && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {
+		} else if s.isOrder() && !s.isMendedBy(it) && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {
 			r.violate("synced first", "door %d packs %v with the stamp %d, and its disk has %+v", l.number, s, it.Stamp, l.files[s.order])
 		}
 	}
+}
+
+// isMendedBy reports whether an item would be a later entry, which may have a later stamp.
+func (s *site) isMendedBy(it seal.Item) bool {
+	return len(s.entries) > 0 && it.Related.HasIndex(s.entries[0].index)
 }
 
 func (r *run) auditSeal(l *life, s *seal.Seal) {
@@ -79,7 +83,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 		return "its evidence is not on disk"
 	case s.isOrder() && e.Parcel.Door != s.door && len(s.entries) == 0:
 		return "the order is another door's, and has no entry"
-	case s.isOrder() && e.Parcel.Door == s.door && (!f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
+	case s.isOrder() && e.Parcel.Door == s.door && !s.isMendedBy(it) && (!f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
 		return "its disk does not bind the order to that key and stamp"
 	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
 		return "the log has barred or granted it"

@@ -115,7 +115,7 @@ type Grounds struct {
 
 // Grant gives an order its one key and its one stamp, and keeps its request, before a yes. Two quorums share an honest
 // operator, so at most one key gets a certificate, and none does after the order has ended.
-// Another front door may pack an order that has an entry, but its word gives no stamp.
+// Any front door may pack an order that has an entry, and that gives it no stamp.
 func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 	o, err := m.orderOrNew(c.Order, c.terms)
 	if err != nil {
@@ -126,7 +126,7 @@ func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 		return Grounds{}, err
 	}
 	grounds := Grounds{owner.ID, m.passFact(o, c.passes).Verdict.Checked}
-	if !o.MayPack(door) && !it.Held {
+	if (!o.MayPack(door) || it.Related.Count() > 0) && !it.Held {
 		return grounds, m.finalize(o, c.keyHash)
 	}
 	if err := m.bind(o, c.keyHash, it.Stamp); err != nil {

@@ -69,7 +69,7 @@ type Order struct {
 	// finalized. The operator says yes to no other.
 	KeyHash mtc.Hash
 	// Stamp is the batch in which its front door first packed it, if Stamped says that this operator
-	// knows. The order gets no entry after the next batch, and the operator says yes to no other stamp.
+	// knows. The order gets no first entry after the next batch, or under another stamp.
 	Stamp   uint64
 	Stamped bool
 	// Shrunk says that it was stored as a remnant, and so has an entry. See [Order.AppendRemnant].

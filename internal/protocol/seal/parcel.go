@@ -40,7 +40,7 @@ type Item struct {
 	Request *request.Request
 	ID      request.ID
 	// Stamp is the batch in which an ACME order was first packed, so that every operator
-	// knows when it has ended. Any other request has the batch of its parcel.
+	// knows when it has ended. One that has an entry may get a later stamp. Any other request has the batch of its parcel.
 	Stamp uint64
 	// Held says that an earlier release held the request, and gave it no outcome. Its endorsers vouch for
 	// that, and for its stamp. It outlasts its lifetime, since no pause may cost it its chance.

@@ -178,6 +178,7 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			d.release(t)
 			continue
 		}
+		t.renew(d.newest, task.Batch)
 		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
 		switch t.known = t.known || !task.Items[i].Partial; {
 		case !t.known && (!t.isLogged() || d.isStranded(t, task.Batch)):

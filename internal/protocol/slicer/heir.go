@@ -165,7 +165,8 @@ func (h *heir) reviewEstate(e *estate, task *Inherit) {
 
 // isOver reports whether an order needs no other entry, or can get none. Any quorum completes one that all have validated.
 func (h *heir) isOver(w *ward) bool {
-	return h.state.Batch() > w.Stamp+1 || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
+	unentered := len(w.ticket.entries) == 0 && w.lookUpAt.IsZero() && h.storer.stored.Batch() > w.Stamp+1
+	return unentered || h.state.Batch() > w.Stamp && !w.ID.CountsIn(h.newest, h.state.Batch()) || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
 		_, missing := h.notary.synced.best(h.newest, e)
 		return e.Revoked || isComplete(h.newest, e, missing) || e.Validators == h.newest.At(e.Batch).Members()
 	})
@@ -174,10 +175,11 @@ func (h *heir) isOver(w *ward) bool {
 // isDue reports whether all of an order's entries are short, those who are reachable might do better, and it is time to try.
 func (h *heir) isDue(w *ward, e *estate) bool {
 	t := &w.ticket
-	if len(t.entries) == 0 || len(h.notary.synced) == 0 || !h.peers.acts() || h.door.measure(t) != nil {
+	t.passers = h.reachable // Only a try shows who has passed it.
+	if len(t.entries) == 0 || len(h.notary.synced) == 0 || !h.peers.acts() || h.door.measure(t) != nil || t.spares > 0 && !h.door.seeksSpares(t) {
 		return false
 	}
-	w.shortAt, t.passers = cmp.Or(w.shortAt, h.now), h.reachable // Only a try shows who has passed it.
+	w.shortAt = cmp.Or(w.shortAt, h.now)
 	rested := h.now.Sub(w.triedAt)
 	return (rested >= h.rest(w.tries) || h.hopeAt.After(w.triedAt) && rested >= h.rest(w.hopes)) &&
 		h.isNext(w, e) && h.door.isPackable(t, h.reachable)
@@ -219,6 +221,7 @@ func (h *heir) inherited(task *Inherit) {
 		if w.lookUpAt = (time.Time{}); found.Request != nil && h.door.tickets[w.ID] == nil {
 			w.try = new(w.ticket)
 			w.try.Request, w.try.entries, w.try.packs = found.Request, slices.Clone(w.ticket.entries), w.tries-1
+			w.ticket.spared += min(w.ticket.spares, 1)
 			h.door.adopt(w.try)
 		}
 	}

@@ -198,7 +198,7 @@ func TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose(t *testing.T) {
 	c.expect(id, time.Second, Complete)
 }
 
-func TestKnownBugAnHeirSeeksNoSpareValidators(t *testing.T) {
+func TestAnHeirSeeksSpareValidators(t *testing.T) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
 	order := c.order()
 	c.op(1).stamps[order.ID(c.founding)] = order.Batch
@@ -209,29 +209,42 @@ func TestKnownBugAnHeirSeeksNoSpareValidators(t *testing.T) {
 	c.op(1).crash()
 	c.op(7).refuses, c.op(3).stalls = request.Verdict{}, is[*Sign]
 	c.passClose()
-	c.op(4).submit(order)
-	var failure error
-	if c.wait(5 * time.Second); c.last(id).Stage != Complete {
-		failure = errors.New("five passers sign, and the order has no certificate")
-	}
-	knownbug.Shows(t, failure)
+	c.expect(c.op(4).submit(order), 5*time.Second, Complete)
 }
 
-func TestKnownBugAnOutageAcrossTwoClosesLeavesAnOrderShort(t *testing.T) {
+// afterAnOutage has operators 1 to 6 validate an order at door 1. Five come back after some closes, but not those that are away.
+func afterAnOutage(t *testing.T, closes int, away ...int) (*cast, *request.Request) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	order := c.order()
 	c.op(7).crash()
-	id := c.op(1).submit(c.order())
-	c.expect(id, 3*time.Second, Included)
-	for _, a := range c.actors[3:6] {
-		a.crash()
+	c.expect(c.op(1).submit(order), 3*time.Second, Included)
+	for _, n := range append(away, 4) {
+		c.op(n).crash()
 	}
-	c.passClose()
-	c.passClose()
+	for range closes {
+		c.passClose()
+	}
 	c.op(4).boot()
 	c.op(7).boot()
 	c.passClose()
+	return c, order
+}
+
+func TestAnOrderIsMendedAfterAnOutageAcrossTwoCloses(t *testing.T) {
+	t.Run("by its door", func(t *testing.T) {
+		c, order := afterAnOutage(t, 2, 5, 6)
+		c.expect(order.ID(c.founding), time.Second, Complete)
+	})
+	t.Run("by an heir", func(t *testing.T) {
+		c, order := afterAnOutage(t, 2, 1, 6)
+		c.expect(c.op(4).submit(order), time.Second, Complete)
+	})
+}
+
+func TestKnownBugAnOutageThatOutlastsItsRequestLeavesAnOrderShort(t *testing.T) {
+	c, order := afterAnOutage(t, 3, 5, 6)
 	var failure error
-	if c.op(1).publishes() && c.last(id).Stage != Complete {
+	if c.op(1).publishes() && c.last(order.ID(c.founding)).Stage != Complete {
 		failure = errors.New("five passers sign, and the order has no certificate")
 	}
 	knownbug.Shows(t, failure)

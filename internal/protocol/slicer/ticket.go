@@ -59,6 +59,13 @@ func (t *ticket) note(p *policy.Policy, e Entry) {
 	}
 }
 
+// renew lets an order that has an entry be mended for all of its lifetime. An outage may have closed its stamp's next batch empty.
+func (t *ticket) renew(p *policy.Policy, batch uint64) {
+	if len(t.entries) > 0 && !t.Held && t.Stamp <= batch && !t.CountsIn(p, batch) && t.ID.CountsIn(p, batch) {
+		t.Stamp = batch - 1
+	}
+}
+
 func (t *ticket) hear(operator int, v request.Verdict) {
 	t.reasons = slices.DeleteFunc(t.reasons, func(r Reason) bool { return r.Operator == operator })
 	if !v.Yes() {
@@ -97,7 +104,7 @@ func (d *door) measure(t *ticket) (awaited *Entry) {
 			t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
 		case d.awaitsClose(e) && t.isLastChance(e) && !t.gains(d.newest, e.Validators&d.reachable):
 			t.missing |= e.Validators &^ d.reachable // The close would show that too late.
-		case d.awaitsClose(e) && t.isLastChance(e) && !t.adopted && (e.Validators&d.reachable).Len() < (t.passers&d.reachable).Len():
+		case d.awaitsClose(e) && t.isLastChance(e) && (e.Validators&d.reachable).Len() < (t.passers&d.reachable).Len():
 			t.spares = max(t.spares, (e.Validators&d.reachable).Len()+1-d.newest.Quorum) // A validator may yet fail to sign.
 		case e.Door != d.Self && !t.adopted && t.passers&^e.Validators != 0:
 			// A lying door could have the request wait for each close in vain.
@@ -113,7 +120,7 @@ func (d *door) measure(t *ticket) (awaited *Entry) {
 // awaitsClose reports whether only the open batch's window can complete an entry.
 func (d *door) awaitsClose(e Entry) bool { return e.Batch == d.state.Batch() && !d.inForce().Instant }
 
-// isLastChance reports whether an entry is in the last batch that can take its order. Any other request is stamped anew in each.
+// isLastChance reports whether an entry is in the last batch that its order was promised, or a later one. Any other request is stamped anew in each.
 func (t *ticket) isLastChance(e Entry) bool { return !t.Held && e.Batch > t.Stamp }
 
 // isPackable reports whether a parcel could get the request an entry that it needs.

@@ -70,7 +70,8 @@ func pass(it seal.Item, f Facts) request.Verdict {
 
 // order gives an ACME order one door, one key and one stamp. Any two quorums share an honest
 // operator, so no order gets entries for two keys, or one after it was called invalid. Any door
-// packs a held order, and all give it the same stamp. Any may also mend one that has an entry.
+// packs a held order, and all give it the same stamp. Any may also mend one that has an entry,
+// and with a later stamp: the first only says when an order with no entry has ended.
 func order(parcel seal.Ref, it seal.Item, o Order, entered bool) request.Verdict {
 	switch {
 	case !it.IsOrder():
@@ -78,7 +79,7 @@ func order(parcel seal.Ref, it seal.Item, o Order, entered bool) request.Verdict
 		return request.Refusal(request.Unauthorized, 0, "the order was made at another operator")
 	case o.Bound && o.Key != sha256.Sum256(it.Request.Key):
 		return request.Refusal(request.Unauthorized, 0, "the order was finalized with another key")
-	case o.Bound && o.Stamp != it.Stamp && !it.Held:
+	case o.Bound && o.Stamp != it.Stamp && !it.Held && (!entered || it.Stamp < o.Stamp):
 		return request.Refusal(request.Unauthorized, 0, "the order was finalized in another batch")
 	}
 	return request.Verdict{}

@@ -68,9 +68,20 @@ func TestWhatAYesNeeds(t *testing.T) {
 			q.Order.Door, q.Entries = 3, []verdict.Entry{{Index: 9, Door: 3}}
 			q.Related = verdict.Related(q.Entries)
 		}, "yes"},
-		"anyone's order":           {func(q *question) { q.Order.Door = 0 }, "yes"},
-		"packed again":             {func(q *question) { q.Order = q.Order.Bind(q.Item) }, "yes"},
-		"a second key":             {func(q *question) { q.Order = q.Order.Bind(sealtest.Item(p, 1, batch)) }, "final: another key"},
+		"anyone's order": {func(q *question) { q.Order.Door = 0 }, "yes"},
+		"packed again":   {func(q *question) { q.Order = q.Order.Bind(q.Item) }, "yes"},
+		"a second key":   {func(q *question) { q.Order = q.Order.Bind(sealtest.Item(p, 1, batch)) }, "final: another key"},
+		"a second stamp to mend": {func(q *question) {
+			q.Order, q.Entries = q.Order.Bind(sealtest.Item(p, 0, batch-1)), []verdict.Entry{{Index: 1}}
+			q.Related = verdict.Related(q.Entries)
+		}, "yes"},
+		"an earlier stamp to mend": {func(q *question) {
+			q.Order, q.Entries = q.Order.Bind(q.Item), []verdict.Entry{{Index: 1}}
+			q.Related, q.Request.Batch, q.Stamp = verdict.Related(q.Entries), batch-1, batch-1
+		}, "final: another batch"},
+		"a second stamp, and an entry that the door made up": {func(q *question) {
+			q.Order, q.Related = q.Order.Bind(sealtest.Item(p, 0, batch-1)), verdict.Related([]verdict.Entry{{Index: 1}})
+		}, "final: another batch"},
 		"a second stamp":           {func(q *question) { q.Order = q.Order.Bind(sealtest.Item(p, 0, batch-1)) }, "final: another batch"},
 		"native, at any door":      {func(q *question) { q.Request.Method, q.Order.Door = request.DNS01, 3 }, "yes"},
 		"held past its lifetime":   {held, "yes"},
