@@ -79,9 +79,9 @@ func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *a
 		d = doubtBar
 	}
 	switch found, _ := s.survey(o, d); { // as in hasOneStamp
-	case found.Barred.Len() >= s.Policy.Quorum:
+	case found.End == order.VoteInvalid:
 		return s.abandon(ctx, o, status.Bar)
-	case found.Unbarred.Len() >= s.Policy.Quorum, status.Certificate == nil:
+	case found.End == order.VoteValid, status.Certificate == nil:
 		return s.outcomeOfEntry(o, status, next)
 	default:
 		return outcome{acknowledged: true, unsure: found.Barred.Len() <= s.Policy.Faults()}

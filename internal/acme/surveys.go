@@ -22,14 +22,14 @@ const (
 )
 
 // outlasts reports whether a doubt is left after a survey.
-func (d doubt) outlasts(f order.Findings, quorum int) bool {
+func (d doubt) outlasts(f order.Findings) bool {
 	switch d {
 	case doubtStamp:
 		return !f.PeersShareStamp && !f.DoorSharesStamp
 	case doubtShort: // Those that are not barred may yet be.
-		return f.Barred.Len() < quorum
+		return f.End != order.VoteInvalid
 	case doubtBar:
-		return max(f.Barred.Len(), f.Unbarred.Len()) < quorum
+		return f.End == 0
 	default:
 		return false
 	}
@@ -81,7 +81,7 @@ func (s *Server) survey(o *order.Order, d doubt) (order.Findings, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), overtime)
 		defer cancel()
 		f, err := s.Orders.Survey(ctx, o)
-		if err != nil || d.outlasts(f, s.Policy.Quorum) {
+		if err != nil || d.outlasts(f) {
 			u.stale = time.Now().Add(pollAgain)
 		}
 		u.findings, u.err = f, err

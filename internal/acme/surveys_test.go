@@ -34,9 +34,9 @@ func (w *world) signedLate(a *acmeclient.Account, first int, meanwhile func(*acm
 	return o
 }
 
-func (w *world) wantInvalidEverywhere(a *acmeclient.Account, o *acmeclient.Order) {
+func (w *world) wantEverywhere(want string, a *acmeclient.Account, o *acmeclient.Order) {
 	for n := range w.policy.Members().All() {
-		if status := must(w.pollAt(n, a, o)); status != statusInvalid {
+		if status := must(w.pollAt(n, a, o)); status != want {
 			w.t.Errorf("it is %s at operator %d", status, n)
 		}
 	}
@@ -45,31 +45,64 @@ func (w *world) wantInvalidEverywhere(a *acmeclient.Account, o *acmeclient.Order
 func TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		w.wantInvalidEverywhere(a, w.signedLate(a, 1, func(o *acmeclient.Order) { must(w.pollAt(2, a, o)) }))
+		w.wantEverywhere(statusInvalid, a, w.signedLate(a, 1, func(o *acmeclient.Order) { must(w.pollAt(2, a, o)) }))
 	})
 }
 
-func TestKnownBugAnOrderThatJustFiveFoundRevokedIsProcessingWhenOneLosesItsDisk(t *testing.T) {
+func TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenTwoLoseTheirDisks(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
+		for n := 1; n < 7; n += 2 {
+			w.restartFrom(n, t.TempDir())
+			w.restartFrom(n+1, t.TempDir())
+			w.wantEverywhere(statusInvalid, a, o)
+		}
+	})
+}
+
+func TestAnOrderThatTooFewFoundRevokedEndsAsValid(t *testing.T) {
+	for _, barred := range []int{3, 4} {
+		t.Run(fmt.Sprint(barred), func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a := w.owner()
+				w.wantEverywhere(statusValid, a, w.signedLate(a, barred, func(*acmeclient.Order) {}))
+			})
+		})
+	}
+}
+
+func TestAFailedOrderIsNotValidWhileTwoThatKnowAreDownAndOneHasLostItsDisk(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
 		w.restartFrom(1, t.TempDir())
-		var failure error
-		if status := must(w.pollAt(1, a, o)); status == statusProcessing {
-			failure = fmt.Errorf("it is %s", status)
+		time.Sleep(time.Minute)
+		w.stop(2)
+		w.stop(3)
+		if status, _ := w.pollAt(1, a, o); status == statusValid {
+			t.Error("it is valid")
 		}
-		knownbug.Shows(t, failure)
+		w.start(2)
+		w.start(3)
+		time.Sleep(pollAgain)
+		w.wantEverywhere(statusInvalid, a, o)
 	})
 }
 
-func TestKnownBugAnOrderThatJustThreeFoundRevokedStaysProcessing(t *testing.T) {
+func TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
+		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
+		for n := 1; n <= 3; n++ {
+			w.restartFrom(n, t.TempDir())
+			time.Sleep(time.Minute)
+		}
 		var failure error
-		if status := must(w.pollAt(1, a, w.signedLate(a, 3, func(*acmeclient.Order) {}))); status == statusProcessing {
+		if status := must(w.pollAt(1, a, o)); status != statusInvalid {
 			failure = fmt.Errorf("it is %s", status)
 		}
-		knownbug.Shows(t, failure)
+		knownbug.Shows(w.t, failure)
 	})
 }
 

@@ -303,7 +303,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			s.warm(message.Order)
 			message.Entered, err = s.logged(message.Order)
 			message.Unsure = errors.Is(err, order.ErrUnsure)
-			message.Barred = message.Entered != nil && s.isBarred(message.Entered)
+			message.Revoked = s.revoked(message.Entered)
 			messages[i] = message
 		}
 	}

@@ -70,11 +70,12 @@ type Marked Mark
 type Seek struct {
 	Number uint64 // comes back in the answer
 	Order  mtc.Hash
+	// ForVote asks the receiver to vote first, if it can. With it the message is of another kind, and travels as a [Renounce] does.
+	ForVote bool
 	// The rest is never sent. Entered is the order as the receiver's log has it, and Unsure says that the log cannot tell.
 	Entered *Order
 	Unsure  bool
-	// Barred says that the log has it revoked, and lacks signatures for its certificate.
-	Barred bool
+	Revoked Revoked
 }
 
 // Found answers a Seek. If the peer knows of no such thing, all but Number and Order is zero.
@@ -85,8 +86,9 @@ type Found struct {
 	Binding
 	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
 	Witnessed bool
-	// Barred is that of the [Order]. With it the message is of another kind, and travels as a [Renounce] does.
+	// Barred and Vote are those of the [Order]. With either the message is of another kind, and travels as a [Renounce] does.
 	Barred bool
+	Vote   Vote
 }
 
 // Kept comes before a [Found] to an order's own front door, which may have lost the passes. It travels as a [Renounce] does.
@@ -114,6 +116,8 @@ const (
 	kindKept
 	kindFoundBarred
 	kindRenounceFinalized
+	kindSeekVote
+	kindFoundVote
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -158,7 +162,11 @@ func (m Marked) Write(w *wire.Writer) {
 }
 
 func (s Seek) Write(w *wire.Writer) {
-	w.U8(kindSeek)
+	if s.ForVote {
+		w.U8(kindSeekVote)
+	} else {
+		w.U8(kindSeek)
+	}
 	w.U64(s.Number)
 	w.Hash(s.Order)
 }
@@ -170,9 +178,14 @@ func (k Kept) Write(w *wire.Writer) {
 }
 
 func (f Found) Write(w *wire.Writer) {
-	if f.Barred {
+	switch {
+	case f.Vote != 0:
+		w.U8(kindFoundVote)
+		w.U8(int(f.Vote))
+		w.Bool(f.Barred)
+	case f.Barred:
 		w.U8(kindFoundBarred)
-	} else {
+	default:
 		w.U8(kindFound)
 	}
 	w.U64(f.Number)
@@ -226,12 +239,16 @@ func readMessage(r *wire.Reader) Message {
 		return Mark{r.U64()}
 	case kindMarked:
 		return Marked{r.U64()}
-	case kindSeek:
-		return Seek{Number: r.U64(), Order: r.Hash()}
+	case kindSeek, kindSeekVote:
+		return Seek{Number: r.U64(), Order: r.Hash(), ForVote: kind == kindSeekVote}
 	case kindKept:
 		return Kept{r.U64(), slices.Clone(r.Raw(r.Count(policy.MaxOperator * namedPassSize)))}
-	case kindFound, kindFoundBarred:
-		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool(), kind == kindFoundBarred}
+	case kindFound, kindFoundBarred, kindFoundVote:
+		vote, barred := Vote(0), kind == kindFoundBarred
+		if kind == kindFoundVote {
+			vote, barred = readVote(r), r.Bool()
+		}
+		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool(), barred, vote}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil
@@ -244,7 +261,9 @@ func TravelsApart(m Message) bool {
 	case Renounce, Kept:
 		return true
 	case Found:
-		return m.Barred
+		return m.Barred || m.Vote != 0
+	case Seek:
+		return m.ForVote
 	}
 	return false
 }

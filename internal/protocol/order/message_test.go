@@ -14,7 +14,8 @@ func FuzzParse(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
-		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}, true, false}, Found{Terms: terms, Barred: true},
+		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}, true, false, 0}, Found{Terms: terms, Barred: true},
+		Found{Terms: terms, Vote: VoteValid}, Seek{ForVote: true},
 	} {
 		m.Write(&all)
 		f.Add([]byte(all))
@@ -34,7 +35,7 @@ func FuzzParse(f *testing.F) {
 func FuzzUnmarshal(f *testing.F) {
 	no := request.Refusal(request.DNS, 0, "no")
 	f.Add((&Order{
-		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}}, Barred: true,
+		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}}, Barred: true, Vote: VoteInvalid,
 		Authzs: []Authz{{State: Invalid, Starter: "key", Results: []OperatorResult{{1, no}}}}, Owner: "owner",
 	}).Append(nil, nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {

@@ -52,8 +52,7 @@ type seek struct {
 	claims    map[int]Found      // by peer
 	passes    map[int]Passes     // by peer
 	renounced map[int]policy.Set // by name
-	surveyed  *Order             // if it is a survey
-	barred    policy.Set
+	survey    *survey            // if it is one
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -92,8 +91,13 @@ func (m *Machine) askPeers(s *seek) {
 
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
-	if s.Barred {
+	if s.Revoked == RevokedShort {
 		m.bar(s.Entered)
+	}
+	own := m.stance(s.Order)
+	if s.ForVote && s.Revoked != 0 && own.Vote == 0 {
+		m.surveyFor(from, s)
+		return
 	}
 	o, err := m.order(s.Order)
 	if err == nil {
@@ -104,16 +108,16 @@ func (m *Machine) answerSeek(from int, s Seek) {
 	}
 	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
-		m.send(from, s.Entered.found(s.Number, true, err == nil && o.Barred))
+		m.send(from, s.Entered.found(s.Number, true, own))
 	case err == nil && o.IsFinalized():
-		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash, o.Barred))
+		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash, own))
 	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
 		m.send(from, Found{Number: s.Number, Order: s.Order})
 	}
 }
 
-func (o *Order) found(number uint64, witnessed, barred bool) Found {
-	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed, barred}
+func (o *Order) found(number uint64, witnessed bool, own *Order) Found {
+	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed, own.Barred, own.Vote}
 }
 
 func (m *Machine) findSeek(number uint64) (i int, open bool) {
@@ -142,11 +146,9 @@ func (m *Machine) weigh(from int, f Found) {
 	}
 	claiming := s.saying(func(Binding) bool { return true })
 	s.denied = s.denied.With(from) &^ claiming
-	if f.Barred {
-		s.barred = s.barred.With(from)
-	}
 	switch claim := s.claims[from]; {
-	case s.surveyed != nil:
+	case s.survey != nil:
+		s.survey.note(from, f.Barred, f.Vote)
 		m.reviewSurvey(i)
 	case claim.Stamped && s.saying(func(b Binding) bool { return b == claim.Binding }).Len() > m.Policy.Faults():
 		m.endSeek(i, Sought{Err: m.adopt(claim)})
@@ -187,14 +189,16 @@ func (m *Machine) adopt(f Found) error {
 
 func (m *Machine) endSeek(i int, sought Sought) {
 	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
-	m.out.Sought = append(m.out.Sought, sought)
+	if u := m.seeks[i].survey; u == nil || u.peer == 0 { // No call awaits one that a peer asked for.
+		m.out.Sought = append(m.out.Sought, sought)
+	}
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }
 
 func (m *Machine) reviewSeeks() {
 	for i := len(m.seeks) - 1; i >= 0; i-- {
 		switch s := m.seeks[i]; {
-		case s.surveyed != nil:
+		case s.survey != nil:
 			if !m.reviewSurvey(i) {
 				m.askPeers(s)
 			}

@@ -35,6 +35,7 @@ const (
 	partGivenUp // after its partResult
 	partBarred
 	partServed
+	partVote
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
@@ -52,7 +53,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
-	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred, Served: o.Served}
+	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred, Served: o.Served, Vote: o.Vote}
 	return left.appendChanges(w, &blank)
 }
 
@@ -123,6 +124,9 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 	}
 	part(partBarred, o.Barred != old.Barred)
 	part(partServed, o.Served != old.Served)
+	if part(partVote, o.Vote != old.Vote) {
+		w.U8(int(o.Vote))
+	}
 	return w
 }
 
@@ -201,6 +205,8 @@ func (o *Order) readPart(r *wire.Reader) {
 		at(r, o.Results, r.U8()).GivenUp = true
 	case partServed:
 		o.Served = true
+	case partVote:
+		o.Vote = readVote(r)
 	case partBarred:
 		o.Barred = true
 	case partPasses:

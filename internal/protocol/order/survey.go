@@ -1,6 +1,9 @@
 package order
 
 import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -10,27 +13,104 @@ import (
 // An order with no entry ends by its stamp, but a front door that has lost its disk may have given others a later one.
 //
 // An order ends if it is revoked while its entry is short, and the log does not say whether the last signature came first.
-// An operator that is asked while it finds the entry so stores that, and repeats it for good. The order is invalid
-// if a quorum has, and valid if a quorum has not when the certificate is there. That is not before a quorum stores its
-// signatures, so those never will.
+// An operator that is asked while it finds the entry so stores that it is barred. The order is valid if a quorum is not when the
+// certificate is there. That is not before a quorum stores its signatures, so those never will be.
+//
+// Any other end takes a quorum's votes. Each operator votes once, after a survey of its own. So a failure that has been
+// told is on a quorum's disks, and any f+1 of those bring it back to the rest.
+
+// Revoked is what an operator's log has of a revoked order. It is zero for any other.
+type Revoked uint8
+
+// Its entry lacks signatures, or it has its certificate.
+const (
+	RevokedShort Revoked = 1 + iota
+	RevokedIssued
+)
+
+// A Vote is on how a revoked order ends. Zero is none.
+type Vote uint8
+
+// The votes. Their numbers are stored.
+const (
+	VoteInvalid Vote = 1 + iota
+	VoteValid
+)
+
+func readVote(r *wire.Reader) Vote {
+	v := Vote(r.U8())
+	if v != VoteInvalid && v != VoteValid {
+		r.Fail("unknown vote %d", v)
+	}
+	return v
+}
+
+// mostSurveysFor bounds the surveys that one peer can have this operator make at a time.
+const mostSurveysFor = 32
 
 // Findings are what a [Machine.Survey] has learnt of an order.
 type Findings struct {
 	// PeersShareStamp says that so many have this operator's stamp that no quorum can endorse another.
 	// DoorSharesStamp says that the front door has it, which alone could pack the order with another.
 	PeersShareStamp, DoorSharesStamp bool
-	// Barred have found its entry revoked while short, and Unbarred have not.
-	Barred, Unbarred policy.Set
+	// Barred have found its entry revoked while short.
+	Barred policy.Set
+	// End is how it ends if it is revoked, or zero if that is open. It is valid only if the survey began with the certificate there.
+	End Vote
 }
 
-// Survey is [Machine.Seek] that waits for a quorum, and a moment for the rest. barred is that of a [Seek].
-func (m *Machine) Survey(known *Order, barred bool) uint64 {
-	if barred {
+// A survey is the part of a [seek] that hears those.
+type survey struct {
+	order   *Order
+	revoked Revoked
+	barred  policy.Set
+	votes   [VoteValid + 1]policy.Set
+	// calledAt is how long after its beginning it asked for votes, if called.
+	calledAt time.Duration
+	called   bool
+	// peer, if it is not zero, awaits this operator's vote under that number.
+	peer   int
+	number uint64
+}
+
+func (u *survey) note(operator int, barred bool, vote Vote) {
+	if u.votes[vote] = u.votes[vote].With(operator); barred {
+		u.barred = u.barred.With(operator)
+	}
+}
+
+// Survey is [Machine.Seek] that waits for a quorum, and a moment for the rest.
+func (m *Machine) Survey(known *Order, revoked Revoked) uint64 {
+	if revoked == RevokedShort {
 		m.bar(known)
 	}
-	number := m.Seek(known.ID)
-	m.seeks[len(m.seeks)-1].surveyed = known
+	return m.beginSurvey(&survey{order: known, revoked: revoked})
+}
+
+func (m *Machine) beginSurvey(u *survey) uint64 {
+	number := m.Seek(u.order.ID)
+	m.seeks[len(m.seeks)-1].survey = u
 	return number
+}
+
+func (m *Machine) surveyFor(peer int, asked Seek) {
+	open := 0
+	for _, s := range m.seeks {
+		if s.survey != nil && s.survey.peer == peer {
+			open++
+		}
+	}
+	if open < mostSurveysFor {
+		m.beginSurvey(&survey{order: asked.Entered, revoked: asked.Revoked, peer: peer, number: asked.Number})
+	}
+}
+
+// stance returns an order that has this operator's Barred and Vote.
+func (m *Machine) stance(id mtc.Hash) *Order {
+	if o, err := m.order(id); err == nil {
+		return o
+	}
+	return &blank
 }
 
 func (m *Machine) bar(known *Order) {
@@ -43,26 +123,72 @@ func (m *Machine) bar(known *Order) {
 // reviewSurvey ends one that has waited enough.
 func (m *Machine) reviewSurvey(i int) (over bool) {
 	s := m.seeks[i]
-	heard := m.heard(s)
-	switch waited := m.now - s.began; {
-	case heard == m.members, heard.Len() >= m.Policy.Quorum && waited >= seekSettles && !m.mayBeRenounced(s):
-		m.endSeek(i, Sought{Findings: m.findings(s, heard)})
-	case waited >= SeekWithin:
-		m.endSeek(i, Sought{Err: ErrUnsure})
-	default:
+	u, heard, waited := s.survey, m.heard(s), m.now-s.began
+	if heard != m.members && (heard.Len() < m.Policy.Quorum || waited < seekSettles || m.mayBeRenounced(s)) {
+		if over = waited >= SeekWithin; over {
+			m.endSeek(i, Sought{Err: ErrUnsure})
+		}
+		return over
+	}
+	own, found := m.vote(u, heard), m.findings(s, heard)
+	undecided := m.members &^ (u.votes[VoteInvalid] | u.votes[VoteValid])
+	switch {
+	case u.peer != 0:
+		m.send(u.peer, u.order.found(u.number, true, own))
+	case found.End != 0, own.Vote == 0, undecided == 0:
+	case !u.called:
+		u.called, u.calledAt = true, waited
+		m.sendAll(undecided, Seek{Number: s.number, Order: s.order, ForVote: true})
+		return false
+	case waited-u.calledAt < 2*seekSettles:
 		return false
 	}
+	m.endSeek(i, Sought{Findings: found})
 	return true
 }
 
-func (m *Machine) findings(s *seek, heard policy.Set) Findings {
-	o, barred := s.surveyed, s.barred
-	if own, err := m.order(o.ID); err == nil && own.Barred {
-		barred = barred.With(m.Self)
+// vote casts this operator's, if it has none and the survey allows one, and returns its stance. An honest operator first votes
+// against an order when a quorum is barred. None votes for one unless a quorum still can, since it may have failed.
+func (m *Machine) vote(u *survey, heard policy.Set) *Order {
+	o, err := m.orderOrNew(u.order.ID, u.order.Terms)
+	if err != nil {
+		return &blank
 	}
+	u.note(m.Self, o.Barred, o.Vote)
+	var vote Vote
+	switch invalid, valid := heard&u.votes[VoteInvalid], heard&u.votes[VoteValid]; {
+	case o.Vote != 0, u.revoked == 0, u.isUnbarred(m.Policy, heard):
+		return o
+	case invalid.Len() > m.Policy.Faults(), (heard&u.barred).Len() >= m.Policy.Quorum && valid.Len() <= m.Policy.Faults():
+		vote = VoteInvalid
+	case u.revoked == RevokedIssued && (heard&^invalid).Len() >= m.Policy.Quorum:
+		vote = VoteValid
+	default:
+		return o
+	}
+	_ = m.finalize(o, u.order.KeyHash) // as in bar
+	o = m.edit(o)
+	o.Vote = vote
+	u.note(m.Self, o.Barred, vote)
+	return o
+}
+
+func (u *survey) isUnbarred(p *policy.Policy, heard policy.Set) bool {
+	return (heard &^ (u.barred | u.votes[VoteInvalid])).Len() >= p.Quorum
+}
+
+func (m *Machine) findings(s *seek, heard policy.Set) Findings {
+	u, o := s.survey, s.survey.order
 	// A door with two stamps is one of the faulty, so f+1 other peers and this operator are f+1 honest ones.
 	sharing := s.saying(func(b Binding) bool { return b == Binding{o.KeyHash, o.Stamp, true} })
-	return Findings{sharing.Len() > m.Policy.Faults(), sharing.Has(o.door()), heard & barred, heard &^ barred}
+	found := Findings{PeersShareStamp: sharing.Len() > m.Policy.Faults(), DoorSharesStamp: sharing.Has(o.door()), Barred: heard & u.barred}
+	switch {
+	case (heard & u.votes[VoteInvalid]).Len() >= m.Policy.Quorum:
+		found.End = VoteInvalid
+	case (heard & u.votes[VoteValid]).Len() >= m.Policy.Quorum, u.isUnbarred(m.Policy, heard):
+		found.End = VoteValid
+	}
+	return found
 }
 
 // Serve sets [Order.Served].

@@ -32,7 +32,20 @@ Test: `TestADoorThatHasARevocationFirstDoesNotCallItsOrderValid`.
 
 **One lost disk.** Just five were barred, and one of them was rebuilt after the late signature. With four against three, the `invalid` order was `processing` everywhere.
 Once the certificate is there, four are now enough. That changes only answers that were `processing` with no way to `valid`.
-That was undone. A model's review showed that four split an order between `valid` and `invalid` with no liar and no lost disk: `TestTwoThatAreBehindGiveARevokedOrderNoSecondEnd`. So it takes five, and `TestKnownBugAnOrderThatJustFiveFoundRevokedIsProcessingWhenOneLosesItsDisk` shows the price.
+That was undone. A model's review showed that four split an order between `valid` and `invalid` with no liar and no lost disk: `TestTwoThatAreBehindGiveARevokedOrderNoSecondEnd`.
 
-**What is left.** Three against four stays `processing`: `TestKnownBugAnOrderThatJustThreeFoundRevokedStaysProcessing`. Nobody copies a bar, so by reading, an order turns `valid`, with its revoked certificate, once only two disks have one.
-A second round, in which five store the verdict before it is told, was not tried.
+## A second round
+
+**How it showed.** Three barred against four stayed `processing` for good, and so did an `invalid` order after one lost disk. With three lost it turned `valid`.
+
+**Cause.** Four bars could mean a failure that had been told, less one disk, or a race that the signature had won. No disk said which.
+
+**Fix.** Unless five are unbarred, an end now takes five equal votes. An operator that has voted asks the rest to, and each surveys the others itself and stores one vote for good.
+It votes `invalid` on five bars or on three such votes. It votes `valid` if it has the certificate, and five that it hears have not voted `invalid`. Two ends would need an honest operator to vote twice.
+
+**Tests.** `TestAnOrderThatTooFewFoundRevokedEndsAsValid`, `TestAnOrderThatJustFiveFoundRevokedStaysInvalidWhenTwoLoseTheirDisks`, `TestAFailedOrderIsNotValidWhileTwoThatKnowAreDownAndOneHasLostItsDisk`.
+
+**Cost.** Two kinds of message, a stored part, and 130 lines. Such an order takes seven surveys and a write at each operator, once, and its poll up to 2 s more.
+
+**What is left.** Votes are copied only at a poll. If all but two of them are lost between two polls, the order turns `valid`, with its revoked certificate: `TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure`.
+At the poll, those two look like two liars, so only [a copy at each rebuild](order-gone-after-rebuilds.md) could help. By reading, the votes can also split, if liars help or the signature comes in the midst of them. The order then stays `processing`. One vote each is no consensus, and to put the end in the log would change `apply`.
