@@ -3,24 +3,16 @@ package acme
 import (
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func TestAnAnswerThatEveryResolverLosesIsNotTheCAsFault(t *testing.T) {
-	p, _ := policytest.New(policy.Policy{}, 7)
-	for losers, want := range map[int]int{3: 500, 6: 500, 7: 400} {
-		results := make([]order.OperatorResult, 7)
-		for i := range results {
-			if results[i].Operator = i + 1; i < losers {
-				results[i].Verdict = request.Refusal(request.ServerInternal, 0, verdict.LostAnswer)
-			}
-		}
-		if got := explain(p, "a.test", results); got.Status != want {
-			t.Errorf("with %d that lost it: %+v", losers, got)
-		}
-	}
+	inWorld(t, Config{}, func(w *world) {
+		a, lost := w.owner(), request.Refusal(request.ServerInternal, 0, verdict.LostAnswer)
+		w.sitesShow(w.policy.Members(), lost, 0)
+		w.refused(a.Validate(w.ctx, must(a.NewOrder(w.ctx, "a.test")), request.DNS01), 400, request.DNS.String(), verdict.LostEverywhere)
+		w.sitesShow(operators(2, 3, 4), lost, 0)
+		w.refused(a.Validate(w.ctx, must(a.NewOrder(w.ctx, "b.test")), request.DNS01), 500, typeServerInternal, verdict.LostAnswer)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -164,8 +165,12 @@ func (m *Machine) answer(door int, id AuthzID, result Result) {
 	m.send(door, a)
 }
 
+func isFinding(v request.Verdict) bool {
+	return v.Problem != request.ServerInternal || v.Detail == verdict.LostAnswer
+}
+
 // Checked takes the result of a [Check]. A ServerInternal means that this operator
-// could not tell, and does not use up its one try.
+// could not tell, and does not use up its one try, unless the front door can.
 func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	t := m.checker.trials[id.Order]
 	if t == nil || t.byName[id.Name].doors == 0 {
@@ -177,7 +182,7 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	var result Result
 	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isRenounced(o.Results[id.Name]) {
 		result = o.Results[id.Name]
-	} else if err == nil && verdict.Problem != request.ServerInternal {
+	} else if err == nil && isFinding(verdict) {
 		result = Result{Tried: true, Verdict: verdict, GivenUp: o.Results[id.Name].GivenUp}
 		if verdict.Yes() {
 			result.Method = tried.method

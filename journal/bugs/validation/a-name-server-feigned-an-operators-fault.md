@@ -6,6 +6,8 @@
 
 **Fix.** The front door can tell: five firewalls are not broken at once. If nobody passes a name, and five lose its answer or blame the site, both doors give `dns`, and a native request is rejected with its `failed_names`.
 
+The first form did nothing for ACME, as a run on real processes showed: a checker sent no `serverInternal` to its door. A lost answer is now its result for the challenge.
+
 | Option | Judgement |
 |---|---|
 | Fetch a large answer of the root's, as a control | The resolver's cache answers it |
