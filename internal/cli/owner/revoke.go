@@ -115,13 +115,37 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	if listed == 0 && left != nil {
 		return "", left
 	} else if listed == 0 {
+		s.setAsideRevoked(ctx)
 		return "Nothing to do: the operators have already revoked its keys.", nil
 	}
 	s.printf("Acknowledged: %d keys are in batch %d, whether or not you wait.", listed, last)
 	if err := s.awaitList(ctx, keys, last); err != nil {
 		return "", errors.Join(err, left)
 	}
+	s.setAsideRevoked(ctx)
 	return fmt.Sprintf("Batch %d has revoked %d keys, and all their certificates.", last, listed), left
+}
+
+// setAsideRevoked lets the proxy fall back on an ordinary certificate. The directory may be only a copy, so it is no error if it cannot.
+func (s *site) setAsideRevoked(ctx context.Context) {
+	if s.checkTrusted() != nil {
+		return
+	}
+	locked, err := openFolder(s.dir)
+	if err != nil { // Another run may be seeing to it.
+		return
+	}
+	defer locked.Close()
+	s.folder, locked.notes = locked, s.printer
+	all, err := s.readKept()
+	for _, k := range all {
+		if s.judge(ctx, k); k.revoked {
+			err = errors.Join(err, s.setAside(k))
+		}
+	}
+	if err != nil {
+		s.printf("Warning: run lantern renew, since %s may still serve what is revoked: %v", s.dir, err)
+	}
 }
 
 // notTakenIn names a certificate that the site's ACME client has for none of the keys.

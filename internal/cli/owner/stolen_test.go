@@ -215,5 +215,8 @@ func TestAKeyThatAnotherHasJustListedIsAwaited(t *testing.T) {
 		if after.newestWindow(w.Context()); !after.compromised(cert.PublicKey) {
 			w.Errorf("no signed list has the key, after: %s", said)
 		}
+		if !after.has(after.certificateIn(serverFile).file(revokedSuffix)) {
+			w.Error("nothing tells the proxy that the certificate is revoked")
+		}
 	})
 }
