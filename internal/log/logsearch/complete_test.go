@@ -240,3 +240,29 @@ func TestTheOpenBatchIsReadAtASourceThatLacksTheUpperTiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsFoundBetweenTheFirstCloseAndItsWindow(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-time.Hour - time.Second).Truncate(time.Second), Instant: true})
+	l.Grow(5, logtest.Everyone)
+	if found, err := open(t, l, l.URL).Newest(t.Context(), [][]byte{l.Author.Site(0, 2).Key}); err != nil || found[0] == nil {
+		t.Errorf("it has no certificate: %v", err)
+	}
+}
+
+func TestTwoHungOperatorsCostAWatchLittle(t *testing.T) {
+	l := logtest.New(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		for range 30 { // It asks in a random order.
+			began, log := time.Now(), through(t, l, func(w http.ResponseWriter, r *http.Request) {
+				if r.Host == "op1" || r.Host == "op2" {
+					<-r.Context().Done()
+				} else {
+					l.Handler.ServeHTTP(w, r)
+				}
+			})
+			if found, err := sightings(t, log, Watch{Domains: []string{"test"}}); err != nil || len(found) != 3 || time.Since(began) > 15*time.Second {
+				t.Fatalf("it found %d in %v: %v", len(found), time.Since(began), err)
+			}
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +33,10 @@ import (
 
 const (
 	callTimeout = 30 * time.Second
-	shunTime    = time.Hour
-	runLength   = 128 // bundles in one bulk read
+	// firstWord is how long a source may be silent in its first call, if there are others.
+	firstWord = 3 * time.Second
+	shunTime  = time.Hour
+	runLength = 128 // bundles in one bulk read
 	// A batch of more than largeBatch entries is shared among readers, and few such are read at once.
 	largeBatch = 1 << 20
 )
@@ -45,6 +48,7 @@ type Log struct {
 	sources *logclient.Sources
 	named   bool                             // the sources are the caller's choice, and not the operators
 	ahead   atomic.Pointer[logclient.Client] // while the open batch is read, the source that showed its slice
+	heard   sync.Map                         // has each source that has served a call
 	// patience is how often a watch tries a pruned batch while some source gives no answer
 	// about it: for an hour, with hourly batches. The live batches wait meanwhile.
 	patience int
@@ -79,9 +83,10 @@ func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error 
 	limit := context.WithTimeout
 	for round := 0; ; round++ {
 		var failures []error
-		for _, s := range l.ordered() {
+		sources := l.ordered()
+		for i, s := range sources {
 			limited, cancel := limit(ctx, callTimeout)
-			err := call(limited, s)
+			err := l.try(limited, s, call, i < len(sources)-1)
 			cancel()
 			if err == nil || ctx.Err() != nil {
 				s.Shun(0)
@@ -97,6 +102,20 @@ func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error 
 		}
 		limit = logclient.WhileAnswering // No source is quick, so the slow link may be our own.
 	}
+}
+
+// try makes one call. If others could take it, a source that may hang is soon given up, once.
+func (l *Log) try(ctx context.Context, s *logclient.Client, call call, hasOthers bool) error {
+	if _, heard := l.heard.Load(s); hasOthers && !heard && s.Shunned() == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = logclient.WhileAnswering(ctx, firstWord)
+		defer cancel()
+	}
+	err := call(ctx, s)
+	if err == nil {
+		l.heard.Store(s, true)
+	}
+	return err
 }
 
 // rest waits between two rounds of the sources, and reports whether ctx goes on.

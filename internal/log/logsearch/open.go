@@ -23,10 +23,10 @@ const (
 	partReaders = 8
 )
 
-// hasOpen reports whether readers see the batch after a window. That may be nil, until the first is due.
+// hasOpen reports whether readers see the batch after a window. That may be nil, until the first is overdue.
 func (l *Log) hasOpen(latest *window.Signed) bool {
 	batch, _ := logclient.Before(latest)
-	return latest.Newest(l.policy).At(batch).Instant && (latest != nil || time.Now().Before(l.policy.Close(0)))
+	return latest.Newest(l.policy).At(batch).Instant && (latest != nil || time.Now().Before(l.policy.Close(0).Add(api.Deadline)))
 }
 
 // readsOpen reports whether w searches that batch.
@@ -120,7 +120,7 @@ func searchInParts[T any](ctx context.Context, l *Log, b *logclient.Batch, first
 }
 
 // openThenLatest calls search for the open batch, and then returns what [Log.Latest] does, so a
-// close in between hides nothing. It returns neither a window nor an error until the first is due.
+// close in between hides nothing. It returns neither a window nor an error until the first is overdue.
 // unread is the error of search, unless that batch has closed since.
 func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Signed) error) (_ *window.Signed, unread, stale error) {
 	before, stale := l.Latest(ctx)
@@ -132,12 +132,14 @@ func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Sig
 
 // since is the part of openThenLatest that follows the search of the batch after a window.
 func (l *Log) since(ctx context.Context, before *window.Signed, failure error) (_ *window.Signed, unread, stale error) {
-	if before == nil && l.hasOpen(nil) && !errors.Is(failure, logclient.ErrClosed) {
+	if before == nil && time.Now().Before(l.policy.Close(0)) && !errors.Is(failure, logclient.ErrClosed) {
 		return nil, failure, nil
 	}
 	latest, stale := l.Latest(ctx)
 	if searched, _ := logclient.Before(before); latest != nil && latest.Number >= searched {
 		failure = nil
+	} else if latest == nil && l.hasOpen(nil) {
+		stale = nil
 	}
 	return latest, failure, stale
 }
