@@ -37,15 +37,15 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 	})
 }
 
-// recallDeactivations asks the peers before an authorization of an order that ended in an earlier life is shown as
-// good, since any start may be from an old disk. An open order hears of them when it is polled or finalized.
+// recallDeactivations asks the peers before an authorization from an earlier life is shown as good, since any
+// start may be from an old disk. A 503 would lose an open order, whose finalize asks again.
 func (s *Server) recallDeactivations(c *call, o *order.Order) (*order.Order, error) {
 	id, wrongPath := c.authzIn(o)
 	ended := o.IsFinalized() || o.Has(order.Invalid)
-	if shown := wrongPath == nil && len(c.payload) == 0 && o.ControlShownTo(id.Name) != 0; !shown || !ended || s.Orders.IsOfThisLife(o) || s.expired(o) {
+	if shown := wrongPath == nil && len(c.payload) == 0 && o.ControlShownTo(id.Name) != 0; !shown || s.Orders.IsOfThisLife(o) || s.expired(o) {
 		return o, nil
 	}
-	if _, err := s.survey(o, doubtGivenUp); err != nil {
+	if _, err := s.survey(o, doubtGivenUp); err != nil && ended {
 		return nil, err
 	}
 	return s.Orders.Store.Order(o.ID)

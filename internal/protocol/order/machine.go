@@ -123,7 +123,8 @@ type Machine struct {
 	pace      pace
 	checker   checker
 	wards     wards
-	seeks     []*seek                     // oldest first
+	seeks     []*seek // oldest first
+	reminders reminders
 	numbered  uint64                      // the last search or hearing
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -220,10 +221,13 @@ func (m *Machine) Ready() Ready {
 	if m.now-m.reviewed >= reviewEvery {
 		m.review()
 	}
+	m.repeatDeactivations()
 	m.sendHeld()
 	clear(m.questions[:])
 	out := m.out
-	out.Wait = m.Policy.Period
+	if out.Wait = m.Policy.Period; len(m.reminders.turns) > 0 {
+		out.Wait = min(out.Wait, m.reminders.due-m.now)
+	}
 	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}

@@ -38,6 +38,7 @@ func (m *Machine) ConfirmDeactivation(id AuthzID) (confirmed bool, _ error) {
 		m.door.renunciations[id] = renunciation{r.stored, m.now + askAfter}
 		m.sendAll(m.members&^r.stored.With(m.Self), Renounce{o.Terms, id.Name, o.IsFinalized()})
 	}
+	m.noteReminder(o, id, m.Self)
 	return (m.members & r.stored.With(m.Self)).Len() >= m.Policy.Quorum, nil
 }
 
@@ -61,7 +62,10 @@ func (m *Machine) renounce(door int, r Renounce) {
 		if !o.Results[id.Name].Tried {
 			spent.spend(m.Policy, m.now, recordSize)
 		}
-		m.setResult(o, id.Name, result)
+		if !isRenounced(o.Results[id.Name]) {
+			m.setResult(o, id.Name, result)
+		}
+		m.noteReminder(o, id, door)
 	} else if kept := o.Results[id.Name]; !kept.GivenUp {
 		kept.GivenUp = true
 		spent.spend(m.Policy, m.now, recordSize)
@@ -82,6 +86,9 @@ func (m *Machine) remindOfRenunciation(door int, o *Order) {
 func (m *Machine) hearRenunciation(from int, id AuthzID) {
 	if r, awaited := m.door.renunciations[id]; awaited {
 		m.door.renunciations[id] = renunciation{r.stored.With(from), r.nextAsk}
+	}
+	if o, err := m.ownOrder(id.Order); err == nil && id.Name < len(o.Names) && m.noteReminder(o, id, from).Len() > m.Policy.Faults() {
+		_ = m.Deactivate(id) // The order has just been read.
 	}
 	for _, s := range m.seeks {
 		if s.order != id.Order {

@@ -1,0 +1,75 @@
+package acme
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+)
+
+// deactivatedAfterBackups returns a ready order whose authorization is deactivated, and each operator's disk from before that.
+func (w *world) deactivatedAfterBackups(a *acmeclient.Account) (o *acmeclient.Order, backups [8]string) {
+	o = w.ready(a, "a.test")
+	for n := 1; n <= 7; n++ {
+		backups[n] = w.t.TempDir()
+		w.stop(n)
+		w.ok(os.CopyFS(backups[n], os.DirFS(w.dirs[n])))
+		w.start(n)
+	}
+	time.Sleep(5 * time.Second)
+	must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+	return o, backups
+}
+
+func TestARestoredDoorShowsNoDeactivatedAuthorizationOfAnOpenOrderAsValid(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, backups := w.deactivatedAfterBackups(a)
+		for n := 1; n <= 7; n++ { // so that nobody reminds it unasked
+			w.stop(n)
+		}
+		w.dirs[1] = backups[1]
+		for n := 1; n <= 7; n++ {
+			w.start(n)
+		}
+		time.Sleep(5 * time.Second)
+		if body := string(must(a.Post(w.ctx, o.Authorizations[0], nil, nil)).Body); !strings.Contains(body, statusDeactivated) {
+			w.t.Errorf("it says %s", body)
+		}
+	})
+}
+
+func TestADeactivationOutlastsEveryOperatorsRestoreInTurn(t *testing.T) {
+	for _, turns := range [][]int{{1, 2, 3, 4, 5, 6, 7}, {7, 6, 5, 4, 3, 2, 1}} {
+		onFakeTime(t, Config{}, func(w *world) {
+			a := w.owner()
+			o, backups := w.deactivatedAfterBackups(a)
+			for _, n := range turns {
+				w.restartFrom(n, backups[n])
+				time.Sleep(5 * time.Second)
+			}
+			w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, statusInvalid)
+		})
+	}
+}
+
+func TestKnownBugRestoresAfterAFullStopLoseADeactivation(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, backups := w.deactivatedAfterBackups(a)
+		for _, each := range []func(int){w.stop, w.start, func(n int) { w.restartFrom(n, backups[n]); time.Sleep(5 * time.Second) }} {
+			for n := 1; n <= 7; n++ {
+				each(n)
+			}
+		}
+		var failure error
+		if a.Finalize(w.ctx, o, newKey()) == nil {
+			failure = errors.New("the order is finalized")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}

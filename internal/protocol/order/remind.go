@@ -1,0 +1,66 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Nobody copies another's orders, so operators that are restored in turn would all lose a deactivation. While
+// that could revive its order, the front door repeats it to its peers, and they repeat it to the front door.
+
+const (
+	// remindAtOnce are repeated in each askAfter, in turn. The memory has mostReminders.
+	remindAtOnce  = 32
+	mostReminders = 4096
+)
+
+type reminders struct {
+	turns []AuthzID
+	heard map[AuthzID]policy.Set // who has said so
+	due   time.Duration
+}
+
+// isRevivable reports whether only deactivations keep an order from a certificate, as far as this operator knows.
+func (m *Machine) isRevivable(o *Order) bool {
+	return !o.IsFinalized() && !o.Expired(m.Policy, NextBatch(m.Log)) && !o.Has(Invalid) &&
+		(o.IsOwn() || !slices.ContainsFunc(o.Results, func(r Result) bool { return r.Tried && !r.Passed() && !isRenounced(r) }))
+}
+
+// noteReminder takes an operator's word for a deactivation, and returns all that have given theirs.
+func (m *Machine) noteReminder(o *Order, id AuthzID, from int) policy.Set {
+	r := &m.reminders
+	if r.heard[id] == 0 {
+		if len(r.turns) == mostReminders || !m.isRevivable(o) {
+			return 0
+		}
+		if len(r.turns) == 0 {
+			r.heard, r.due = map[AuthzID]policy.Set{}, m.now+askAfter
+		}
+		r.turns = append(r.turns, id)
+	}
+	r.heard[id] = r.heard[id].With(from)
+	return r.heard[id] & m.members
+}
+
+func (m *Machine) repeatDeactivations() {
+	r := &m.reminders
+	if m.now < r.due {
+		return
+	}
+	r.due = m.now + askAfter
+	for _, id := range r.turns[:min(len(r.turns), remindAtOnce)] {
+		r.turns = r.turns[1:]
+		switch o, err := m.order(id.Order); {
+		case err != nil || !m.isRevivable(o):
+			delete(r.heard, id)
+			continue
+		case !o.IsOwn():
+			m.answer(o.door(), id, renouncedAt(id.Name))
+		case o.Authzs[id.Name].State == Deactivated:
+			m.sendAll(m.members&^policy.Set(0).With(m.Self), Renounce{Terms: o.Terms, Name: id.Name})
+		}
+		r.turns = append(r.turns, id)
+	}
+}

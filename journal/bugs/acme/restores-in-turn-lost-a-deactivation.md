@@ -1,0 +1,15 @@
+# Restores in turn lost an authorization's deactivation
+
+**Found by** a model-run test of the runbooks. A ready order's authorization was deactivated. All seven were restored from earlier backups, one at a time, and the order was issued. With only the door restored, the authorization read `valid`.
+
+**Cause.** [Five store a deactivation](backup-revived-a-deactivated-authorization.md), but nothing gave it back to one that had lost it. A door asked about an authorization only if its order had ended.
+
+**Fix.** While only a deactivation keeps an order from its certificate, the door repeats it to its peers every 2 s, and they repeat it to the door, which believes three. No message is new. A door also asks before it shows a valid authorization of an open order from an earlier life.
+
+To have every start survey its open orders would need an index of them, and a question for each abandoned order.
+
+**Tests.** `TestADeactivationOutlastsEveryOperatorsRestoreInTurn`, `TestARestoredDoorShowsNoDeactivatedAuthorizationOfAnOpenOrderAsValid`.
+
+**Cost.** 18 small messages in 2 s for each such authorization, and at most 32 authorizations at a time, until the order expires. After a restart, the first read of such an authorization takes a round trip.
+
+**What remains.** What to repeat is kept in memory, so if all seven stop at once, restores in turn can still lose it: `TestKnownBugRestoresAfterAFullStopLoseADeactivation`. A restored door with no quorum still shows the authorization as valid, since a 503 would lose good open orders.
