@@ -75,6 +75,19 @@ func TestLiarsDoNotLeaveEveryFirstEntryShort(t *testing.T) {
 	}
 }
 
+// This is the burst of acme-hour.toml, with one operator dead.
+func TestABurstDoesNotPauseTheSlices(t *testing.T) {
+	s := realJob(t)
+	s.Dead, s.Sync, s.Orders, s.Span = only(7), 50*time.Millisecond, 25_000, 20*time.Second
+	waits, err := s.Waits(1)
+	if err != nil || len(waits) != s.Orders {
+		t.Fatalf("%d of %d orders got a certificate: %v", len(waits), s.Orders, err)
+	}
+	if longest := waits[len(waits)-1]; longest > 6*time.Second {
+		t.Errorf("an order waited for %v of simulated time", longest)
+	}
+}
+
 // With two operators out, one honest vote that a timeout spoils costs the round.
 func TestShortBatchesLoseNoOrderToSlowSyncs(t *testing.T) {
 	if err := lostToSyncs(t, 200*time.Millisecond); err != nil {
