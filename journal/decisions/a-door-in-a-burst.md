@@ -71,6 +71,22 @@ To refuse sooner would keep the rate, and lose a burst's owners. The lab also he
 
 Our guess is that the 64 orders which a door always allows are too many here: a door seals only about seven a second.
 
+**With calls that are [repeated in place of a 503](../bugs/acme/a-slow-door-ends-stock-clients.md).** The same load ran with five minutes to drain. The builds ran side by side, once, each on three cores with its lab, on a very busy machine.
+
+| | 3ac91a1a | Repeats, and [room by prospect](../bugs/acme/stuck-orders-stall-a-door.md#the-cure) |
+|---|---|---|
+| Issued a second during the load | 68 | 71 |
+| Lost to a 503, of 14,880 | 201 | 0 |
+| Lost to a time-out at newAccount | 0 | 34 |
+
+The example that was read of those 34 was the lab's dehydrated, which gives up after 45 s where the real one has no limit. The fall in the rate is not cured.
+
+## Pauses in a burst
+
+At fa35a8b9, almost nothing was issued for 7 to 11 s of the full burst. That has not come again since orders wait to become ready, and its cause was never shown.
+A fifth of the burst on six cores, with the slow operator, had a new slice at each look, about once a second. `TestABurstDoesNotPauseTheSlices` gives the simulator the whole burst, and no order waits over 3.6 s.
+So the protocol does not pause by itself. That test has no model of the CPU, and was never seen to fail. Starved operators do pause: both runs in the table above fell to under five a second for a time.
+
 ## A door that is cut off
 
 It held each new account and order for 20 s before its 503. Over ten minutes that is 2.5% of small owners, and so decides their p99. After a minute it now refuses at once.

@@ -183,6 +183,35 @@ Of a tenth of the good owners, which the record has, 47% got no acknowledgement.
 The busiest door spent a quarter of its CPU on TLS handshakes, and finalized under ten orders a second just after the deaths. So the fall in a lasting overload is not cured.
 The run led to [one fix](../bugs/acme/unsealed-orders-kept-the-lines-room.md).
 
+### `seconds-two-dead.toml` again, at 3ac91a1a
+
+This time it had the machine to itself during the load, and left about a third of it idle.
+
+| | |
+|---|---|
+| Issued | 239,998 of 240,000. None was refused, and 45,466 moved from a dead door |
+| Good orders that became invalid | 0 of 216,303 |
+| The wait at sound doors: median; p99 | 3.7; 22.4 |
+| Finalize to certificate: median; p99; longest | 1.8; 3.1; 5.4 |
+| Close to publication, of 117,871 entries | 0.52 |
+| Peak memory | 1,412 MiB, at the door that took the dead ones' owners |
+| The longest that the lab was late | 7.1 |
+
+It meets its bounds on waiting, and fails `failed` and `held_up`.
+
+**The two owners** are of one kind, and so is that of `acme-hour`: 100 names on a slow site, and a client that takes them one by one. Their doors' stores show this.
+
+| Method | Valid names | Took | For a name: median; longest | From the last to the run's end |
+|---|---|---|---|---|
+| dns-01 | 94 | 1,084 | 11; 21 | 5 |
+| http-01 | 84 | 938 | 11; 21 | 8 |
+
+Such a site draws a delay for each name and operator. The slowest of five takes 10.6 s on average, and all five are needed. So the site alone takes 18 minutes, and the run ends 15 minutes after its load.
+Neither order had stalled, and nothing was changed for them. The file can meet `failed = 0` only if no such owner comes in its last four minutes.
+
+That also explains the unfinished orders of the short runs above, which had 60 names on average and 18 s to finish.
+The reissue's 658 invalid orders did not come again, in either whole run. But neither has an operator that comes back, and the reissue has not been repeated.
+
 ### `acme-hour.toml --scale 0.05 --seed 7`, at a period of two minutes
 
 That loses 110 of 12,500 good owners, 109 of them at a challenge. The scale cuts the throttling host to a twentieth of its rate, while the short period leaves half of the load's. So that host gets ten times its share, and an order has only minutes to wait.
