@@ -197,7 +197,7 @@ This time it had the machine to itself during the load, and left about a third o
 | Peak memory | 1,412 MiB, at the door that took the dead ones' owners |
 | The longest that the lab was late | 7.1 |
 
-It meets its bounds on waiting, and fails `failed` and `held_up`.
+It meets its bounds on waiting, and fails `failed` and `held_up`. In the recorded tenth, every wait of over 40 s for up to ten prompt names began in the minute of the deaths. One finalize took 79 s, which was not traced.
 
 **The two owners** are of one kind, and so is that of `acme-hour`: 100 names on a slow site, and a client that takes them one by one. Their doors' stores show this.
 
