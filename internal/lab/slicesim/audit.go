@@ -117,14 +117,19 @@ func (r *run) auditDropped(from int, raw []byte) {
 }
 
 // auditCommit notes what a life has written. A commit that failed may have taken effect.
+// But if it has both a decision and a vote of its quorum, that counts only once a store is given it.
 func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
-	noted := l.noted
+	noted, voted := l.noted, map[string]bool{}
+	isNew := func(v *agree.Vote) bool { return voted[string(v.Signature)] }
 	for _, e := range entries {
 		switch _, body, _ := message.Split(e.Data); message.Kind(e.Tag) {
 		case message.SliceDecided:
 			noted = max(noted, e.Batch)
 			if m, err := message.ParseSliced(r.newest, e.Data); err == nil {
-				r.noteChange(l.process, m.Body.(*message.Outcome).Change)
+				outcome := m.Body.(*message.Outcome)
+				if l.changes[outcome.Change.Number] = outcome.Change; synced || !slices.ContainsFunc(outcome.Proof, isNew) {
+					r.noteChange(l.process, outcome.Change)
+				}
 			}
 		case message.SliceSnapshot:
 			if state, err := apply.ParseState(r.newest, body); err == nil {
@@ -137,6 +142,7 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 		case message.SliceProposal, message.SliceVotes:
 			l.written[string(e.Data)] = true
 			if votes, err := agree.ParseSliceVotes(r.newest, body); err == nil && votes[0].Operator == l.number {
+				voted[string(votes[0].Signature)] = isNew(votes[0]) || !r.cast[string(votes[0].Signature)]
 				r.noteVote(votes[0])
 			}
 		}
@@ -148,7 +154,7 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 
 // noteChange takes a decision that is being written. Its head may be signed before anyone appends it.
 func (r *run) noteChange(p *process, c *apply.Change) {
-	if p.changes[c.Number] = c; c.Number != r.last()+1 {
+	if c.Number != r.last()+1 {
 		return
 	}
 	if after, err := r.state().Next(c); err == nil {

@@ -221,3 +221,35 @@ func TestTwoHeadsForOneNumberAreEvidence(t *testing.T) {
 		t.Errorf("the proof shows %v, %v", f, err)
 	}
 }
+
+// With two down, the last to precommit has a quorum with its own. A power cut can take that one back.
+func TestNoStoreTakesASliceBeforeItsLastPrecommitIsSynced(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(6).crash()
+	c.op(7).crash()
+	var precommitted policy.Set
+	c.lose = func(from, to int, m *message.Message) bool {
+		votes, _ := m.Body.(agree.Votes)
+		if to == 5 && votes != nil && votes[0].Step == agree.Precommit {
+			precommitted = precommitted.With(from)
+			return false
+		}
+		return to == 5 && votes != nil && precommitted.Len() < 4 // Pulses bring it the prevotes.
+	}
+	staged := false
+	c.op(5).sees = func(r Ready) {
+		precommits := slices.ContainsFunc(r.Writes, func(w Write) bool {
+			kind, body, _ := message.Split(w.Raw)
+			votes, err := agree.ParseSliceVotes(c.founding, body)
+			return kind == message.SliceVotes && err == nil && votes[0].Operator == 5 && votes[0].Step == agree.Precommit
+		})
+		if i := slices.IndexFunc(r.Tasks, is[*Append]); i >= 0 && precommits {
+			if staged = true; IsEarly(r.Tasks[i]) {
+				t.Error("the slice is appended beside the write of the precommit that decides it")
+			}
+		}
+	}
+	if c.expect(c.op(1).submit(c.request()), 5*time.Second, Complete); !staged {
+		t.Error("operator 5 did not decide by its own precommit")
+	}
+}

@@ -57,6 +57,7 @@ type actor struct {
 	wakeAt time.Time
 	tasks  []Task
 
+	sees    func(Ready)
 	stalls  func(Task) bool // those tasks wait
 	refuses request.Verdict // what its own check says of every request
 	// refusesOnly, if it is set, is the one request of which it says that.
@@ -141,6 +142,9 @@ func (a *actor) event(do func(*Core)) {
 		a.Fatalf("operator %d: %v", a.number, r.Err)
 	}
 	a.narrate(r)
+	if a.sees != nil {
+		a.sees(r)
+	}
 	a.wal, a.tasks, a.wakeAt = append(a.wal, r.Writes...), append(a.tasks, r.Tasks...), a.clock.Add(r.Wait)
 	if a.core.newest.Revision() > a.newest.Revision() {
 		a.newest = a.core.newest

@@ -313,7 +313,7 @@ func (d *door) judge(t *ticket, all Signatures) {
 		}
 		return
 	}
-	if e := d.measure(t); e != nil && d.awaitsClose(*e) && len(t.entries) == 1 && !t.isLastChance(*e) {
+	if e := d.measure(t); e != nil && d.awaitsClose(*e) && len(t.entries) == 1 && !d.isLastChance(t, *e) {
 		t.parked, d.parked = true, append(d.parked, t)
 	}
 }

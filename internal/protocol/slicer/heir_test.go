@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
@@ -269,4 +270,31 @@ func TestSparesLeaveADoorItsLastEntry(t *testing.T) {
 	c.op(5).crash()
 	c.passClose()
 	c.expect(id, 5*time.Second, Complete)
+}
+
+func TestWithoutInstantARequestIsMendedBeforeTheCloseThatEndsItsChances(t *testing.T) {
+	for name, before := range map[string]func(*cast) *request.Request{
+		"its lifetime": func(c *cast) *request.Request {
+			r := c.request()
+			c.passClose()
+			c.passClose()
+			return r
+		},
+		"two passers leave": func(c *cast) *request.Request {
+			c.op(1).amend(policytest.Evict(4), policytest.Evict(5))
+			c.passClose()
+			return c.order()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+			r := before(c)
+			c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+			id := c.op(1).submit(r)
+			c.expect(id, 3*time.Second, Included)
+			c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}
+			c.op(3).crash()
+			c.expectEntries(id, 5*time.Second, 1, 1)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -103,4 +104,34 @@ func TestANotYetCostsLittleBesideTwoThatNeverAnswer(t *testing.T) {
 	c.wait(firstWait / 2)
 	c.op(5).refuses = request.Verdict{}
 	c.expect(id, 2*firstWait, Complete)
+}
+
+// A close can void the parcel that only one has answered.
+func TestARequestThatOneOfFiveFindsBarredIsShownToTheRest(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(2).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.request())
+	c.expect(id, time.Second, Included)
+	c.op(2).crash()
+	c.op(7).crash()
+	listed := request.Refusal(request.BadPublicKey, 0, "listed")
+	c.op(3).refuses = listed
+	c.wait(5 * time.Second)
+	for _, a := range c.actors {
+		a.refuses = listed
+	}
+	c.expect(id, 10*time.Second, Rejected)
+}
+
+func TestARequestThatFindsItsBatchFullWaitsForTheNext(t *testing.T) {
+	c := newCast(t, policy.Policy{Instant: true, Period: time.Minute, Capacity: 3}, 4)
+	for range 3 {
+		c.op(1).issue()
+	}
+	id := c.op(1).submit(c.request())
+	if c.wait(20 * time.Second); c.op(1).summary().Applied > 4 {
+		t.Errorf("a batch of three entries has %d slices", c.op(1).summary().Applied)
+	}
+	c.passClose()
+	c.expect(id, 5*time.Second, Complete)
 }

@@ -32,7 +32,7 @@ func (s *storer) store() {
 		count = i + 1
 	}
 	s.busy = true
-	s.start(&Append{Steps: slices.Clone(s.queue[:count]), Horizon: back(s.horizon(s.stored.Batch()), keepBehind)})
+	s.start(&Append{Steps: slices.Clone(s.queue[:count]), Horizon: back(s.horizon(s.stored.Batch()), keepBehind), voted: s.promised})
 }
 
 func (s *storer) appended(t *Append) {

@@ -23,8 +23,10 @@ func (task) isTask() {}
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
 	switch t := t.(type) {
-	case *Prepare, *Examine, *Inherit, *Append, *Publish, *Recall, *Compare, *Backfill:
+	case *Prepare, *Examine, *Inherit, *Publish, *Recall, *Compare, *Backfill:
 		return true
+	case *Append:
+		return !t.voted
 	case *Sign:
 		return t.recorded
 	}
@@ -101,6 +103,8 @@ type Append struct {
 	Steps []Step
 	// Horizon is the oldest batch whose heads, changes and opening the [Archive] must keep.
 	Horizon uint64
+	// voted says that its Ready may write a precommit that a step rests on. Nothing is decided until that is synced.
+	voted bool
 }
 
 // A Step is one slice.

@@ -102,9 +102,9 @@ func (d *door) measure(t *ticket) (awaited *Entry) {
 		switch signed, missing := d.notary.synced.best(d.newest, e); {
 		case signed != nil:
 			t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
-		case d.awaitsClose(e) && t.isLastChance(e) && !t.gains(d.newest, e.Validators&d.reachable):
+		case d.awaitsClose(e) && d.isLastChance(t, e) && !t.gains(d.newest, e.Validators&d.reachable):
 			t.missing |= e.Validators &^ d.reachable // The close would show that too late.
-		case d.awaitsClose(e) && t.isLastChance(e) && (e.Validators&d.reachable).Len() < (t.passers&d.reachable).Len():
+		case d.awaitsClose(e) && d.isLastChance(t, e) && (e.Validators&d.reachable).Len() < (t.passers&d.reachable).Len():
 			t.spares = max(t.spares, (e.Validators&d.reachable).Len()+1-d.newest.Quorum) // A validator may yet fail to sign.
 		case e.Door != d.Self && !t.adopted && t.passers&^e.Validators != 0:
 			// A lying door could have the request wait for each close in vain.
@@ -120,12 +120,34 @@ func (d *door) measure(t *ticket) (awaited *Entry) {
 // awaitsClose reports whether only the open batch's window can complete an entry.
 func (d *door) awaitsClose(e Entry) bool { return e.Batch == d.state.Batch() && !d.inForce().Instant }
 
-// isLastChance reports whether an entry is in the last batch that its order was promised, or a later one. Any other request is stamped anew in each.
-func (t *ticket) isLastChance(e Entry) bool { return !t.Held && e.Batch > t.Stamp }
+// isLastChance reports whether the next batch may be too late to mend an entry: it is
+// past the two that an order was promised, or past the lifetime, or some passers may have left.
+func (d *door) isLastChance(t *ticket, e Entry) bool {
+	leaving := d.newest.At(e.Batch).Members() &^ d.newest.At(e.Batch+1).Members()
+	return leaving != 0 || !t.Held && (e.Batch > t.Stamp || !t.ID.CountsIn(d.newest, e.Batch+1))
+}
+
+// hopefuls returns the passers that are worth another parcel. One that finds a request barred
+// is among them, since the rest must say so too before the request is rejected.
+func (t *ticket) hopefuls() policy.Set {
+	set := t.passers
+	for _, r := range t.reasons {
+		if r.Final && (r.Problem != request.BadPublicKey || !t.isLogged() || t.isOrder() || t.Held) {
+			set &^= only(r.Operator)
+		}
+	}
+	return set
+}
+
+// isFull reports whether the open batch has no room for an entry.
+func (e *env) isFull() bool { return e.state.Size()-e.state.Frontier().Start() >= e.inForce().Capacity }
 
 // isPackable reports whether a parcel could get the request an entry that it needs.
 func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
-	if t.granted || t.spares > 0 && !d.seeksSpares(t) || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
+	if t.granted || t.spares > 0 && !d.seeksSpares(t) || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.hopefuls()&reachable) {
+		return false
+	}
+	if t.seals > 0 && !t.revokes() && d.isFull() { // Each seal would cost an empty slice.
 		return false
 	}
 	own := min(t.spares, 1) // Spares must leave an entry for when one is needed.
