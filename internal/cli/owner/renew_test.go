@@ -435,7 +435,8 @@ func TestEachFailureNamesItsCause(t *testing.T) {
 		must(0, os.Chmod(filepath.Join(top, "open.test"), 0o777))
 		put("not ours", top, "other", certificateFile)
 		defer must(openFolder(filepath.Join(top, "locked.test"))).Close()
-		if os.Chown(filepath.Join(top, "theirs.test", settingsFile), 65534, -1) == nil { // only root can
+		if os.Geteuid() == 0 {
+			must(0, os.Chown(filepath.Join(top, "theirs.test", settingsFile), 65534, -1))
 			w.wantState(w.renew(Renewal{}, top)["theirs.test"], Failed, "belongs to user 65534")
 		}
 		empty := w.TempDir()
