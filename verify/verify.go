@@ -17,7 +17,7 @@
 // revocation after that window, and with no window it knows of none at all.
 //
 // Operators, the draft and whether slices count are those in force for the certificate's batch. A view
-// brings the amendments that it needs, so the founding policy is enough for ever.
+// brings the amendments that it needs, so with views the founding policy is enough for ever.
 //
 // The package does no I/O and reads no clock outside the TLS hook. The caller
 // supplies views; package mtctls fetches them.

@@ -1,5 +1,5 @@
 // Package dial makes TLS connections that any server with a Lantern certificate
-// will answer, nginx and HAProxy included.
+// of draft 5 will answer, nginx and HAProxy included.
 //
 // A ClientHello from crypto/tls lists the algorithms that it takes in
 // certificates, and OpenSSL ends the handshake sooner than send one whose

@@ -76,7 +76,7 @@ func TestValidatedAndSigned(t *testing.T) {
 			d.statuses(late)[0]["entries"] = []line{{"batch": 0, "index": 3}}
 		}},
 		{"P1/replayed", "entered after its lifetime", func(d *doctor) {
-			d.statuses(d.good)[0]["entries"] = []line{{"batch": d.policy.Lifetime(0) + 1, "index": 999}}
+			d.statuses(d.good)[0]["entries"] = []line{{"batch": d.policy.Lifetime(0), "index": 999}}
 		}},
 		{"P1/bad-certificate", "the proof is altered", func(d *doctor) { d.statuses(d.good)[0].flip("certificate", 3) }},
 		{"P1/bad-certificate", "it is another site's", func(d *doctor) {

@@ -204,7 +204,7 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 		if b := c.batches[p.batch]; b == nil && !c.mayBeOpen(p.batch) || b != nil && b.whole && !slices.Contains(s.logged, p) {
 			c.violate("P5/not-in-log", "%v: the log does not have its entry at index %d", s, p.index)
 		}
-		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch > t+c.policy.Lifetime(t)) {
+		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch >= t+c.policy.Lifetime(t)) {
 			c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
 		}
 	}
