@@ -72,9 +72,6 @@ func (d Draft) IssuerName(caID string) []byte {
 	return b.BytesOrPanic()
 }
 
-// IssuerName is [Draft.IssuerName] in draft 5.
-func IssuerName(caID string) []byte { return Draft5.IssuerName(caID) }
-
 // readIssuer reads what IssuerName writes.
 func readIssuer(s *cryptobyte.String) (d Draft, caID string, err error) {
 	var name cryptobyte.String

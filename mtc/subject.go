@@ -70,14 +70,6 @@ func AppendSubject(dst, spki []byte, names []string) ([]byte, error) {
 	return dst, nil
 }
 
-// SubjectKeyHash returns the key hash in what AppendSubject wrote.
-func SubjectKeyHash(subject []byte) Hash {
-	if subject[0] == otherAlgorithm {
-		return Hash(subject[2+int(subject[1]):])
-	}
-	return Hash(subject[1:])
-}
-
 // appendKey appends an entry's two key fields from subject, and returns the
 // rest of subject: the contents of the GeneralNames.
 func appendKey(dst, subject []byte) (entry, names []byte) {

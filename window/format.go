@@ -70,11 +70,6 @@ func (f Format) next(p *policy.Policy, prev *Window, batch mtc.Subtree, edge mtc
 	return w
 }
 
-// Next is [Format.Next] in format 1.
-func Next(p *policy.Policy, prev *Window, batch mtc.Subtree, edge mtc.Edge, cut, outcomes mtc.Hash) *Window {
-	return Format1.Next(p, prev, batch, edge, cut, outcomes)
-}
-
 // FormatOf returns the format of batch n, which is not after w's own.
 func (w *Window) FormatOf(n uint64) Format {
 	switch {
