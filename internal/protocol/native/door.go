@@ -166,6 +166,7 @@ func (m *Machine) decide(in *inquiry) bool {
 		return true
 	}
 	awaited := m.members() & m.Able &^ in.blaming() &^ in.answered()
+	in.count.Haste = max(passes.Grace-time.Duration(m.Policy.At(m.Batch).Lifetime-2)*m.Policy.Period, 0) // Its last batch is for finishing.
 	switch in.count.Outcome(m.now, m.Policy.Quorum, m.members(), awaited) {
 	case passes.Lost:
 		if awaited != 0 && !m.isBlamed(in) { // With a seat empty, it is lost before enough have said why.

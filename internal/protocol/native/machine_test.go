@@ -121,6 +121,17 @@ func TestTheRestHaveTwoSecondsAfterTheFifthPass(t *testing.T) {
 	}
 }
 
+func TestTheGraceLeavesARequestItsLastBatch(t *testing.T) {
+	b := newBench(t)
+	b.Policy = policytest.NewCA(policy.Policy{Instant: true, Period: time.Second, Lifetime: 3}).Policy
+	b.Open(b.a.ID, b.a.Request)
+	b.say(yes, 1, 2, 3, 4, 5, 6)
+	b.wait(time.Second - time.Millisecond)
+	b.want("within the grace")
+	b.wait(time.Millisecond)
+	b.want("a period later", Passed)
+}
+
 func TestNobodyWaitsForThoseThatAreDownOrHaveSaidNo(t *testing.T) {
 	b := opened(t)
 	b.Able &^= only(7)

@@ -26,6 +26,8 @@ const (
 type Count struct {
 	Passed policy.Set
 	Failed policy.Set // for good
+	// Haste is taken off the grace.
+	Haste time.Duration
 
 	graced bool
 	until  time.Duration
@@ -41,7 +43,7 @@ func (c *Count) Outcome(now time.Duration, quorum int, counted, awaited policy.S
 		c.graced = false
 		return Open
 	case !c.graced:
-		c.graced, c.until = true, now+Grace
+		c.graced, c.until = true, now+Grace-c.Haste
 	}
 	if now < c.until && awaited&^(c.Passed|c.Failed) != 0 {
 		return Open
