@@ -26,6 +26,9 @@ The scenario is unchanged. It is stricter by the 5 to 25% that a late lab used t
 **What is left.** A CPU-second does less on a busy host, and the rate falls faster than the CPU: 7.5% of a core issued 355. So CI still takes a miss of this bound alone, with 300 or more issued,
 as an expected failure. The independent checker now reads every run that the lab fails, and must pass that one.
 
+**Staged.** `TestKnownBugAStarvedDoorGivesTooFewTurnsInABurst` has a door at which no check ends before its owners give up. It gives 28 turns, where its part of 700 is 100.
+So the figure depends on what the host finishes in those ten seconds. Later runs issued 510 to 1,273 beside a load average of over 100, and 1,046 to 1,262 in seven beside one of under 60.
+
 **`0c3b93c` does much the same.** Under the old lab it issued 846 where this build issued 1,025 to 1,086, and 604 against 441 with 7% of a core. That is one run each.
 
 **Not taken.** In a profile, taking calls had 28% of the CPU, of which proofs were 6%; messages and the node had 23%; and checks with their proofs and evidence 37%.
