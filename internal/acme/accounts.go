@@ -123,6 +123,7 @@ func (s *Server) newAccount(c *call) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	s.encores.resume(c)
 	var in registration
 	decodeErr, status := c.decode(&in), http.StatusOK
 	if decodeErr == nil {
@@ -138,7 +139,7 @@ func (s *Server) newAccount(c *call) (response, error) {
 	default:
 		status, err = s.register(c, thumbprint, &in)
 	}
-	if c.created = status == http.StatusCreated || s.encores.created(c); c.created {
+	if c.created = status == http.StatusCreated || c.created; c.created {
 		status = http.StatusCreated
 	}
 	if err != nil {
@@ -203,12 +204,16 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	if err := checkContacts(in.Contact); err != nil {
 		return err
 	}
-	if err := s.count(c, limit.NewAccounts, 1); err != nil {
+	if !c.counted {
+		if err := s.count(c, limit.NewAccounts, 1); err != nil {
+			return err
+		}
+	}
+	c.counted = true
+	if err := s.checkKey(c, c.message.Key); err != nil || c.charged {
 		return err
 	}
-	if err := s.checkKey(c, c.message.Key); err != nil {
-		return err
-	}
+	c.charged = true
 	return s.charge(c, sizeOf(c.message.Key, in.Contact))
 }
 

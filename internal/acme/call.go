@@ -32,8 +32,7 @@ type call struct {
 	outOfTurn bool
 	// customer is the one whose external account binding it has, if any.
 	customer *Override
-	// created says that it has registered its account, in this try or an earlier one. certbot exits unless it gets 201.
-	created bool
+	tour
 
 	account account.Account
 	// unconfirmed is the thumbprint of its signer, if this operator could not learn whether that still acts for the account.

@@ -2,6 +2,8 @@ package acme
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
@@ -21,42 +23,43 @@ import (
 // encoreTime is how long after its first arrival a call may be sent round again.
 const encoreTime = 90 * time.Second
 
-// A tour is what a call's earlier tries have left.
+// A tour is what a call's tries have done so far.
 type tour struct {
-	began   time.Time
-	created bool // see call
+	began time.Time
+	// A registration is counted and charged once. It gets 201 if any try created its account, or certbot would exit.
+	counted, charged, created bool
 }
 
-// encores has the tours, by nonce. It is safe for concurrent use.
+// encores has the tours, by the hash of the call. It is safe for concurrent use.
 type encores struct {
 	mu    sync.Mutex
-	tours map[string]tour
+	tours map[[sha256.Size]byte]tour
 	swept time.Time
 }
 
 func (e *encores) allows(c *call) bool {
+	id := sha256.Sum256(c.signed)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.tours == nil {
-		e.tours = map[string]tour{}
+		e.tours = map[[sha256.Size]byte]tour{}
 	}
 	if time.Since(e.swept) > encoreTime {
 		e.swept = time.Now()
-		maps.DeleteFunc(e.tours, func(_ string, t tour) bool { return time.Since(t.began) > 2*encoreTime })
+		maps.DeleteFunc(e.tours, func(_ [sha256.Size]byte, t tour) bool { return time.Since(t.began) > 2*encoreTime })
 	}
-	t, known := e.tours[c.message.Nonce]
-	if !known {
-		t.began = c.arrived
-	}
-	t.created = t.created || c.created
-	e.tours[c.message.Nonce] = t
+	t := cmp.Or(c.tour, e.tours[id])
+	t.began = cmp.Or(t.began, c.arrived)
+	e.tours[id] = t
 	return time.Since(t.began) < encoreTime
 }
 
-func (e *encores) created(c *call) bool {
+// resume gives a call the tour of its earlier tries.
+func (e *encores) resume(c *call) {
+	id := sha256.Sum256(c.signed)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.tours[c.message.Nonce].created
+	c.tour = e.tours[id]
 }
 
 // again has the body of a call that is to be served once more.

@@ -55,6 +55,16 @@ func TestARepeatedRegistrationSaysWhetherItMadeTheAccount(t *testing.T) {
 	})
 }
 
+func TestARepeatedRegistrationCountsOnce(t *testing.T) {
+	withRoomForTwo := func(t *testing.T, test func(*world)) { inWorld(t, Config{Limits: Limits{NewAccounts: 2}}, test) }
+	asStockClients(t, withRoomForTwo, func(w *world) {
+		w.catchUpFor(70*time.Second + time.Millisecond)
+		w.ok(errorOf(w.client(1).Register(w.ctx, newKey())))
+		w.owner()
+		w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 429, typeRateLimited)
+	})
+}
+
 func TestACallIsNotRepeatedForEver(t *testing.T) {
 	asStockClients(t, inPlainWorld, func(w *world) {
 		a := w.owner()

@@ -6,7 +6,7 @@
 Behind a worker even that did nothing, since the worker did not pass the `User-Agent` on. A run of real certbot found that, after the unit tests had passed.
 
 **Fix.** At a door that has its quorum, such a call is repeated for 90 s. certbot and lego get a 307. dehydrated follows none but has no time limit, so the door serves its call again itself.
-A repeated registration still gets 201 if its first try made the account, since certbot takes 200 for a conflict.
+A repeated registration still gets 201 if its first try made the account, since certbot takes 200 for a conflict. It counts once against its address's limits.
 
 | Owners lost, with seven servers on a simulated clock | Before | After |
 |---|---|---|

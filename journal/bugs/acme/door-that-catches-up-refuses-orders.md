@@ -33,4 +33,4 @@ So at that deadline they get a 307 to the same URL, and the call's nonce is good
 
 **Test.** `TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute`.
 
-**Cost.** The two are known by their `User-Agent`. Each repeat counts against the limit of new accounts. [A later fix](a-slow-door-ends-stock-clients.md) covers dehydrated, and doors with workers.
+**Cost.** The two are known by their `User-Agent`. [A later fix](a-slow-door-ends-stock-clients.md) covers dehydrated, and doors with workers.
