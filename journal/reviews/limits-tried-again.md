@@ -31,5 +31,17 @@ None of these was built. [Known issues](../../docs/reference/known-issues.md) na
 | A hash in `blocked_keys` bars one exponent | The hash does not give the modulus |
 | Sources that all hide signatures have the Chromium profile mark good sites | The profile sees the same as for an entry that lacks its quorum |
 
-The other three in [the threat model's table](../../docs/design/threat-model.md#limits-that-have-no-cure) are choices. An order that outlives its account, and one that a key change stops, would need changes of accounts ordered in the log.
-The odd sites are refused on purpose. That table names the tests.
+## Tried since
+
+| Limit | Attempt or argument |
+|---|---|
+| The Chromium profile marks good sites | Built: trust a batch that five have signed. The profile then accepts entries that lack their quorum, which breaks the first promise, and `TestRevokesWhatLacksSigningValidators` fails. A view with signatures hidden is, byte for byte, the view from before they were made |
+| An empty CAA answer with no SOA record is refused | Built: take it as a denial. A denial by another zone then permits issuance too, and `TestCAALookupFailureForbids` fails in three cases. One of those has the very same bytes, so no narrower rule keeps that promise |
+| A byte order mark is refused | Built: trim it. The site passes, and no other test of `http-01` fails. It was not kept, since RFC 8555 section 8.3 has the body match, less white space at the end. The refusal is the right answer |
+| A redirect to an RSA-PSS key is refused | Not built. Go's TLS client cannot use such a key, so it would take a fork of `crypto/tls`. The reason given is true |
+| An order outlives its account | Not built. A finalize gets 200 only once a signed slice has its entry, so such an order was issued before the deactivation. For one that is only sealed, take a slice that three have locked before an outage. It may be decided, so it must be finished, though five can confirm a deactivation first. To refuse it forks or stops the log |
+| A key change stops a finalize that has not left | Not built. Peers get the same bytes from a lying door with a thief of the former key |
+| A listed RSA key leaves its usual form free | Built: `apply` lists `rules.Twin` in the place of the negated point, which is one line. Its test then passes. It was not kept: the window signs the list, so `3e43c57d` would compute another head from the same slice |
+| One address spends the room for keys | Not built: a share by each account's part of the live certificates. A provider with 20,000 of 84 million would get two of the 7,700 saved keys, which is what the attack leaves it. `lantern request` also makes an account for each site |
+
+[The threat model's table](../../docs/design/threat-model.md#limits-that-have-no-cure) names the tests.

@@ -15,4 +15,4 @@
 **Checked against the standards.** Only the first refusal is required. Pebble, too, trims only the end of a body. RFC 2308 section 2.2 lets a resolver take an answer with no SOA as a denial, and the Baseline Requirements
 permit issuance even after some failed lookups, but neither demands it. Baseline Requirements 7.1.3.1.1 forbids RSA-PSS keys in certificates, so no site with a public one has such a key.
 
-The refusals stand, for the reasons above, and no cure was built. No protocol bears on them, so they are a limit of the threat model, which `TestOddSitesAreRefused` shows.
+The refusals stand, for the reasons above, after [two cures were tried](../../reviews/limits-tried-again.md#tried-since). No protocol bears on them, so they are a limit of the threat model, which `TestOddSitesAreRefused` shows.
