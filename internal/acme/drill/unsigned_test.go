@@ -66,4 +66,9 @@ func TestAnOrderWithAShortEntryStaysProcessing(t *testing.T) {
 	if o.Status != "processing" || status.Certificate != nil || !status.MissingSigners.Has(5) {
 		t.Errorf("the order is %s, and its request %v without the signatures of %v", o.Status, status.State, status.MissingSigners)
 	}
+	must(a.Post(ctx, a.URL, map[string]string{"status": "deactivated"}, nil))
+	status = must(client.NewOperator(lab.Operator(1).URL, nil).Status(ctx, o.Request, 0))
+	if !status.LastChancePassed || !strings.Contains(status.Detail, "deactivated") {
+		t.Errorf("once its account is deactivated, it says: %s", status.Detail)
+	}
 }
