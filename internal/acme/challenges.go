@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -30,7 +31,9 @@ func methodsFor(name string, issuers []string) []request.Method {
 	})
 }
 
-// authzIn returns the authorization that the path names.
+var errNotKept = notFound("authorizations are kept only by the operator that made the order")
+
+// authzIn returns the authorization that the path names. Its Name is also set with errNotKept.
 func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
 	text := c.PathValue("name")
 	name, err := strconv.Atoi(text)
@@ -38,7 +41,7 @@ func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
 		return order.AuthzID{}, notFound("the order has no such authorization")
 	}
 	if !o.IsOwn() {
-		return order.AuthzID{}, notFound("authorizations are kept only by the operator that made the order")
+		return order.AuthzID{Name: name}, errNotKept
 	}
 	return order.AuthzID{Order: o.ID, Name: name}, nil
 }
@@ -46,7 +49,14 @@ func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
 // authorization reads or deactivates an authorization (sections 7.5 and 7.5.2).
 func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 	id, err := c.authzIn(o)
-	if err != nil {
+	// mod_md reads them before it fetches an earlier run's certificate, and never gets past an error.
+	// They were valid at finalize, and it deactivates none. Another client may have.
+	if errors.Is(err, errNotKept) && o.IsFinalized() && len(c.payload) == 0 && strings.Contains(c.UserAgent(), "mod_md/") {
+		name, wildcard := strings.CutPrefix(o.Names[id.Name], "*.")
+		return response{body: map[string]any{
+			"status": statusValid, "expires": o.Expiry(s.newest()), "identifier": identifier{"dns", name}, "wildcard": wildcard, "challenges": []any{},
+		}}, nil
+	} else if err != nil {
 		return response{}, err
 	}
 	if len(c.payload) > 0 {

@@ -182,7 +182,7 @@ func TestAnyOperatorServesAFinalizedOrder(t *testing.T) {
 		}
 		o := w.ready(a, "a.test")
 		elsewhere, early := at(2, o)
-		w.refused(elsewhere.Poll(w.ctx, early), 404, typeMalformed, "not finalized")
+		w.refused(elsewhere.Poll(w.ctx, early), 404, typeUnauthorized, "not finalized")
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.nextBatch()
 		want := must(a.Collect(w.ctx, o))
@@ -193,6 +193,13 @@ func TestAnyOperatorServesAFinalizedOrder(t *testing.T) {
 			elsewhere, there := at(door, o)
 			if got := must(elsewhere.Collect(w.ctx, there)); !slices.EqualFunc(got, want, bytes.Equal) {
 				t.Errorf("operator %d serves another chain", door)
+			}
+			var authz struct{ Status string }
+			url := strings.Replace(o.Authorizations[0], doorURL(1), doorURL(door), 1)
+			w.refused(errorOf(elsewhere.Post(w.ctx, url, nil, nil)), 404, typeMalformed, "kept only by")
+			must(elsewhere.Post(acmeclient.With(w.ctx, acmeclient.Manner{Agent: "Apache/2.4.62 mod_md/2.6.10"}), url, nil, &authz))
+			if authz.Status != statusValid {
+				t.Errorf("operator %d tells mod_md that its authorization is %q", door, authz.Status)
 			}
 		}
 	})
@@ -336,7 +343,7 @@ func TestOrdersExpireAndAreCleared(t *testing.T) {
 		for range w.policy.Lifetime + 3 {
 			w.nextBatch()
 		}
-		w.refused(a.Poll(w.ctx, ready), 404, typeMalformed, "too old")
+		w.refused(a.Poll(w.ctx, ready), 404, typeUnauthorized, "too old")
 
 		time.Sleep(3 * time.Hour) // and nothing is published
 		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "no recent batch")

@@ -36,7 +36,7 @@ func TestCertificateCanBeFetchedForALifetimeAfterAnOutage(t *testing.T) {
 			w.nextBatch()
 		}
 		w.nextBatch()
-		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
+		w.refused(a.Poll(w.ctx, o), 404, typeUnauthorized, "too old")
 	})
 }
 
@@ -152,7 +152,7 @@ func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 		}
 		w.unreadable.Store(&api.ErrUnknown)
-		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "no such order") // Operator 7 may be a liar.
+		w.refused(a.Poll(w.ctx, o), 404, typeUnauthorized, "no such order") // Operator 7 may be a liar.
 		w.unreadable.Store(nil)
 		w.nextBatch()
 		w.ok(a.Poll(w.ctx, o))

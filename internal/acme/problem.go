@@ -63,6 +63,11 @@ func notFound(format string, args ...any) *problem {
 	return newProblem(http.StatusNotFound, typeMalformed, format, args...)
 }
 
+// forgotten is notFound for an order. Only this type makes mod_md order again.
+func forgotten(detail string) *problem {
+	return newProblem(http.StatusNotFound, typeUnauthorized, "%s", detail)
+}
+
 // tryLater is a refusal that is the CA's own doing, and promises nothing.
 func tryLater(after time.Duration, reason string) *problem {
 	p := newProblem(http.StatusServiceUnavailable, typeServerInternal, "try again later: %s", reason)

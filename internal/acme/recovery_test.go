@@ -135,7 +135,7 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		})
 		w.locked(func() { w.statuses[never.Request] = signed[never.Request] })
 		alsoAfterARestart(func(a *acmeclient.Account, o *acmeclient.Order) {
-			w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
+			w.refused(a.Poll(w.ctx, o), 404, typeUnauthorized, "too old")
 		})
 	})
 }

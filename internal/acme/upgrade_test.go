@@ -34,6 +34,6 @@ func TestAnOrderWhoseOutcomeAnEarlierReleaseDroppedHasEnded(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.unreadable.Store(&api.ErrExpired)
-		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
+		w.refused(a.Poll(w.ctx, o), 404, typeUnauthorized, "too old")
 	})
 }

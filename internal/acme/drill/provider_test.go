@@ -12,10 +12,12 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 )
@@ -89,6 +91,30 @@ func TestADoorChangesItsLimitsRestartsAndDies(t *testing.T) {
 		a.verify(a.path("etc/archive", a.name, "fullchain2.pem"), a.name)
 		b.verify(runLego(false), b.name)
 	})
+}
+
+// A client tries the name's next address only if the first takes no connection.
+func TestKnownBugAHungDoorTakesConnections(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, labtest.Options{Scenario: consortium(time.Hour)})
+	shared := listen(t, func(client net.Conn) {
+		_ = splice(client, must(url.Parse(lab.Operator(1).URL)).Host) || splice(client, must(url.Parse(lab.Operator(2).URL)).Host)
+	})
+	ask := func(patience time.Duration) error {
+		resp, err := (&http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + shared + acme.PathConsortium)
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	}
+	check(t, ask(time.Minute))
+	check(t, syscall.Kill(lab.Operator(1).PID(), syscall.SIGSTOP))
+	defer lab.Operator(1).Kill()
+	var err error
+	for began := time.Now(); err == nil && time.Since(began) < time.Minute; { // A signal takes a moment.
+		err = ask(3 * time.Second)
+	}
+	knownbug.Shows(t, err)
 }
 
 // tryBinding adds a customer to a door that is running, and then spoils the file.
