@@ -14,6 +14,8 @@ A read of the account under a new key confirms that key first, since its owner w
 | Count a rebuilding operator's promise | Built. The same test fails |
 | The promises as they were stored | They do not name the old key, and anyone can get one by naming another |
 
+**A hole in that.** Random runs of three failed changes, with restarts, left some accounts waiting with all seven up. A door that alone backed a change offered it to nobody. It now does at each question: `TestAQuestionAtTheOnlyBackerSettlesADispute`.
+
 **A sibling.** The key of a beaten change got 401 at `newAccount`. It gets 409, or `accountDoesNotExist`.
 
 **Tests.** `TestOfTwoChangesThatBothFailedOneStands`, `TestOfThreeChangesThatAllFailedOneStands`, `TestTheBackerOfABeatenChangeComesAlong`, `TestTwoKeyChangesThatBothFailedLeaveTheAccountOpen`, `TestAKeyThatHasReadItsAccountOutlastsAFailedChange` and `TestADoorWithAFailedChangeGoesByTheConfirmedOne`.
@@ -21,3 +23,4 @@ A read of the account under a new key confirms that key first, since its owner w
 **Cost.** 43 bytes for each promise. Honest operators can now back different changes, if both were promised and met before either was confirmed. Only one can be settled, but two liars can then help to confirm it and fall silent, which leaves two honest operators waiting.
 
 **What remains.** It takes five that promised the lesser key: `TestKnownBugTwoFailedChangesWaitForFiveThatPromisedTheLesser`. Four are what a thief can get, from two liars and two that missed the true change.
+A promise in the second after a start does not count. Of 1,500 such random runs, 983 had a dispute, ten of those stayed unsettled, and none lost a confirmed change.

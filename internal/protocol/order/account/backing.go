@@ -195,18 +195,21 @@ func (m *Machine) maySettle(r *round) bool {
 	return err == nil && ours.isDisputed()
 }
 
-// hastenSettling keeps a question open while its dispute is bound to be settled, since a quorum has stood by
-// one change, or f+1 back it. It offers that to the rest.
+// hastenSettling offers the change that this operator backs in a dispute to the rest, who then ask each other. It keeps
+// a question open while that is bound to be settled, since a quorum has stood by it, or f+1 back it.
 func (m *Machine) hastenSettling(r *round) {
 	if r.standing == nil || !r.onlyAsks() || r.owed != nil {
 		return
 	}
-	if ours, err := m.record(r.Record.ID); err == nil && ours.Backed && ours.isDisputed() {
-		if backers := ours.backersOf(ours.Backers[m.Self]); r.carried || backers.Len() > m.Policy.Faults() {
-			if r.kept &= backers; r.second == nil {
-				r.second = m.begin(ours)
-				r.second.first = r
-			}
-		}
+	ours, err := m.record(r.Record.ID)
+	if err != nil || !ours.Backed || !ours.isDisputed() {
+		return
+	}
+	if backers := ours.backersOf(ours.Backers[m.Self]); r.carried || backers.Len() > m.Policy.Faults() {
+		r.kept &= backers
+	}
+	if r.second == nil {
+		r.second = m.begin(ours)
+		r.second.first = r
 	}
 }

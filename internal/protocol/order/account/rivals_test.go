@@ -279,11 +279,32 @@ func TestOfThreeChangesThatAllFailedOneStands(t *testing.T) {
 func TestTheBackerOfABeatenChangeComesAlong(t *testing.T) {
 	old, tried := ordertest.NewKey(0), ascending(2)
 	n := twoFailed(t, newOperator().Policy, 0, old, tried[1], tried[0])
-	ticket, _ := n.operators[1].Ask(old.Thumbprint)
-	for peer := 4; peer <= 7; peer++ { // as they answered before they had the other
-		n.operators[1].Receive(peer, account.Kept{Ticket: ticket, Record: recordOf(old, old.ChangeTo(old.Thumbprint, tried[1]))})
-	}
+	n.backAlone(1, old, tried[1])
 	n.wantSettled(t, 2, old, tried...)
+}
+
+// backAlone gives a door the answers of four peers from when they had only one change. It then restarts.
+func (n *network) backAlone(door int, old, next *ordertest.Key) {
+	o := &n.operators[door]
+	ticket, _ := o.Ask(old.Thumbprint)
+	for peer := 3; peer <= 6; peer++ {
+		o.Receive(peer, account.Kept{Ticket: ticket, Record: recordOf(old, old.ChangeTo(old.Thumbprint, next))})
+	}
+	o.step()
+	o.Life += 1 << 32
+	o.Machine = account.New(o.Config)
+	n.run(time.Second)
+}
+
+func TestAQuestionAtTheOnlyBackerSettlesADispute(t *testing.T) {
+	old, tried := ordertest.NewKey(0), ascending(2)
+	for door := 1; door <= 2; door++ {
+		n := twoFailed(t, newOperator().Policy, 0, old, tried[1], tried[0])
+		n.backAlone(door, old, tried[2-door])
+		_, _ = n.operators[door].Ask(old.Thumbprint)
+		n.run(3 * time.Minute)
+		n.wantAllowed(t, tried[0], tried[1], old)
+	}
 }
 
 // An earlier release has confirmed the change, so nobody backs it. Each operator is rebuilt, and promises the thief's key first.
