@@ -29,14 +29,16 @@ func TestARestoredDoorShowsNoDeactivatedAuthorizationOfAnOpenOrderAsValid(t *tes
 	onFakeTime(t, Config{}, func(w *world) {
 		a := w.owner()
 		o, backups := w.deactivatedAfterBackups(a)
-		for n := 1; n <= 7; n++ { // so that nobody reminds it unasked
+		for n := 1; n <= 7; n++ {
 			w.stop(n)
 		}
 		w.dirs[1] = backups[1]
+		w.lost.Store(new("has deactivated")) // so that nobody reminds it unasked
 		for n := 1; n <= 7; n++ {
 			w.start(n)
 		}
 		time.Sleep(5 * time.Second)
+		w.lost.Store(nil)
 		if body := string(must(a.Post(w.ctx, o.Authorizations[0], nil, nil)).Body); !strings.Contains(body, statusDeactivated) {
 			w.t.Errorf("it says %s", body)
 		}
@@ -57,7 +59,7 @@ func TestADeactivationOutlastsEveryOperatorsRestoreInTurn(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestoresAfterAFullStopLoseADeactivation(t *testing.T) {
+func TestADeactivationOutlastsRestoresAfterAFullStop(t *testing.T) {
 	onFakeTime(t, Config{}, func(w *world) {
 		a := w.owner()
 		o, backups := w.deactivatedAfterBackups(a)
@@ -66,9 +68,23 @@ func TestKnownBugRestoresAfterAFullStopLoseADeactivation(t *testing.T) {
 				each(n)
 			}
 		}
+		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, statusInvalid)
+	})
+}
+
+func TestKnownBugARestoredDoorWithNoQuorumShowsADeactivatedAuthorizationAsValid(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, backups := w.deactivatedAfterBackups(a)
+		w.lost.Store(new("has deactivated"))
+		w.restartFrom(1, backups[1])
+		time.Sleep(time.Second)
+		for n := 2; n <= 7; n++ {
+			w.stop(n)
+		}
 		var failure error
-		if a.Finalize(w.ctx, o, newKey()) == nil {
-			failure = errors.New("the order is finalized")
+		if got, err := a.Post(w.ctx, o.Authorizations[0], nil, nil); err == nil && !strings.Contains(string(got.Body), statusDeactivated) {
+			failure = errors.New("it is valid")
 		}
 		knownbug.Shows(w.t, failure)
 	})

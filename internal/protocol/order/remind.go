@@ -22,9 +22,18 @@ type reminders struct {
 	due   time.Duration
 }
 
-// isRevivable reports whether only deactivations keep an order from a certificate, as far as this operator knows.
-func (m *Machine) isRevivable(o *Order) bool {
-	return !o.IsFinalized() && !o.Expired(m.Policy, NextBatch(m.Log)) && !o.Has(Invalid) &&
+func (o *Order) isDeactivated(name int) bool {
+	return isRenounced(o.Results[name]) || o.IsOwn() && o.Authzs[name].State == Deactivated
+}
+
+// HasDeactivation reports whether an order that is not finalized has a deactivated authorization.
+func (o *Order) HasDeactivation() bool {
+	return !o.IsFinalized() && (o.Has(Deactivated) || slices.ContainsFunc(o.Results, isRenounced))
+}
+
+// isRevivable reports whether only deactivations or its age keep an order from a certificate, as far as this operator knows.
+func (o *Order) isRevivable() bool {
+	return !o.IsFinalized() && !o.Has(Invalid) &&
 		(o.IsOwn() || !slices.ContainsFunc(o.Results, func(r Result) bool { return r.Tried && !r.Passed() && !isRenounced(r) }))
 }
 
@@ -32,16 +41,27 @@ func (m *Machine) isRevivable(o *Order) bool {
 func (m *Machine) noteReminder(o *Order, id AuthzID, from int) policy.Set {
 	r := &m.reminders
 	if r.heard[id] == 0 {
-		if len(r.turns) == mostReminders || !m.isRevivable(o) {
+		switch {
+		case !o.isRevivable():
 			return 0
-		}
-		if len(r.turns) == 0 {
+		case len(r.turns) == 0:
 			r.heard, r.due = map[AuthzID]policy.Set{}, m.now+askAfter
+		case len(r.turns) == mostReminders: // After a start, the first are of expired orders.
+			delete(r.heard, r.turns[0])
+			r.turns = r.turns[1:]
 		}
 		r.turns = append(r.turns, id)
 	}
 	r.heard[id] = r.heard[id].With(from)
 	return r.heard[id] & m.members
+}
+
+func (m *Machine) resumeReminders(o *Order) {
+	for name := range o.Results {
+		if o.isDeactivated(name) {
+			m.noteReminder(o, AuthzID{o.ID, name}, m.Self)
+		}
+	}
 }
 
 func (m *Machine) repeatDeactivations() {
@@ -53,7 +73,7 @@ func (m *Machine) repeatDeactivations() {
 	for _, id := range r.turns[:min(len(r.turns), remindAtOnce)] {
 		r.turns = r.turns[1:]
 		switch o, err := m.order(id.Order); {
-		case err != nil || !m.isRevivable(o):
+		case err != nil || !o.isRevivable() || o.Expired(m.Policy, NextBatch(m.Log)):
 			delete(r.heard, id)
 			continue
 		case !o.IsOwn():

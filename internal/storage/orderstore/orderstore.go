@@ -37,7 +37,7 @@ type Options struct {
 	HasEntry func(batch uint64, id, key mtc.Hash) bool
 	// Spared, which may be nil, returns a batch before which no order is pruned for now.
 	Spared func() uint64
-	// Resume, which may be nil, is shown each order with an unsent request, and says whether Open is to return it.
+	// Resume, which may be nil, is shown each order with an unsent request or a deactivation, and says whether Open is to return it.
 	Resume func(*order.Order) bool
 	Logger *slog.Logger
 }
@@ -98,14 +98,15 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	}
 	ids, err := s.scan(unsentKind, nil, 0, -1)
 	kept, unread := s.scan(keptKind, nil, 0, -1)
+	deactivated, unscanned := s.scan(deactivatedKind, nil, 0, -1)
 	seen := map[mtc.Hash]bool{} // An order can have both marks, or one that is out of date: 8ae4f6ed had only the first.
-	for _, id := range append(ids, kept...) {
-		if o, err := s.Order(id); err == nil && !seen[id] && len(o.Unsent) > 0 && (s.Resume == nil || s.Resume(o)) {
+	for _, id := range slices.Concat(ids, kept, deactivated) {
+		if o, err := s.Order(id); err == nil && !seen[id] && (len(o.Unsent) > 0 || o.HasDeactivation()) && (s.Resume == nil || s.Resume(o)) {
 			unsent = append(unsent, o)
 		}
 		seen[id] = true
 	}
-	return unsent, errors.Join(err, unread)
+	return unsent, errors.Join(err, unread, unscanned)
 }
 
 // Damage returns what damage the store has met and not yet got past, or nil.

@@ -22,11 +22,12 @@ const placedKey = "\xffplaced"
 type kind uint8
 
 const (
-	orderKind    kind = iota // ID: the whole order and then each change, all after their lengths
-	unsentKind               // ID: the same ID, while this door's order has an unsent request
-	listKind                 // digest of an account, and a count: an ID
-	replacesKind             // digest of an account and a certificate: an ID
-	keptKind                 // as unsentKind, for another door's order. 3e43c57d would submit that as its own.
+	orderKind       kind = iota // ID: the whole order and then each change, all after their lengths
+	unsentKind                  // ID: the same ID, while this door's order has an unsent request
+	listKind                    // digest of an account, and a count: an ID
+	replacesKind                // digest of an account and a certificate: an ID
+	keptKind                    // as unsentKind, for another door's order. 3e43c57d would submit that as its own.
+	deactivatedKind             // ID: the same ID, once an authorization is deactivated before its finalize
 )
 
 // markOf returns the kind of key that says that an order has an unsent request.
@@ -91,6 +92,9 @@ func (d *draft) add(old, o *order.Order) {
 		d.shelves.Store(new(slices.Insert(slices.Clone(shelves), i, sh)))
 	}
 	d.sieve.Load().add(sh, o.ID)
+	if o.HasDeactivation() && (old == nil || !old.HasDeactivation()) {
+		d.batch.Set(sh.key(deactivatedKind, o.ID[:]), o.ID[:])
+	}
 	if old != nil && old.IsOwn() == o.IsOwn() && bytes.Equal(old.Unsent, o.Unsent) {
 		d.batch.Append(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), old)))
 		return
