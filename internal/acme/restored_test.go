@@ -9,6 +9,9 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // deactivatedAfterBackups returns a ready order whose authorization is deactivated, and each operator's disk from before that.
@@ -69,6 +72,44 @@ func TestADeactivationOutlastsRestoresAfterAFullStop(t *testing.T) {
 			}
 		}
 		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, statusInvalid)
+	})
+}
+
+func TestADeactivationOutlastsRestoresWhileItsDoorIsDown(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, backups := w.deactivatedAfterBackups(a)
+		w.stop(1)
+		for n := 2; n <= 7; n++ {
+			w.restartFrom(n, backups[n])
+			time.Sleep(5 * time.Second)
+		}
+		w.dirs[1] = backups[1]
+		w.start(1)
+		time.Sleep(5 * time.Second)
+		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, statusInvalid)
+	})
+}
+
+func TestOnlyThreePeersOrItsDoorDeactivateAnAuthorization(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		const forOrders = 1
+		for _, sayers := range []policy.Set{operators(6, 7), operators(5, 6, 7)} {
+			a, packet := w.owner(), wire.Writer{forOrders}
+			o := w.ready(a, "a.test")
+			order.Renounce{Terms: must(w.operator(1).Orders.Store.Order(idOf(o))).Terms}.Write(&packet)
+			for range 10 {
+				for from := range sayers.All() {
+					for n := 1; n <= 4; n++ {
+						w.operator(n).Receive(from, packet)
+					}
+				}
+				time.Sleep(time.Second)
+			}
+			if err := a.Finalize(w.ctx, o, newKey()); (err == nil) != (sayers.Len() == 2) {
+				w.t.Errorf("on the word of %v, its finalize gets %v", sayers, err)
+			}
+		}
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Nobody copies another's orders, so operators that are restored in turn would all lose a deactivation. While
-// that could revive its order, the front door repeats it to its peers, and they repeat it to the front door.
+// that could revive its order, each that has it repeats it to the others.
 
 const (
 	// remindAtOnce are repeated in each askAfter, in turn. The memory has mostReminders.
@@ -76,10 +76,11 @@ func (m *Machine) repeatDeactivations() {
 		case err != nil || !o.isRevivable() || o.Expired(m.Policy, NextBatch(m.Log)):
 			delete(r.heard, id)
 			continue
-		case !o.IsOwn():
-			m.answer(o.door(), id, renouncedAt(id.Name))
-		case o.Authzs[id.Name].State == Deactivated:
-			m.sendAll(m.members&^policy.Set(0).With(m.Self), Renounce{Terms: o.Terms, Name: id.Name})
+		case o.isDeactivated(id.Name):
+			m.sendAll(m.members&^policy.Set(0).With(m.Self).With(o.door()), Renounce{Terms: o.Terms, Name: id.Name})
+			if !o.IsOwn() {
+				m.answer(o.door(), id, renouncedAt(id.Name))
+			}
 		}
 		r.turns = append(r.turns, id)
 	}

@@ -46,7 +46,7 @@ func (m *Machine) ConfirmDeactivation(id AuthzID) (confirmed bool, _ error) {
 func (m *Machine) LeaveDeactivation(id AuthzID) { delete(m.door.renunciations, id) }
 
 // renounce takes a front door's word, since that can keep its own orders from their certificates anyway. An order that
-// this operator has seen finalized is not given up.
+// this operator has seen finalized is not given up. It also takes the word of more peers than may lie.
 func (m *Machine) renounce(door int, r Renounce) {
 	id, spent := AuthzID{r.Terms.Hash(m.Policy), r.Name}, &m.checker.spent[door]
 	o, err := m.order(id.Order)
@@ -54,7 +54,7 @@ func (m *Machine) renounce(door int, r Renounce) {
 		o, err = newOrder(id.Order, r.Terms), nil
 		spent.spend(m.Policy, m.now, r.Terms.size())
 	}
-	if err != nil || !o.MayPack(door) {
+	if err != nil || !o.MayPack(door) && (r.Finalized || m.noteReminder(o, id, door).Len() <= m.Policy.Faults()) {
 		return
 	}
 	result := renouncedAt(id.Name)
@@ -71,7 +71,9 @@ func (m *Machine) renounce(door int, r Renounce) {
 		spent.spend(m.Policy, m.now, recordSize)
 		m.setResult(o, id.Name, kept)
 	}
-	m.answer(door, id, result)
+	if o.MayPack(door) {
+		m.answer(door, id, result)
+	}
 }
 
 // remindOfRenunciation tells a front door that doubts its order what it may have forgotten.

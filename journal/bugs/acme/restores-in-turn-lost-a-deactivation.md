@@ -4,12 +4,12 @@
 
 **Cause.** [Five store a deactivation](backup-revived-a-deactivated-authorization.md), but nothing gave it back to one that had lost it. A door asked about an authorization only if its order had ended.
 
-**Fix.** While only a deactivation keeps an order from its certificate, the door repeats it to its peers every 2 s, and they repeat it to the door, which believes three. No message is new. A first form kept what to repeat only in memory, so a stop of all seven ended it. The store now marks such orders. A door also asks before it shows a valid authorization of an open order from an earlier life.
+**Fix.** While only a deactivation keeps an order from its certificate, each operator repeats it to the others every 2 s. They believe the door, or any three. No message is new. A first form kept what to repeat only in memory, so a stop of all seven ended it. The store now marks such orders. It also went only to and from the door, and a model-run test lost it with that down. A door also asks before it shows a valid authorization of an open order from an earlier life.
 
 To have every start survey its open orders would need an index of them, and a question for each abandoned order.
 
-**Tests.** `TestADeactivationOutlastsEveryOperatorsRestoreInTurn`, `TestADeactivationOutlastsRestoresAfterAFullStop`, `TestARestoredDoorShowsNoDeactivatedAuthorizationOfAnOpenOrderAsValid`.
+**Tests.** `TestADeactivationOutlastsEveryOperatorsRestoreInTurn`, `TestADeactivationOutlastsRestoresAfterAFullStop`, `TestADeactivationOutlastsRestoresWhileItsDoorIsDown`, `TestOnlyThreePeersOrItsDoorDeactivateAnAuthorization`, `TestARestoredDoorShowsNoDeactivatedAuthorizationOfAnOpenOrderAsValid`.
 
-**Cost.** 18 small messages in 2 s for each such authorization, and at most 32 authorizations at a time, until the order expires. After a restart, the first read of such an authorization takes a round trip.
+**Cost.** 48 small messages in 2 s for each such authorization, and at most 32 authorizations at a time, until the order expires. After a restart, the first read of such an authorization takes a round trip.
 
 **What remains.** An operator repeats at most 4,096, which takes four minutes. A restored door with no quorum still shows the authorization as valid, since a 503 would lose good open orders: `TestKnownBugARestoredDoorWithNoQuorumShowsADeactivatedAuthorizationAsValid`. What only the door knew, such as a failed challenge, still goes back with its disk.
