@@ -36,7 +36,7 @@ func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
 	if ratio(float64(r.TurnedAway), float64(r.Good)) > b.TurnedAway {
 		v.Addf(OutOfBounds, "%d of %d good requests were turned away, more than a share of %v", r.TurnedAway, r.Good, b.TurnedAway)
 	}
-	if ratio(float64(r.Lapsed), float64(r.Good)) > b.Lapsed {
+	if inOutage := min(float64(r.LapsedInOutage), b.LapsedInOutage*float64(r.Good)); ratio(float64(r.Lapsed)-inOutage, float64(r.Good)) > b.Lapsed {
 		v.Addf(OutOfBounds, "%d of %d good requests expired after their turn, more than a share of %v", r.Lapsed, r.Good, b.Lapsed)
 	}
 	if ratio(float64(r.LostOrders), float64(r.Orders)) > b.LostOrders {

@@ -72,8 +72,10 @@ type Load struct {
 	LostOrders int `json:"lost_orders"`
 	// Moved counts the good owners with stock clients whose front door was taken out.
 	Moved int `json:"moved"`
-	// Lapsed counts the good native requests that expired after their turn.
-	Lapsed int `json:"lapsed"`
+	// Lapsed counts the good native requests that expired after their turn, and
+	// LapsedInOutage those of them whose door, or a quorum, went down meanwhile.
+	Lapsed         int `json:"lapsed"`
+	LapsedInOutage int `json:"lapsed_in_outage"`
 	// Losses counts the good requests that were not issued, by cause, and LostNames their names.
 	Losses    map[string]int `json:"losses,omitempty"`
 	LostNames int            `json:"lost_names"`
@@ -183,6 +185,7 @@ func (l *Load) merge(other Load) {
 	l.Spare += other.Spare
 	l.Moved += other.Moved
 	l.Lapsed += other.Lapsed
+	l.LapsedInOutage += other.LapsedInOutage
 	l.LostNames += other.LostNames
 	l.WaitingCalls.merge(other.WaitingCalls)
 	l.OrderCalls.merge(other.OrderCalls)

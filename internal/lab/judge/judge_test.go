@@ -112,7 +112,7 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"put off":          {func(r *run) { r.first.Load.Classes["honest"].PutOff++ }, OutOfBounds},
 		"lapsed":           {func(r *run) { r.second.Load.Lapsed = 201 }, OutOfBounds},
 		"lost order":       {func(r *run) { r.second.Load.LostOrders++ }, OutOfBounds},
-		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, Slow},
+		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, OutOfBounds},
 		"usable late":      {func(r *run) { r.seen.Log.Batches[1].Prompt-- }, OutOfBounds},
 		"slow newcomer":    {func(r *run) { r.second.Load.NewAck.Add(2 * time.Second) }, OutOfBounds},
 		"few issued": {func(r *run) {
@@ -159,6 +159,16 @@ func TestFindingsStaySmall(t *testing.T) {
 	f, err := ReadFindings(path)
 	if list := Merge(f, f).Violations; err != nil || len(list) != 1 || list[0].Count != 2000 || len(list[0].Examples) != maxExamples {
 		t.Errorf("got %+v, %v", list, err)
+	}
+}
+
+func TestOnlyLapsesInAnOutageHaveTheirOwnShare(t *testing.T) {
+	for _, c := range []struct{ lapsed, inOutage, want int }{{10, 10, 0}, {11, 11, 1}, {2, 1, 1}} {
+		var v Violations
+		r := &Report{Good: 100, Lapsed: c.lapsed, LapsedInOutage: c.inOutage}
+		if r.checkRequests(scenario.Bounds{LapsedInOutage: 0.1}, &v); len(v.List()) != c.want {
+			t.Errorf("with %+v it found %v", c, v.List())
+		}
 	}
 }
 

@@ -33,22 +33,23 @@ type Report struct {
 	Deferred        int     `json:"deferred"` // good, with a certificate that is not from the batch of the receipt
 	Unusable        int     `json:"unusable"` // included, with no certificate that verified by three batches after its last entry
 	OnTime          float64 `json:"on_time"`
-	PutOff          int     `json:"put_off"`         // good, and told to come back
-	TurnedAway      int     `json:"turned_away"`     // those of them that had no place in line
-	Renewed         int     `json:"renewed"`         // those of them that their owner replaced
-	Unsent          int     `json:"unsent"`          // the load was retry_for too late to send them; they count as refused
-	Orders          int     `json:"orders"`          // ACME orders of good sites
-	LostOrders      int     `json:"lost_orders"`     // those that became invalid, even if a later one succeeded
-	LostNames       int     `json:"lost_names"`      // of the good requests with no certificate
-	Abandoned       int     `json:"abandoned"`       // good, and the client exited after the acknowledgement
-	Left            int     `json:"left_processing"` // good, with no outcome when the client or the run stopped waiting
-	Moved           int     `json:"moved"`           // good owners who had to take a stock client to another front door
-	Lapsed          int     `json:"lapsed"`          // good native requests that expired after their turn; the owner may have made another
-	WaitingCalls    float64 `json:"waiting_calls"`   // mean, before its receipt, of a good native request that was put off
-	OrderCalls      float64 `json:"order_calls"`     // mean, before its receipt, of a good order
-	AllOrderCalls   float64 `json:"all_order_calls"` // mean, to its end, of a good order
-	Reasons         int     `json:"reasons"`         // noes that were compared with the sites' log
-	FalseReasons    int     `json:"false_reasons"`   // those that it does not bear out
+	PutOff          int     `json:"put_off"`          // good, and told to come back
+	TurnedAway      int     `json:"turned_away"`      // those of them that had no place in line
+	Renewed         int     `json:"renewed"`          // those of them that their owner replaced
+	Unsent          int     `json:"unsent"`           // the load was retry_for too late to send them; they count as refused
+	Orders          int     `json:"orders"`           // ACME orders of good sites
+	LostOrders      int     `json:"lost_orders"`      // those that became invalid, even if a later one succeeded
+	LostNames       int     `json:"lost_names"`       // of the good requests with no certificate
+	Abandoned       int     `json:"abandoned"`        // good, and the client exited after the acknowledgement
+	Left            int     `json:"left_processing"`  // good, with no outcome when the client or the run stopped waiting
+	Moved           int     `json:"moved"`            // good owners who had to take a stock client to another front door
+	Lapsed          int     `json:"lapsed"`           // good native requests that expired after their turn; the owner may have made another
+	LapsedInOutage  int     `json:"lapsed_in_outage"` // those of them whose door, or a quorum, went down meanwhile
+	WaitingCalls    float64 `json:"waiting_calls"`    // mean, before its receipt, of a good native request that was put off
+	OrderCalls      float64 `json:"order_calls"`      // mean, before its receipt, of a good order
+	AllOrderCalls   float64 `json:"all_order_calls"`  // mean, to its end, of a good order
+	Reasons         int     `json:"reasons"`          // noes that were compared with the sites' log
+	FalseReasons    int     `json:"false_reasons"`    // those that it does not bear out
 	Usable          float64 `json:"usable"`
 	Goodput         float64 `json:"goodput,omitempty"`
 	Overload        float64 `json:"overload,omitempty"` // good requests offered in an overloaded batch, over the best rate
@@ -162,7 +163,7 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 		r.OnTime = 1 - ratio(float64(good.Offered-load.OnTime), float64(good.Offered-load.Spare))
 	}
 	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
-	r.Lapsed = load.Lapsed
+	r.Lapsed, r.LapsedInOutage = load.Lapsed, load.LapsedInOutage
 	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
 	r.Wait, r.SoundWait, r.Finalize = load.Wait.Spread(), load.SoundWait.Spread(), load.Finalize.Spread()
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()

@@ -76,7 +76,7 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 }
 
 // promised are the bounds that no slow machine excuses: how many good owners are served, and by when under a fault or a flood.
-var promised = []string{"issued", "ack_from_due", "returning_p99", "new_p99"}
+var promised = []string{"issued", "goodput", "ack_from_due", "returning_p99", "new_p99"}
 
 // fewestEntries returns the size of the smallest of the first so many batches.
 func (r *Report) fewestEntries(batches int) uint64 {

@@ -25,7 +25,7 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off (%d turned away), %d deferred, %d moved door",
 		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.TurnedAway, r.Deferred, r.Moved)
-	line(r.Lapsed > 0, "%d good requests expired after their turn", r.Lapsed)
+	line(r.Lapsed > 0, "%d good requests expired after their turn, %d of them in an outage", r.Lapsed, r.LapsedInOutage)
 	if len(r.Losses) > 0 {
 		line(true, "lost, with %d names: %s", r.LostNames, r.losses())
 	}

@@ -88,6 +88,22 @@ func TestALapseIsCountedThoughAnOverloadExcusesIt(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnDoorsOutageOrAQuorumsMeetsARequest(t *testing.T) {
+	o := newOrderer(t, scenario.Prompt)
+	e := &o.Scenario.Events[0]
+	e.For.Duration = time.Second
+	at := e.Due(o.policy, 0)
+	met := func(door int, after time.Duration) bool {
+		return o.metOutage(taking{door, at.Add(after)}, at.Add(after+time.Second))
+	}
+	if !met(7, 0) || met(1, 0) || met(7, -time.Second) || met(7, time.Second+afterFault) {
+		t.Error("one operator's outage meets other requests than its own of that time")
+	}
+	if e.Operators = []int{5, 6, 7}; !met(1, 0) {
+		t.Error("the loss of a quorum does not meet every door's")
+	}
+}
+
 func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
 	for client, want := range map[scenario.Client]time.Duration{
 		scenario.Lego: 30 * time.Second, scenario.Certbot: 90 * time.Second, scenario.Caddy: 5 * time.Minute, scenario.Dehydrated: time.Hour,

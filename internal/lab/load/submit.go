@@ -42,6 +42,9 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		if lapsed {
 			l.count(&e.Site, func(*judge.Outcomes) { l.counts.Lapsed++ })
 		}
+		if lapsed && l.metOutage(*e.taken.Load(), time.Now()) {
+			l.count(&e.Site, func(*judge.Outcomes) { l.counts.LapsedInOutage++ })
+		}
 		switch rejection, rejected := errors.AsType[*client.RejectedError](ack.Err); {
 		case !l.checkAck(e, reqs[i], ack):
 		case ack.Err == nil:
@@ -136,6 +139,18 @@ func (l *Load) obtain(ctx context.Context, e *errand, r *request.Request, ack cl
 // Nor can it in a run that overloads on purpose. An owner with no patience left then counts as refused.
 func (l *Load) mayLapse() bool {
 	return l.Scenario.Bounds.Refused > 0 || len(l.Scenario.Liars) > 0 || slices.ContainsFunc(l.Scenario.Events, scenario.Event.Disables)
+}
+
+// metOutage reports whether an event took out a request's door, or a quorum, between its turn and its end.
+func (l *Load) metOutage(turn taking, end time.Time) bool {
+	return slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool {
+		from, lasts := e.Due(l.policy, l.Scenario.Load.First), e.For.Duration+afterFault
+		if e.Triggered() {
+			lasts += l.policy.Period
+		}
+		return e.Disables() && (slices.Contains(e.Operators, turn.door) || len(e.Operators) > l.policy.Faults()) &&
+			from.Before(end) && (e.ForGood() || turn.at.Before(from.Add(lasts)))
+	})
 }
 
 // tooOld reports whether a request was refused for its age alone.

@@ -42,6 +42,8 @@ type Bounds struct {
 	TurnedAway float64 `toml:"turned_away"`
 	// Lapsed is the share of good requests that may expire after their turn, in a run with a liar, an outage or refusals.
 	Lapsed float64 `toml:"lapsed"`
+	// LapsedInOutage is the share that may do so beside those, if their door or a quorum went down meanwhile.
+	LapsedInOutage float64 `toml:"lapsed_in_outage"`
 	// Issued is the least number of good requests that must be issued.
 	Issued int `toml:"issued"`
 	// KnownShortfall is how many fewer are a known issue, and count only as a miss of speed.
@@ -99,6 +101,6 @@ func (b Bounds) check(batches int) error {
 	}
 	return checkShares(map[string]float64{
 		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff, "turned_away": b.TurnedAway,
-		"lost_orders": b.LostOrders, "lapsed": b.Lapsed, "goodput": b.Goodput, "usable": b.Usable,
+		"lost_orders": b.LostOrders, "lapsed": b.Lapsed, "lapsed_in_outage": b.LapsedInOutage, "goodput": b.Goodput, "usable": b.Usable,
 	})
 }
