@@ -80,7 +80,10 @@ func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 		lab.Operator(operator).Kill()
 	}
 	// Operator 7 misses the overdue batches too.
-	time.AfterFunc(10*lab.Policy.Period, func() { _, _ = lab.Operator(5).Start(), lab.Operator(6).Start() })
+	back := make(chan error, 1)
+	time.AfterFunc(10*lab.Policy.Period, func() { back <- errors.Join(lab.Operator(5).Start(), lab.Operator(6).Start()) })
+	awaitOutcome(t, lab, 1, good)
+	must(t, <-back) // No window is due without them.
 	issued := awaitCompact(t, lab, 1, good)
 	same := func(operator int) {
 		t.Helper()
