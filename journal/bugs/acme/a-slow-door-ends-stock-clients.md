@@ -22,6 +22,9 @@ Real certbot 2.1, lego 4.9 and dehydrated 0.7 ran against real operators, once f
 | It takes 60 s, behind HAProxy and two workers; two certbots | Both, until workers passed the header on | None |
 | One of an order's five passers is paused for 100 s | certbot and lego | None |
 
+With two operators dead and a third whose syncs take 1.3 s, the lab lost 25 of 1,200 owners, against 245 before. Nine were time-outs, such as that of its dehydrated, which waits only 45 s.
+Sixteen still got 503. By reading, their door did not count itself open just then.
+
 **Tests.** Those in `encore_test.go`, `TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute` and `TestTheCoreLearnsWhichClientIsCalling`.
 
 **Cost.** A call that is refused in the end keeps its connection for up to 115 s. Each relayed call has up to 128 more bytes.
@@ -29,5 +32,5 @@ The lab's certbot and lego now give each redirect a time limit of its own, as th
 
 **What failed.** We had a door ask for no lease and no feed of keys while a quorum's answers took over 2 s. In sixteen bursts of 300 to 6,000 owners, the losses moved by under 3%. It was not kept.
 
-**Still open.** A longer wait, any other client, and dehydrated behind a worker, which gives a call 28 s.
+**Still open.** A longer wait, a door that has lost its quorum for a moment, any other client, and dehydrated behind a worker, which gives a call 28 s.
 `TestKnownBugABurstThatOutlastsACallLosesOwners` loses 287 of its 300 owners even as certbot. They go on to order, and at 100 bytes a second the answers about those orders fill the links.
