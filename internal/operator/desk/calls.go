@@ -315,6 +315,7 @@ func (d *Desk) putOff(p *place) {
 func (d *Desk) report(ctx context.Context, c *call) {
 	var doubted []request.ID
 	var waiting []*frontdoor.Result
+	current := time.Duration(d.confirmed.Load()) > c.began.Sub(d.born)
 	for i, e := range c.entries {
 		r := &c.results[i]
 		if s := r.Status; s != nil && endsShort(s) {
@@ -326,7 +327,7 @@ func (d *Desk) report(ctx context.Context, c *call) {
 		}
 		here := d.Status(e.ID) // First, or one that is settled in between would be in neither.
 		switch logged, err := d.operator.Logged(ctx, e.ID); {
-		case err == nil && endsShort(logged):
+		case err == nil && (endsShort(logged) || logged.State == api.Pending && !current):
 			doubted, waiting = append(doubted, e.ID), append(waiting, r)
 		case err == nil:
 			r.Status = logged.Lean()
@@ -336,12 +337,18 @@ func (d *Desk) report(ctx context.Context, c *call) {
 			doubted, waiting = append(doubted, e.ID), append(waiting, r)
 		case errors.As(err, new(*api.RetryError)): // It cannot tell whether the log has the request.
 			r.Err = err
-		default:
+		case current:
 			r.Status = here
+		default:
+			doubted, waiting = append(doubted, e.ID), append(waiting, r)
 		}
 	}
+	asked := time.Since(d.born)
 	for status, err := range d.operator.Statuses(ctx, doubted) {
 		switch r := waiting[0]; {
+		case err == nil && status.State == api.Pending:
+			r.Status = status
+			d.confirmed.Store(int64(asked))
 		case err == nil:
 			r.Status = status.Lean()
 		case errors.Is(err, api.ErrUnknown):

@@ -17,6 +17,7 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,7 +50,7 @@ type Operator interface {
 	Passed(id request.ID, passers policy.Set)
 	// Logged returns what the log alone says of a request.
 	Logged(context.Context, request.ID) (*api.Status, error)
-	// Statuses is as in frontdoor.Issuer. It gives a rejection only once peers have confirmed that the log lacks the request.
+	// Statuses is as in frontdoor.Issuer. It says pending or rejected only once peers have confirmed that the log lacks nothing.
 	Statuses(context.Context, []request.ID) iter.Seq2[*api.Status, error]
 }
 
@@ -96,6 +97,8 @@ type Desk struct {
 	effectsDue chan struct{}
 	complaints rate.Sometimes
 	meters
+	// confirmed is the desk's age when a barrier began that has passed. Calls from before then need none of their own.
+	confirmed atomic.Int64
 
 	mu                 sync.Mutex
 	record             *line.Record

@@ -27,6 +27,7 @@ type call struct {
 	entries []frontdoor.Entry
 	results []frontdoor.Result
 	places  []*place
+	began   time.Time
 	// inside says that the operator itself is calling, and waits only for acknowledgements.
 	inside bool
 	// brief says that the listener's room is needed for others, so a turn is news enough.
@@ -42,7 +43,7 @@ type call struct {
 
 func newCall(entries []frontdoor.Entry) *call {
 	c := &call{
-		entries: entries, results: make([]frontdoor.Result, len(entries)), progress: make([]progress, len(entries)),
+		entries: entries, results: make([]frontdoor.Result, len(entries)), progress: make([]progress, len(entries)), began: time.Now(),
 		some: make(chan struct{}, 1), through: make(chan struct{}, 1), over: make(chan struct{}, 1),
 	}
 	c.at[inLine] = len(entries)

@@ -61,6 +61,8 @@ type office struct {
 
 	fetching bool // its log cannot tell
 	behind   bool // its log gets every request at the barrier
+
+	unconfirmed bool // no barrier passes
 }
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
@@ -183,6 +185,9 @@ func (o *office) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.
 			status, err := o.Logged(ctx, id)
 			if here := o.Status(id); here != nil && errors.Is(err, api.ErrUnknown) {
 				status, err = here, nil
+			}
+			if locked(o, &o.unconfirmed) {
+				status, err = nil, &api.RetryError{Reason: "catching up"}
 			}
 			if !yield(status, err) {
 				return
