@@ -214,8 +214,8 @@ func (r *recorder) stateOf(h *hold, out policy.Set) (tally.State, error) {
 	if err := errors.Join(unlisted, unread); err != nil || slices.ContainsFunc(results, r.isFinal) {
 		return tally.Included, err
 	}
-	if taken { // An entry that is short has the next batch too.
-		if over, err := r.isTaken(h, r.windows-1); !over {
+	if taken {
+		if spent, err := r.isSpent(h, r.windows); !spent {
 			return h.state, err
 		}
 		return tally.Included, nil

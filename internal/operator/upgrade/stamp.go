@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 // one that has yet to come, with which a request is neither endorsed nor rejected.
 //
 // The core's index answers only for the batches from a request's stamp on, and an item counts only in that
-// batch and the next. So the stamp follows the open batch, for as long as no batch before it has the request.
+// batch and the next. So the stamp follows the open batch, until the request is spent.
 func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, held bool) {
 	h, err := u.owed(id)
 	if err != nil {
@@ -29,13 +30,30 @@ func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, held bool) {
 	if h.isSettled() || batch <= first+1 {
 		return first, true
 	}
-	switch taken, err := u.isTaken(h, batch-1); {
+	switch spent, err := u.isSpent(h, batch); {
 	case err != nil:
 		return batch + 1, true
-	case taken:
+	case spent:
 		return first, true
 	}
 	return batch - 1, true
+}
+
+// isSpent reports whether a request has been taken, and has had a later batch before this one for its mending.
+// After a pause the overdue batches close at once, so within its lifetime that must have opened and closed on time.
+func (u *Upgrade) isSpent(h *hold, batch uint64) (bool, error) {
+	p := u.Log.Policy()
+	for n := batch - 1; ; n-- {
+		taken, err := u.isTaken(h, n)
+		if !taken || err != nil || h.Revocation != nil || batch >= h.Batch+p.At(h.Batch).Lifetime {
+			return taken, err
+		}
+		opened, unopened := u.Log.Window(n - 1)
+		closed, unclosed := u.Log.Window(n)
+		if err := cmp.Or(unopened, unclosed); err != nil || closedOnTime(p, opened.Window) && closedOnTime(p, closed.Window) {
+			return err == nil, err
+		}
+	}
 }
 
 // isTaken reports whether a slice has taken a request before a batch. It fails while that cannot be told.
