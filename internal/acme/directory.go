@@ -69,7 +69,9 @@ func basesOf(o *policy.Operator) (bases [2]string) {
 
 // healthyBase returns the URL of this front door if it can take orders. Otherwise it is another's, and one that can if any is known.
 func (s *Server) healthyBase() string {
-	p, healthy := s.newest(), s.Issuer.Healthy()
+	p := s.newest()
+	// A leaver's open orders go with it, and a newcomer takes none yet.
+	healthy := s.Issuer.Healthy() & p.Members() & p.At(s.published()).Members()
 	if healthy.Has(s.Self) {
 		return s.base()
 	}

@@ -47,9 +47,9 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	// Nothing that this operator has missed could put off a renewal that is due.
+	// Only a later notice could put off a renewal that is due.
 	at, unsure := s.Revoker.RenewEarly(index)
-	if at.IsZero() || at.After(s.Now()) {
+	if at.IsZero() || at.After(s.Now()) || unsure != nil {
 		if err := s.current(r.Context()); err != nil {
 			return response{}, err
 		}

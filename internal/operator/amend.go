@@ -188,10 +188,11 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 			return slicehost.ErrCatchingUp()
 		}
 	}
+	// It may follow one that was missed here, or be its rival.
+	if err, now := o.Current(ctx), h.View().Policy; err != nil || now.Revision() != p.Revision() && now.Amendment().Hash() != a.Hash() {
+		return cmp.Or(err, slicehost.ErrCatchingUp())
+	}
 	if refusal != nil {
-		if err := o.Current(ctx); err != nil || h.View().Policy.Revision() != p.Revision() { // It may follow one that was missed here.
-			return cmp.Or(err, slicehost.ErrCatchingUp())
-		}
 		return &api.Problem{Type: request.Unauthorized.String(), Detail: refusal.Error()}
 	}
 	o.log.Info("took an amendment", "amendment", a.Hash(), "approvers", a.Approvers())

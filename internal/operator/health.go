@@ -68,7 +68,7 @@ func (o *Operator) Health() api.Health {
 }
 
 func (o *Operator) currentHealth() api.Health {
-	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Published: o.store.Count()}
+	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Forgetful: true, Published: o.store.Count()}
 	o.describeCore(&health)
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()

@@ -31,9 +31,12 @@ func (o *Operator) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	door := frontdoor.New(o.policy, screen{o}, o.desk, o, o.parts.Now)
 	for _, pattern := range frontdoor.Patterns() {
-		if strings.HasPrefix(pattern, api.PathRequests) {
+		switch {
+		case strings.HasPrefix(pattern, api.PathRequests):
 			mux.Handle(pattern, o.whenStarted(door.ServeHTTP))
-		} else {
+		case pattern == api.PathPolicy:
+			mux.Handle(pattern, o.whenCaughtUp(door))
+		default:
 			mux.Handle(pattern, door)
 		}
 	}
@@ -50,11 +53,17 @@ func (o *Operator) publicHandler() http.Handler {
 	mux.Handle(statuspage.Pattern, page)
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
 	mux.Handle("GET "+day.Path, o.counters.day)
-	mux.Handle(nameindex.Pattern, o.names)
+	mux.Handle(nameindex.Pattern, o.whenCaughtUp(o.names))
 	mux.HandleFunc(api.PathNotice, o.board.ServePublic)
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+	mux.Handle("/", o.whenCaughtUp(reads))
+	return mux
+}
+
+// whenCaughtUp keeps an old copy of the log from its readers.
+func (o *Operator) whenCaughtUp(reads http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if o.servesLog() || o.asksForHeldRecord(r) || o.asksLeaverForWindow(r) || takesAnyAge(w, r) {
 			reads.ServeHTTP(w, r)
 			return
@@ -63,7 +72,6 @@ func (o *Operator) publicHandler() http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		http.Error(w, "this operator is catching up with the others", http.StatusServiceUnavailable)
 	})
-	return mux
 }
 
 // startPatience is how long a call is held for the start. Stock ACME clients give up at a 503, and after 30 s.

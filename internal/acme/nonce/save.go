@@ -67,12 +67,9 @@ func unseal(path string) []life {
 	if os.Remove(tokenPath(path)) != nil {
 		token = ""
 	}
-	data, err := os.ReadFile(path + sealSuffix)
-	if errors.Is(err, os.ErrNotExist) {
-		return []life{{}} // as an earlier release saves it
-	}
+	data, _ := os.ReadFile(path + sealSuffix) // Without it, nothing tells the file from a backup.
 	var s seal
-	if json.Unmarshal(data, &s) == nil && s.Token == token { // An earlier release has neither.
+	if json.Unmarshal(data, &s) == nil && s.Token == token {
 		return s.Lives
 	}
 	return nil

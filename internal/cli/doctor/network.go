@@ -177,6 +177,9 @@ func (e *exam) lists() {
 func (e *exam) peers(ctx context.Context) {
 	p := e.inForce
 	network, err := peer.New(p, e.Number, e.keysUnder(p).Peer, e.config.PeerAddresses(), slog.New(slog.DiscardHandler))
+	if err == nil { // In a handover, a peer may show its next key.
+		err = network.Follow(e.Policy, p.First(), p.Members(), e.keysUnder(p).Peer)
+	}
 	if err != nil {
 		e.note(Fail, "peers", err, "")
 		return

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -141,6 +142,11 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 		return nil, err
 	}
 	if before != nil && before.NextBatch != nil && *before.NextBatch < newest.First() {
+		for _, o := range after.Operators {
+			if newest.Previous().Operator(o.Number) == nil && o.Health == nil {
+				before.warnOfState(fmt.Sprintf("operator %d, which joins with batch %d,", o.Number, newest.First()), o.Source)
+			}
+		}
 		return before, nil
 	}
 	return after, nil

@@ -14,10 +14,17 @@ import (
 	listener "github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/limit"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/window"
 )
 
-var errNoWindow = fmt.Errorf("%w: no window is published here yet", errNotFound)
+// noWindow returns why no window is served.
+func (s *Server) noWindow() error {
+	if s.store.Count() > 0 {
+		return fmt.Errorf("the newest window: %w", logstore.ErrNotYet)
+	}
+	return fmt.Errorf("%w: no window is published here yet", errNotFound)
+}
 
 // A snapshot holds the documents that change, encoded once for all readers.
 type snapshot struct {
@@ -44,6 +51,8 @@ func (s *Server) snapshot() *snapshot {
 			}
 			s.current.windows, s.current.updateTag = view, api.ETag(view.Tag())
 			s.rush.see(view[0].Number)
+		} else if s.store.Count() > 0 {
+			s.current.tip = nil // It would say that the log is empty.
 		}
 	}
 	if s.current.grown != grown {
@@ -88,7 +97,7 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 			if d := pick(s.snapshot()); d != nil {
 				return d, nil
 			}
-			return nil, errNoWindow
+			return nil, s.noWindow()
 		})
 	}
 }
@@ -177,7 +186,7 @@ func (s *Server) serveUpdate(w http.ResponseWriter, r *http.Request) error {
 	return serve(w, r, s.heads, requestCost, func() (*document, error) {
 		now := s.snapshot()
 		if len(now.windows) == 0 {
-			return nil, errNoWindow
+			return nil, s.noWindow()
 		}
 		return &document{
 			body: now.windows.MarshalUpdate(reader), contentType: typeBinary, cacheControl: revalidate,
@@ -190,7 +199,7 @@ func (s *Server) serveLandmarks(w http.ResponseWriter, r *http.Request) error {
 	return serve(w, r, s.heads, requestCost, func() (*document, error) {
 		latest := s.store.Latest()
 		if latest == nil {
-			return nil, errNoWindow
+			return nil, s.noWindow()
 		}
 		list, err := s.store.Landmarks(latest.Window)
 		return mutable(list, typeText), err

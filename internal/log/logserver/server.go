@@ -134,7 +134,9 @@ func (s *Server) number(r *http.Request) (uint64, *share, error) {
 	}
 	latest := s.store.Latest()
 	switch {
-	case latest == nil || n > latest.Number:
+	case latest == nil:
+		return 0, nil, s.noWindow()
+	case n > latest.Number:
 		return 0, nil, fmt.Errorf("%w: batch %d is after the newest that is published here", errNotFound, n)
 	case latest.Number-n < freshBatches:
 		return n, s.fresh, nil

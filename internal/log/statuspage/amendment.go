@@ -37,6 +37,9 @@ func (now *situation) amendments() (news []string) {
 	case now.policy.Revision() < p.Revision():
 		news = append(news, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. %s The operators will then be %v.",
 			p.Revision(), p.First(), utc(opens), changes, p.Members()))
+		for number := range now.awaited.All() {
+			news = append(news, fmt.Sprintf("Operator %d is not known to be running, and should be by then.", number))
+		}
 	case now.time.Before(p.Opening(p.First() + amendmentNews)):
 		news = append(news, fmt.Sprintf("Amendment %d is in force since batch %d. %s", p.Revision(), p.First(), changes))
 	}

@@ -56,6 +56,7 @@ type situation struct {
 	answered policy.Set
 	spare    int // see [api.Spare]
 	unlinked policy.Set
+	awaited  policy.Set // newcomers that most operators do not hear
 	// since is from when this server has found issuance stopped, or no operator answering.
 	since time.Time
 	stall time.Duration // see [api.Stall]
@@ -169,6 +170,11 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 			now.conditions[number], now.reasons[number] = now.diagnose(h)
 		} else {
 			now.conditions[number] = hearsay(number, reports)
+		}
+	}
+	for number := range (now.newest.Members() &^ now.policy.Members()).All() {
+		if hearsay(number, reports) == unreachable {
+			now.awaited = now.awaited.With(number)
 		}
 	}
 	now.spare, now.unlinked = api.Spare(now.policy, now.those(up, impaired), all)

@@ -1,6 +1,7 @@
 package revoke
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -147,7 +148,7 @@ func refuseNotice(err error) error {
 // ServeHTTP serves api.PathNotice to peers, who become sure by asking each other.
 func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) { b.serve(w, r, false) }
 
-// ServePublic serves it to owners, and tells them that there is no newer notice only if it is sure.
+// ServePublic serves it to owners, and answers only if it is sure that there is no newer notice. It takes one all the same.
 func (b *Board) ServePublic(w http.ResponseWriter, r *http.Request) { b.serve(w, r, true) }
 
 // lastingDoubt is doubt, once the next poll has had time to end it.
@@ -163,7 +164,10 @@ func (b *Board) lastingDoubt(ctx context.Context) error {
 }
 
 func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
-	var err error
+	var err, doubt error
+	if public {
+		doubt = b.lastingDoubt(r.Context())
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	answer := []byte("{}")
@@ -172,8 +176,6 @@ func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
 		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
 		if p := b.posted.Load(); p != nil && p.Beats(after, r.URL.Query().Get("place")) && !b.isSpent(p.Decision) {
 			answer = p.body
-		} else if public {
-			err = b.lastingDoubt(r.Context())
 		}
 		if most, err := strconv.Atoi(r.URL.Query().Get("most")); err == nil && len(answer) > most {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
@@ -188,8 +190,9 @@ func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
 	default:
 		w.Header().Set("Allow", "GET, POST")
 		w.WriteHeader(http.StatusMethodNotAllowed)
+		return
 	}
-	if err != nil {
+	if err = cmp.Or(err, doubt); err != nil {
 		problem := api.NewProblem(err)
 		w.WriteHeader(problem.StatusCode())
 		answer, _ = json.Marshal(problem) // It has only text and a number.

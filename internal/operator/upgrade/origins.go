@@ -34,6 +34,11 @@ func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
 	if earlier != nil {
 		entries = append(earlier, entries...)
 	}
+	if whole := o.Whole(); err == nil && id.Batch() < whole && o.upgrade.Owes(id) { // Its stamp may have passed an entry.
+		if entered, unsure := o.upgrade.Entered(id, whole); entered || unsure != nil {
+			err = slicedriver.ErrNotIndexed
+		}
+	}
 	return entries, granted, err
 }
 

@@ -21,7 +21,8 @@ const (
 	slowdown = 10_000
 	// lingerLead is how long before the close the slices' dates fall behind, so that some are left.
 	lingerLead = 3 * time.Minute
-	// maxLinger bounds the lingering, and maxLull that since the last entry. Only time with a quorum counts.
+	// maxLinger bounds the lingering, and maxLull that since the last entry. Only time with a quorum counts,
+	// and for a lull only that with all who leave.
 	maxLinger, maxLull = 5 * time.Minute, 10 * time.Second
 )
 
@@ -54,7 +55,10 @@ func (c *Core) timeLinger() {
 	l := &c.linger
 	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
 		step := min(c.now.Sub(l.timedAt), silence)
-		l.total, l.lull = l.total+step, l.lull+step
+		leavers := c.inForce().Members() &^ c.newest.At(c.state.Batch()+1).Members()
+		if l.total += step; leavers&^c.peers.reachable() == 0 {
+			l.lull += step
+		}
 	}
 	l.timedAt = c.now
 }

@@ -173,7 +173,10 @@ func (f *file) Sync() error {
 		if err := f.out.Sync(); err != nil || f.twin == nil {
 			return err
 		}
-		return f.twin.markSynced()
+		if err := f.twin.markSynced(); err != nil || !f.isTable {
+			return err
+		}
+		return f.twin.Sync()
 	})
 }
 

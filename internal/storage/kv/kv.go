@@ -94,6 +94,9 @@ func (db *DB) open(failure error) {
 			return db.fs.restore(db.dir, names, name, data)
 		})
 	}
+	if db.fs.failure() == nil && err == nil {
+		tidy(db.disk, db.dir, names)
+	}
 	if db.salvaging {
 		db.fs.disguise(names)
 	}

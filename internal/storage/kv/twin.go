@@ -19,7 +19,7 @@ import (
 
 // A twin is a second copy of one of Pebble's logs, manifests or tables, from which that is made good. Pebble takes
 // damage to the first two for the last write before a crash, and goes on with older values. A twin's mark
-// tells the two apart. It is never synced: the mark is true whenever it reaches the disk.
+// tells the two apart. The mark is true whenever it reaches the disk, so only a table's twin, which outlasts a restart, is synced.
 //
 //	twin    mark mark bytes
 //
@@ -76,9 +76,11 @@ func (t *twin) append(p []byte) error {
 
 // markSynced comes after the file has been synced.
 func (t *twin) markSynced() error {
-	_, err := t.WriteAt(bytes.Repeat(mark.Encode(t.size<<32|int64(t.checksum)), 2), 0)
+	_, err := t.WriteAt(t.marks(), 0)
 	return err
 }
+
+func (t *twin) marks() []byte { return bytes.Repeat(mark.Encode(t.size<<32|int64(t.checksum)), 2) }
 
 // dropStaleTwins returns the names in a directory, less any twins that a release which keeps none has left behind.
 // Each opening makes a manifest, so the newest then has no twin. A table never changes, so its twin stays true.
@@ -101,6 +103,25 @@ func (g *guard) dropStaleTwins(dir string, names []string) []string {
 		}
 		return stale
 	})
+}
+
+// tidy removes what a crash has left half written, and gives each table a twin if that is missing or short.
+// A failure leaves that to the next opening.
+func tidy(d disk.Disk, dir string, names []string) {
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if strings.HasPrefix(name, disk.TempPrefix) {
+			_ = os.Remove(path)
+		}
+		table, err := os.Stat(path)
+		if copied, _ := os.Stat(twinOf(path)); err != nil || !isTable(name) || copied != nil && copied.Size() >= twinStart+table.Size() {
+			continue
+		}
+		if data, err := os.ReadFile(path); err == nil {
+			whole := twin{size: int64(len(data)), checksum: crc32.ChecksumIEEE(data)}
+			_ = d.Replace(twinOf(path), dir, 0o600, whole.marks(), data)
+		}
+	}
 }
 
 // later returns whichever of two names ends in the greater number.

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/kv"
@@ -51,6 +53,8 @@ type Store struct {
 	sieve   atomic.Pointer[sieve]
 	cache   cache
 
+	complaints rate.Sometimes
+
 	// These belong to the writer.
 	placed   uint64 // how many orders were ever listed
 	shrinker shrinker
@@ -58,7 +62,7 @@ type Store struct {
 
 // Open opens a store, or sets it aside if it is damaged. It also returns the orders that have an unsent request.
 func Open(o Options) (*Store, []*order.Order, error) {
-	s := &Store{Options: o}
+	s := &Store{Options: o, complaints: rate.Sometimes{Interval: time.Minute}}
 	unsent, err := s.open()
 	if errors.Is(err, wal.ErrDamaged) {
 		s.Close()

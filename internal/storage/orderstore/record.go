@@ -144,8 +144,12 @@ func (s *Store) newest(k kind, name []byte, shelves []shelf) ([]byte, error) {
 		value, err := s.db.Load().Get(sh.key(k, name))
 		if errors.Is(err, wal.ErrDamaged) {
 			s.damage.CompareAndSwap(nil, new(err))
-		} else if value != nil || err != nil {
-			return value, err
+		} else if err != nil {
+			s.complaints.Do(func() { s.Logger.Error("cannot read the ACME orders", "folder", s.Dir, "error", err) })
+			return nil, order.ErrUnsure
+		}
+		if value != nil {
+			return value, nil
 		}
 	}
 	return nil, nil

@@ -91,7 +91,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	page := statuspage.New(statuspage.Options{Store: store, Names: names, HTTP: logclient.NewHTTPClient(), Now: time.Now})
 	public.Handle(statuspage.Pattern, page)
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower, monitor))
-	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
+	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(store.Policy().Marshal()) })
 
 	listener, err := serve.Server{
 		Name: "public", Address: c.Listen, Certificate: c.TLSCert, Key: c.TLSKey, Proxies: c.TrustedProxies,
