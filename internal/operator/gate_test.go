@@ -60,8 +60,8 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 	open := map[string]string{
 		`pattern`:                    "it mounts the front door, whose routes are here",
 		`acme.Prefix`:                "package acme has this test too",
-		`"POST "+api.PathRequests`:   "an inclusion is signed, pending promises nothing, and a rejection or a revocation's refusal is gated",
-		`"POST "+api.PathAmendments`: "a quorum has signed what it takes, and a refusal is gated",
+		`"POST "+api.PathRequests`:   "an inclusion is signed, and package desk tests the gate for the rest",
+		`"POST "+api.PathAmendments`: "it is gated: see TestACutOffOperatorConfirmsNoAmendment",
 		`"GET "+api.PathPolicy`:      "it is signed",
 		`"GET "+api.PathEvidence`:    "it is signed",
 		`"/"`:                        "the log is signed, and mirrors need it in an outage",

@@ -98,3 +98,15 @@ func TestASnapshotOfTheDiskTakesNoSpentNonce(t *testing.T) {
 		t.Errorf("it is good again: %v", err)
 	}
 }
+
+func TestABackupFromBeforeSealsTakesNoSpentNonce(t *testing.T) {
+	s, path := fresh(t), filepath.Join(t.TempDir(), "nonces")
+	s.lives = []life{{}}
+	spent := s.Issue()
+	if err := errors.Join(s.Save(nil, path), os.Remove(path+sealSuffix), os.Remove(tokenPath(path))); err != nil {
+		t.Fatal(err)
+	}
+	if resume(t, path).Redeem(spent) {
+		t.Error("a spent nonce is good again")
+	}
+}

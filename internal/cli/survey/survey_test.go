@@ -249,3 +249,13 @@ func TestASourceWhoseViewIsTooLargeForTheLinkIsReached(t *testing.T) {
 		t.Errorf("it is %+v", s)
 	}
 }
+
+func TestANewcomerThatHasNotStartedGetsAWarning(t *testing.T) {
+	l := logtest.New(t, 1)
+	l.Amend(policytest.Evict(7), policytest.Admit(8))
+	r, err := Take(t.Context(), l.Policy(), []string{logtest.Serve(t, l.Handler)})
+	logtest.Must(t, err)
+	if all := strings.Join(r.Warnings, "\n"); !strings.Contains(all, "operator 8, which joins with batch 3, is unreachable") {
+		t.Error(all)
+	}
+}

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,18 @@ func TestANewNameWaitsUntilItIsInForce(t *testing.T) {
 	for batch, want := range map[uint64]string{p.First() - 1: "operator-7", p.First(): "Seventh"} {
 		if got := (&situation{policy: p.At(batch), newest: p, own: new(leaver{}.Health())}).title(); got != want {
 			t.Errorf("in batch %d the heading is %q, want %q", batch, got, want)
+		}
+	}
+}
+
+func TestANewcomerThatHasNotStartedIsNamed(t *testing.T) {
+	l := logtest.New(t, 1)
+	l.Amend(policytest.Evict(7), policytest.Admit(8))
+	for _, started := range []bool{false, true} {
+		now := &situation{policy: l.Policy().Previous(), newest: l.Policy()}
+		now.weigh(map[int]*api.Health{1: {Operator: 1, Peers: []api.Peer{{Operator: 8, Up: started}}}})
+		if news := strings.Join(now.amendments(), " "); strings.Contains(news, "Operator 8 is not known to be running") == started {
+			t.Errorf("it has started: %t; the page says: %s", started, news)
 		}
 	}
 }

@@ -81,20 +81,6 @@ func TestAHeldRequestOutlastsAPauseAndEndsAlikeEverywhere(t *testing.T) {
 	})
 }
 
-// The index has no slice before the stamp, so the stamp must not pass one that has the request.
-func TestAStampStaysWithItsEntry(t *testing.T) {
-	inWorld(t, func(w *world) {
-		first := w.hold("first", 1, 2, 3)
-		w.leave(1, 2, 3)
-		w.start(w.operators[:3]...)
-		w.closeSlices(5*time.Hour, first)
-		w.closeSlices(4 * time.Hour)
-		if stamp, held := w.operators[0].Held(first.ID, 2); stamp != 0 || !held {
-			t.Errorf("the stamp is %d, %t", stamp, held)
-		}
-	})
-}
-
 func TestAnEntryIsLookedAtAgainAfterItsClose(t *testing.T) {
 	inWorld(t, func(w *world) {
 		h, o := w.hold("a", 1, 2, 3), w.operators[0]

@@ -55,7 +55,7 @@ func (c *Core) timeLinger() {
 	l := &c.linger
 	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
 		step := min(c.now.Sub(l.timedAt), silence)
-		leavers := c.inForce().Members() &^ c.newest.At(c.state.Batch()+1).Members()
+		leavers := c.inForce().Members() &^ c.newest.Members()
 		if l.total += step; leavers&^c.peers.reachable() == 0 {
 			l.lull += step
 		}

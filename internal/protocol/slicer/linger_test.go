@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -119,5 +120,20 @@ func TestADoorsWordGetsNoRequestIntoAnOverdueBatch(t *testing.T) {
 	c.op(1).submit(other)
 	if c.wait(2 * time.Second); replies == 0 {
 		t.Error("nobody was asked")
+	}
+}
+
+func TestTheFirstBatchWaitsForALeaverThatIsLate(t *testing.T) {
+	c := newHandover(t, 4, policytest.Evict(3))
+	c.runUntil(c.founding.Close(1).Add(-time.Second))
+	for _, a := range c.actors { // as if slices began with the leaver's last batch
+		a.core.Start, a.core.Owing = a.core.state, func() bool { return true }
+	}
+	c.op(3).crash()
+	if c.wait(maxLinger / 2); c.op(1).summary().Batch != 1 {
+		t.Error("batch 1 has closed without the leaver")
+	}
+	if c.wait(maxLinger); c.op(1).summary().Batch == 1 {
+		t.Error("batch 1 is still open")
 	}
 }
