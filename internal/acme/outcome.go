@@ -50,6 +50,8 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{}
 	case status.Barred(s.Policy.Quorum):
 		return outcome{failure: badRequest(typeBadPublicKey, "%s", status.Detail)}
+	case status.State == api.Rejected && len(status.Verdicts) <= p.Faults() && status.Detail != "": // Its passes lapsed in an upgrade.
+		return outcome{failure: newProblem(http.StatusInternalServerError, typeServerInternal, "%s", status.Detail)}
 	case status.State == api.Rejected:
 		return outcome{failure: explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)}
 	case status.Bar != 0:

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"time"
@@ -11,18 +12,36 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
-const probePause = 2 * time.Second
+const (
+	probePause = 2 * time.Second
+	// slowSync holds up a step of the core for so long that its peers count it as down.
+	slowSync = 2 * time.Second
+)
 
 // A diskProbe finds a disk that hangs. That gives no error, and may keep all work from the core, whose steps are timed.
-type diskProbe struct{ began atomic.Pointer[time.Time] }
+type diskProbe struct {
+	began atomic.Pointer[time.Time]
+	slow  atomic.Int64 // writes in a row
+}
 
 // run writes until ctx ends, and may hang beyond that. The stores report errors.
 func (p *diskProbe) run(ctx context.Context, write func() error) {
 	for pace.For(ctx, probePause) {
 		p.began.Store(new(time.Now()))
 		_ = write()
-		p.began.Store(nil)
+		if time.Since(*p.began.Swap(nil)) > slowSync {
+			p.slow.Add(1)
+		} else {
+			p.slow.Store(0)
+		}
 	}
+}
+
+func (p *diskProbe) slowness() error {
+	if p.slow.Load() < 3 {
+		return nil
+	}
+	return fmt.Errorf("its disk takes over %v for each sync, so its peers keep losing it", slowSync)
 }
 
 func (p *diskProbe) hangs() bool {

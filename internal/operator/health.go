@@ -73,7 +73,7 @@ func (o *Operator) currentHealth() api.Health {
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.evidence.all()), o.config.Validation.Allowances(o.policy)
-	for _, err := range []error{o.monitor.Err(), o.upgrade.Archive().Err(), o.space.Err(), o.membershipProblem()} {
+	for _, err := range []error{o.monitor.Err(), o.upgrade.Archive().Err(), o.space.Err(), o.disk.slowness(), o.membershipProblem()} {
 		if err != nil {
 			health.Problems = append(health.Problems, err.Error())
 		}

@@ -1,12 +1,17 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/policy"
@@ -31,4 +36,30 @@ func TestAnOperatorVouchesForNoDiskBeforeItHasCaughtUp(t *testing.T) {
 			t.Errorf("%s gives %d", path, answer.Code)
 		}
 	}
+}
+
+func TestADiskThatStaysSlowIsAProblem(t *testing.T) {
+	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
+	for _, takes := range []time.Duration{4 * time.Second, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			o.disk.run(ctx, func() error { time.Sleep(takes); return nil })
+		})
+		if problems := strings.Join(o.currentHealth().Problems, "; "); strings.Contains(problems, "each sync") != (takes > time.Second) {
+			t.Errorf("with syncs of %v, the problems are %q", takes, problems)
+		}
+	}
+}
+
+func TestKnownBugAPollIsRefusedUntilSlicesBegin(t *testing.T) {
+	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	answer := httptest.NewRecorder()
+	var failure error
+	if o.public.ServeHTTP(answer, httptest.NewRequestWithContext(impatient, http.MethodPost, "/acme/order/"+strings.Repeat("0", 64), nil)); answer.Code == http.StatusServiceUnavailable {
+		failure = errors.New("it says 503, and has not looked for the order")
+	}
+	knownbug.Shows(t, failure)
 }

@@ -64,6 +64,9 @@ func (e *exam) stored(context.Context) {
 	}
 	checks.Wait()
 	for i, f := range folders {
+		if errors.Is(errs[i], fs.ErrPermission) {
+			f.level, f.fix = Fail, "give the whole data directory to the operator's user, with chown -R"
+		}
 		if errs[i] != nil {
 			e.note(f.level, "files", fmt.Sprintf("in %s: %v", f.path, errs[i]), f.fix)
 		}

@@ -16,6 +16,7 @@ func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err := d.checkAllowance(c); err != nil {
+		d.with.Refused(1)
 		return nil, err
 	}
 	undo := d.allowance.Charge(c)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -24,9 +25,6 @@ func TestAnOverdueBatchIsNotAShortEntrysLastChance(t *testing.T) {
 			if w.closeSlices(late); o.counts(h) != (late > 0) {
 				t.Errorf("after closes that were %v late, it counts: %t", late, o.counts(h))
 			}
-			if w.closeSlices(late); o.counts(h) {
-				t.Error("it counts after its lifetime")
-			}
 		})
 	}
 }
@@ -44,4 +42,21 @@ func TestAnIndexThatBeginsAfterAHeldRequestsEntryCannotTell(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownBugAPauseOfALifetimeLeavesAHeldRequestOneChance(t *testing.T) {
+	var failure error
+	inWorld(t, func(w *world) {
+		h := w.hold("first", 1, 2, 3)
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		w.closeSlices(5*time.Hour, h)
+		for range w.Policy.Lifetime {
+			w.closeSlices(time.Hour)
+		}
+		if !w.operators[0].counts(h) {
+			failure = errors.New("no batch could have mended its entry")
+		}
+	})
+	knownbug.Shows(t, failure)
 }

@@ -135,6 +135,8 @@ func Check(dir string) (found error) {
 	}
 	if err := errors.Join(wal.Check(dir), kv.Check(dir)); errors.Is(err, wal.ErrDamaged) {
 		found = errors.Join(found, fmt.Errorf("some ACME orders are damaged, and those that are finalized are fetched again; look at the disk: %w", err))
+	} else if errors.As(err, new(*os.PathError)) && !errors.Is(err, os.ErrNotExist) {
+		found = errors.Join(found, err)
 	}
 	return found
 }

@@ -12,8 +12,8 @@ Four tests of damage that nothing can mend now harm or remove the twin too. Thei
 
 **A mistake in the fix.** A model-run test found that a commit which was syncing when a reader met the damage still set the folder aside, while the reader opened it again. In 2 of 600 tries the copy then had no order at all. That commit now fails and is repeated, and a store is frozen before it is copied: `TestDamageThatIsMendedDuringACommitIsNotThatCommitsError`.
 
-That test also found that a table was not mended if its reads failed (`TestATableThatIsCutWhileOpenIsMended`), and that a kill at an opening dropped the tables' twins (`TestAKillBeforeAManifestsTwinLeavesTheTablesTheirs`). Both are fixed. A kill in a mending still leaves a stray `new-*` file.
+That test also found that a table was not mended if its reads failed (`TestATableThatIsCutWhileOpenIsMended`), and that a kill at an opening dropped the tables' twins (`TestAKillBeforeAManifestsTwinLeavesTheTablesTheirs`). Both are fixed.
 
 **Cost.** The store takes twice the disk, and so did [a lying door's credit](the-credit-left-out-the-twins.md). `BenchmarkOrders` at 400,000 orders, three runs each on 32 quiet cores, took 33.5 µs for one (32.5 to 37.4), against 30.8 (29.6 to 32.7) at `3e43c57d`. It left 390 bytes for each, against 176. Damage holds up the store's callers while every table is compared with its twin.
 
-**Left.** A table that `3e43c57d` wrote has no twin until it is compacted. With that, or with both copies damaged, the door copies what is left, as before: `TestKnownBugNoOrderIsStoredDuringASalvage`.
+**Left.** An opening [remakes a missing twin](twins-were-never-synced-or-remade.md). With both copies damaged, the door copies what is left, as before: `TestKnownBugNoOrderIsStoredDuringASalvage`.

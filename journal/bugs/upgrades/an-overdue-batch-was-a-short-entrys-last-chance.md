@@ -1,0 +1,13 @@
+# After a pause across two closes, one crash stranded every held request
+
+**Found by** a model-run test of upgrades. Five upgraded, and entered requests that all seven had passed. One of the five died before the close. With six up, none got a certificate.
+
+**Cause.** A held request that had an entry counted in only one more batch. That was overdue, and closed empty at once.
+
+**Fix.** Its stamp follows the open batch until one has opened and closed on time after its entry. The stamp can now pass an entry, so an endorser whose index begins after that entry says that it cannot tell.
+
+**Test.** `TestAnOverdueBatchIsNotAShortEntrysLastChance` and `TestAnIndexThatBeginsAfterAHeldRequestsEntryCannotTell` failed. The second replaces `TestAStampStaysWithItsEntry`, which kept the index's answer whole by pinning the stamp. The finder's script passes, with a crash and with a liar.
+
+**Cost.** Each door may mend it. One run made four more entries for one request.
+
+**Left.** The mending ends with the request's lifetime, since a status may then have said that its last chance has passed. A longer pause and a lost validator still leave it short: `TestKnownBugAPauseOfALifetimeLeavesAHeldRequestOneChance`. No cure for that was tried.
