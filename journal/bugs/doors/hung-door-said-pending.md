@@ -10,4 +10,4 @@
 
 **Cost.** A door whose sync takes that long refuses submissions meanwhile.
 
-**Left.** A later record showed that it still says so for the first 12 s: `TestKnownBugADoorThatHasJustFallenBehindCallsAnIssuedRequestPending`. To gate every `pending` of a submission has not been tried.
+A later record showed that it still said so for the first 12 s. [The gate](pending-at-a-door-that-had-just-fallen-behind.md) ended that.
