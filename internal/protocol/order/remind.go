@@ -11,7 +11,8 @@ import (
 // that could revive its order, each that has it repeats it to the others.
 
 const (
-	// remindAtOnce are repeated in each askAfter, in turn. The memory has mostReminders.
+	// In each askAfter, remindAtOnce are repeated in turn, or as many as have remindBytes of terms. The memory has mostReminders.
+	remindBytes   = 8 << 10
 	remindAtOnce  = 32
 	mostReminders = 4096
 )
@@ -69,14 +70,18 @@ func (m *Machine) repeatDeactivations() {
 	if m.now < r.due {
 		return
 	}
-	r.due = m.now + askAfter
+	sent := 0
 	for _, id := range r.turns[:min(len(r.turns), remindAtOnce)] {
+		if sent >= remindBytes {
+			break
+		}
 		r.turns = r.turns[1:]
 		switch o, err := m.order(id.Order); {
 		case err != nil || !o.isRevivable() || o.Expired(m.Policy, NextBatch(m.Log)):
 			delete(r.heard, id)
 			continue
 		case o.isDeactivated(id.Name):
+			sent += o.size()
 			m.sendAll(m.members&^policy.Set(0).With(m.Self).With(o.door()), Renounce{Terms: o.Terms, Name: id.Name})
 			if !o.IsOwn() {
 				m.answer(o.door(), id, renouncedAt(id.Name))
@@ -84,4 +89,5 @@ func (m *Machine) repeatDeactivations() {
 		}
 		r.turns = append(r.turns, id)
 	}
+	r.due = m.now + askAfter*time.Duration(max(sent, remindBytes))/remindBytes
 }

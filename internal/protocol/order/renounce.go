@@ -50,12 +50,15 @@ func (m *Machine) LeaveDeactivation(id AuthzID) { delete(m.door.renunciations, i
 func (m *Machine) renounce(door int, r Renounce) {
 	id, spent := AuthzID{r.Terms.Hash(m.Policy), r.Name}, &m.checker.spent[door]
 	o, err := m.order(id.Order)
-	if errors.Is(err, ErrUnknown) && m.checkDate(&r.Terms) == nil && spent.debt(m.Policy, m.now) < periodsOfCredit {
+	unknown := errors.Is(err, ErrUnknown)
+	if unknown && m.checkDate(&r.Terms) == nil && spent.debt(m.Policy, m.now) < periodsOfCredit {
 		o, err = newOrder(id.Order, r.Terms), nil
-		spent.spend(m.Policy, m.now, r.Terms.size())
 	}
 	if err != nil || !o.MayPack(door) && (r.Finalized || m.noteReminder(o, id, door).Len() <= m.Policy.Faults()) {
 		return
+	}
+	if unknown {
+		spent.spend(m.Policy, m.now, r.Terms.size())
 	}
 	result := renouncedAt(id.Name)
 	if !r.Finalized && !o.IsFinalized() {
