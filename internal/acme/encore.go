@@ -87,16 +87,29 @@ func (s *Server) repeatable(h func(*call) (response, error)) handler {
 		if err != nil {
 			return out, err
 		}
+		defer time.AfterFunc(holdPoll-2*time.Second, s.noteIfOpen).Stop()
 		out, err = h(c)
 		return out, s.encore(c, err)
 	}
+}
+
+func (s *Server) noteIfOpen() {
+	if s.Issuer.Closed() == nil {
+		s.lastOpen.Store(new(time.Now()))
+	}
+}
+
+// hadQuorumLately overlooks a short loss of it, such as a slow fifth operator causes.
+func (s *Server) hadQuorumLately() bool {
+	open := s.lastOpen.Load()
+	return s.Issuer.Closed() == nil || s.Issuer.CatchingUp() || open != nil && time.Since(*open) < holdPoll/2
 }
 
 // encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may at a door that has its quorum.
 func (s *Server) encore(c *call, err error) error {
 	p, _ := errors.AsType[*problem](err)
 	passing := p != nil && p.Status == http.StatusServiceUnavailable || isPassing(err) || errors.Is(err, order.ErrUnsure)
-	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil || s.Issuer.Closed() != nil && !s.Issuer.CatchingUp() {
+	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil || !s.hadQuorumLately() {
 		return err
 	}
 	var (

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
@@ -62,6 +63,18 @@ func TestARepeatedRegistrationCountsOnce(t *testing.T) {
 		w.ok(errorOf(w.client(1).Register(w.ctx, newKey())))
 		w.owner()
 		w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 429, typeRateLimited)
+	})
+}
+
+// With two operators dead, a slow third closes a door now and then.
+func TestAFinalizeOutlastsAMomentWithNoQuorum(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.sliceTime.Store(int64(40 * time.Second))
+		time.AfterFunc(holdPoll+time.Millisecond, func() { w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} }) })
+		time.AfterFunc(time.Minute/2+time.Millisecond, func() { w.desk.set(func() { w.desk.closed = nil }) })
+		w.ok(a.Finalize(w.ctx, o, newKey()))
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -124,6 +125,7 @@ type Server struct {
 	gates       gates
 	outage      outage
 	encores     encores
+	lastOpen    atomic.Pointer[time.Time] // as seen by calls near their deadlines
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.

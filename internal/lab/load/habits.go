@@ -63,7 +63,7 @@ func defaultHabits(c scenario.Client) habits {
 	case scenario.Certbot:
 		return habits{
 			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second, maxProcessing: 90 * time.Second,
-			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead, Redirects: time.Hour},
+			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead, Redirects: 90 * time.Second}, // That runs from before its finalize.
 		}
 	case scenario.Lego:
 		// It polls an order at a sixtieth of its timeout.

@@ -32,5 +32,5 @@ The lab's certbot and lego now give each redirect a time limit of its own, as th
 
 **What failed.** We had a door ask for no lease and no feed of keys while a quorum's answers took over 2 s. In sixteen bursts of 300 to 6,000 owners, the losses moved by under 3%. It was not kept.
 
-**Still open.** A longer wait, a door that has lost its quorum for a moment, any other client, and dehydrated behind a worker, which gives a call 28 s.
+**Still open.** A longer wait, which for certbot's finalize is over 90 s, any other client, and dehydrated behind a worker, which gives a call 28 s.
 `TestKnownBugABurstThatOutlastsACallLosesOwners` loses 287 of its 300 owners even as certbot. They go on to order, and at 100 bytes a second the answers about those orders fill the links.
