@@ -23,12 +23,13 @@ Real certbot 2.1, lego 4.9 and dehydrated 0.7 ran against real operators, once f
 | One of an order's five passers is paused for 100 s | certbot and lego | None |
 
 With two operators dead and a third whose syncs take 1.3 s, the lab lost 25 of 1,200 owners, against 245 before. Nine were time-outs, such as that of its dehydrated, which waits only 45 s.
-Sixteen still got 503. By reading, their door did not count itself open just then.
+Sixteen still got 503. By reading, their door did not count itself open just then. So a door that was seen open in the last 10 s repeats too (`TestAFinalizeOutlastsAMomentWithNoQuorum`).
+One more run then lost none, though it had twice the cores.
 
 **Tests.** Those in `encore_test.go`, `TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute` and `TestTheCoreLearnsWhichClientIsCalling`.
 
 **Cost.** A call that is refused in the end keeps its connection for up to 115 s. Each relayed call has up to 128 more bytes.
-The lab's certbot and lego now give each redirect a time limit of its own, as the real ones do.
+The lab's certbot and lego now give each redirect a time limit of its own, as the real ones do. Its certbot stops following after 90 s, but then still polls for 90 s more, where the real one has 90 in all.
 
 **What failed.** We had a door ask for no lease and no feed of keys while a quorum's answers took over 2 s. In sixteen bursts of 300 to 6,000 owners, the losses moved by under 3%. It was not kept.
 
