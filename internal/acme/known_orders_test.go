@@ -35,6 +35,23 @@ func TestAnOrderWithTwoStampsIsNotInvalidAndThenValid(t *testing.T) {
 	})
 }
 
+// The same, but the client then finalizes with another key.
+func TestAnOrderWithTwoKeysHasOneEnd(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, first := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.verdictOf(7, must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(first), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(first, "a.test"))))))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		for range w.policy.Lifetime + 1 {
+			w.nextBatch()
+			w.wantEverywhere(statusValid, a, o)
+		}
+		if w.validators(o.Request).Has(7) {
+			t.Error("operator 7 has said yes to both keys")
+		}
+	})
+}
+
 func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -101,6 +102,35 @@ func TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure(t *testing.T
 		var failure error
 		if status := must(w.pollAt(1, a, o)); status != statusInvalid {
 			failure = fmt.Errorf("it is %s", status)
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+// No survey hears all five that are barred until operator 3 has voted for the order.
+func TestKnownBugARevokedOrderWithSplitVotesWaitsForTheRest(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.signedLate(a, 2, func(o *acmeclient.Order) {
+			w.stop(1)
+			w.stop(2)
+			barred := w.statusOf(o.Request)
+			short := *barred
+			short.Bar = 0
+			for n, status := range map[int]*api.Status{4: barred, 5: barred, 6: &short, 7: &short} {
+				w.ownStatuses.Store(n, status)
+			}
+			must(w.pollAt(3, a, o))
+		})
+		must(w.pollAt(3, a, o))
+		w.ownStatuses.Clear()
+		w.start(1)
+		w.start(2)
+		w.stop(6)
+		w.stop(7)
+		var failure error
+		if must(w.pollAt(4, a, o)) == statusProcessing {
+			failure = errors.New("five are up, and it is processing")
 		}
 		knownbug.Shows(w.t, failure)
 	})
