@@ -117,7 +117,7 @@ func (r *run) auditDropped(from int, raw []byte) {
 }
 
 // auditCommit notes what a life has written. A commit that failed may have taken effect.
-// But if it has both a decision and a vote of its quorum, that counts only once a store is given it.
+// But if it has both a decision and a vote of its quorum, that counts only once a store is given it, or a start finds it.
 func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 	noted, voted := l.noted, map[string]bool{}
 	isNew := func(v *agree.Vote) bool { return voted[string(v.Signature)] }
@@ -174,7 +174,9 @@ func (r *run) auditStart(l *life) {
 	if l.honest() && l.summary.Applied < l.noted {
 		r.violate("one head", "operator %d had synced the decision of slice %d, and starts at %d", l.number, l.noted, l.summary.Applied)
 	}
-	l.noted = l.summary.Applied
+	if l.noted = l.summary.Applied; l.changes[l.noted] != nil {
+		r.noteChange(l.process, l.changes[l.noted])
+	}
 }
 
 // auditSend checks a message that an operator sends, and returns the moment that it marks.

@@ -21,3 +21,6 @@ Holding the key change until the order ends would keep a stolen key in use. No r
 
 **Tried again,** with the operators' protocol free to change. The new key's next poll of the order is a signed word that the order is still wanted, but it names no subject key, so a lying door could put it beside a thief's finalize.
 A subject key's hash in the order's URL does not help, since the door chooses the URL. It is now a limit of the threat model.
+
+**A trial of the door's word.** The door answered a hearing with the key that it had reserved, and that alone counted as a witness. The order of `TestAKeyChangeStopsAFinalizeThatHasNotLeft` was then `valid`, with seven validators.
+But a former key got a yes in two cases of `TestFormerKeyGetsNoYesWithoutFiveWitnesses`, so one lying door could certify a thief's key. It was undone.

@@ -10,3 +10,5 @@ A lying door can still give that word falsely for its own orders. Without it, ev
 **Test.** `TestAnOrderWithTwoStampsIsNotInvalidAndThenValid`.
 
 **Cost.** One question to the peers for each such order that is polled. If too few have its stamp, it fails later: by one period at the default lifetime.
+
+**With a second key.** The endorser that is bound to the first must read the order from the log. `TestAnOrderWithTwoKeysHasOneEnd` fails if it trusts its store.

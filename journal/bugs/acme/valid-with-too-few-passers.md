@@ -18,3 +18,13 @@ A certificate needs five that each saw the response. To withhold `valid` until a
 **Seen in `ci/all-at-once`,** on four busy cores. Operator 8 lost its power 0.7 s before 6 lost its disk, and they validated again only after 3.7 and 6.8 s. Orders of those seconds had five passers that were up.
 One of them, 4, was put on an old disk before 18 finalizes were sealed, and at a period of 6 s their orders ended before it had recovered.
 `8ae4f6ed` does the same: with 8 down for 4 s, and 4 stopped sooner and for 6 s, it lost five finalizes with the same answer. Unforced, it lost no finalize in three runs.
+
+**A trial of the wait for a sixth.** The last name of an order with just five passers also waited for operators that were down, for the challenge's 72 s. Two were stopped, and one of the five died before the finalize.
+
+| The two return after | Ready after | Finalize |
+|---|---|---|
+| Either time, without the change | 0.08 s | 503 |
+| 10 s | 10 s | 200 |
+| 200 s | 72 s | 503 |
+
+It was not kept. With two dead, every order would take 72 s, which loses mod_md, and the simulator's rule `waited` failed at its first seed. Waiting only in the first seconds of an absence was not tried.

@@ -8,5 +8,6 @@
 
 **After.** 1,066 in one run. **Test.** `TestADoorDoesNotOutrunTheFifthValidator`. ACME orders have only the older rule, and the hold before finalize.
 That was enough in one run at 8ae4f6ed, with this scenario's liars and slow operators and a period of two minutes. All of 5,000 orders that came in 12 s were issued within 53 s.
+A later run, with a period of a minute and 3,000 orders in 10 s, issued all 3,100 good ones within 36 s each. Its clients waited for 90 s. With the scenario's 3 s, all but one timed out.
 
 **Not taken.** Ignoring the room of peers that endorse nothing. A liar can endorse and still pass nothing.

@@ -11,5 +11,6 @@ No signature was at stake: one waits for the decision's record, which comes afte
 **Fix.** An append waits for the sync if its step has also written a vote or an endorsement. Of the other early effects, the proof of the decision already waited, the tasks need the stores, and a pulse only overstates its sender's slice.
 
 **Tests.** `TestNoStoreTakesASliceBeforeItsLastPrecommitIsSynced`. The simulator also counted a decision whose write failed together with its own last precommit. It now counts that one when a store is given it. With that rule alone the seed still failed, and with the fix it passes.
+The rule first forgot that a failed write can take effect, and raised a false alarm at `--amend --revoke` seed 9314615. A decision that a start finds now counts too.
 
 **Cost.** Such a slice reaches the log one sync later. That was not measured.

@@ -24,3 +24,13 @@ The checker also counted 430 good native requests with no certificate when the r
 
 **The 430, looked for again.** That run's driver and record were not kept, so they cannot be traced. A new script had seven operators of `7b43e8ed` hold 100 requests, pause across five closes at a period of 6 s, and upgrade while 14 good requests came each second, each sent until it was answered.
 On one core, also beside ten busy loops, all 420 got certificates. So they did with `3e43c57d`, so this does not reproduce the count. The held ones were in batch 7 there, and are now [in their own batch](overdue-batches-close-empty.md), which was 1.
+
+**Reproduced, with less CPU.** In the same story, 1,200 requests came at 40 a second. The seven shared one core with some busy loops, and a request's lifetime was three periods of 6 s. Each row is one run.
+
+| Loops | No certificate at the load's end | 12 s later | 120 s later | Their last answer |
+|---|---|---|---|---|
+| 10 | 238 | 0 | 0 | |
+| 22 | 849 | 223 | 223 | `expired` |
+| 60 | 1,200 | 1,200 | 1,200 | `expired` for 125, and none within 15 s for the rest |
+
+None of those had been acknowledged, and none stayed `pending`. So the 430 were probably requests that [lapse on starved operators](../testing/lapses-had-no-bound.md), or that the run did not wait for. No run without the upgrade was compared.
