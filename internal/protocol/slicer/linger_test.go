@@ -123,17 +123,35 @@ func TestADoorsWordGetsNoRequestIntoAnOverdueBatch(t *testing.T) {
 	}
 }
 
-func TestTheFirstBatchWaitsForALeaverThatIsLate(t *testing.T) {
+func withoutItsLeaver(t *testing.T) *cast {
 	c := newHandover(t, 4, policytest.Evict(3))
 	c.runUntil(c.founding.Close(1).Add(-time.Second))
 	for _, a := range c.actors { // as if slices began with the leaver's last batch
 		a.core.Start, a.core.Owing = a.core.state, func() bool { return true }
 	}
 	c.op(3).crash()
+	return c
+}
+
+func TestTheFirstBatchWaitsForALeaverThatIsLate(t *testing.T) {
+	c := withoutItsLeaver(t)
 	if c.wait(maxLinger / 2); c.op(1).summary().Batch != 1 {
 		t.Error("batch 1 has closed without the leaver")
 	}
 	if c.wait(maxLinger); c.op(1).summary().Batch == 1 {
+		t.Error("batch 1 is still open")
+	}
+}
+
+func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
+	c := withoutItsLeaver(t)
+	for c.clock.Before(c.founding.Close(1).Add(maxLinger + time.Minute)) {
+		for _, number := range []int{1, 2, 4} {
+			c.op(number).core.linger = linger{} // as after a restart
+		}
+		c.wait(time.Minute)
+	}
+	if c.op(1).summary().Batch == 1 {
 		t.Error("batch 1 is still open")
 	}
 }

@@ -21,3 +21,5 @@ Each value is then read through the whole map, which fails if a damaged block ma
 - With two damaged blocks in one table, an order between them is lost unless another table names it.
 - No order is stored during the copy, which costs a look-up for each key and needs as much disk again. It took 0.8 s and 17 MB for 200,000 orders. `TestKnownBugNoOrderIsStoredDuringASalvage` shows the wait. Writing beside the copy was weighed and left out: an order's changes are appended to a value that may not have been copied yet.
 - A second damage replaces `orders.damaged`. That loses nothing which can be read, since all of that was copied.
+
+**Tried for the wait.** When the copy failed, the store opened the damaged map again with no compactions, and wrote to that. The known-bug test then passed, but only because its disk fails the copy alone. A commit still waits for a copy that is running, each later one begins the copy again, and a full disk refuses both writes. It was not kept. A copy in the background, with the commits since replayed onto it, is untried.

@@ -34,3 +34,8 @@ The hops are kept in memory. After a restart each mark counts as one hop, until 
 **Limit.** The ninth mirror in a chain says 410, and so does one whose source is of an earlier release. A loop may answer 503 for up to eight more reviews, a minute apart at most, after the last claim has gone.
 
 **Tests.** `TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits` failed with 410. `TestTwoMirrorsDoNotKeepEachOtherWaiting` has the loop, and `TestARestartedMirrorSaysWhatItAwaitsAtOnce` the restart.
+
+## Two claims cannot be believed
+
+Two honest operators that keep a batch and fail to serve it send a mirror the same bytes as two liars that claim a batch which nobody has. So one answer must do for both.
+A threshold of one was coded. It cured `TestKnownBugEntriesThatTwoOperatorsFailToServeLookPruned`, and failed `TestTwoOperatorsCannotMakePrunedEntriesMissing`: liars could stop every export. It was not kept.
