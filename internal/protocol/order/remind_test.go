@@ -1,9 +1,11 @@
 package order_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
@@ -51,4 +53,26 @@ func TestAPeerPaysNothingForRemindersThatAreNotStored(t *testing.T) {
 	if m.Receive(4, reminder); len(m.Ready().Orders) != 1 {
 		t.Error("its word no longer counts")
 	}
+}
+
+func TestKnownBugALiarCrowdsOutAReminder(t *testing.T) {
+	repeats := func(madeUp int) bool {
+		c := castWithCapacity(250_000)
+		m, o := c.operators[2].machine, c.longOrder(0, 1)
+		m.Receive(1, order.Renounce{Terms: o.Terms})
+		for i := range madeUp {
+			m.Receive(3, order.Renounce{Terms: c.longOrder(1+i, 1).Terms})
+		}
+		m.Ready()
+		m.Tick(c.policy.Opening(o.Batch), time.Minute)
+		return len(m.Ready().Send) > 0
+	}
+	if !repeats(0) {
+		t.Fatal("it is not repeated even with no liar")
+	}
+	var failure error
+	if !repeats(4096) {
+		failure = errors.New("the deactivation is no longer repeated")
+	}
+	knownbug.Shows(t, failure)
 }
