@@ -20,3 +20,14 @@ func TestKnownBugOneDoorRejectsWhatAnotherIssues(t *testing.T) {
 	c.expect(c.op(2).submit(r), time.Minute, Complete)
 	knownbug.Shows(t, errors.New("a request that was rejected has its certificate"))
 }
+
+// The simulator's bounds on progress do not allow for that, so a few seeds in ten thousand fail.
+func TestKnownBugAHopelessHeldRequestDelaysNewOnesAfterAnUpgrade(t *testing.T) {
+	c, _ := upgraded(t, time.Second)
+	id := c.op(1).submit(c.request())
+	var failure error
+	if c.wait(maxLull - time.Second); c.last(id).Stage < Included {
+		failure = errors.New("all are up, and a good request has no entry")
+	}
+	knownbug.Shows(t, failure)
+}
