@@ -78,8 +78,8 @@ func TestWithoutInstantAnotherDoorsEntryDoesNotStrandARequest(t *testing.T) {
 			id = c.op(1).submit(r)
 		}
 		c.passClose()
+		c.expect(id, time.Second, Complete) // from the first close on, and not only by its last chance
 	}
-	c.expect(id, time.Second, Complete)
 }
 
 // sealAs has a door that is down pack an item, and seal it with its own yes and those of some others. It is nil if they refuse.
