@@ -71,13 +71,12 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 }
 
 // relocate mends a redirect that the web server has made from its own scheme and port, which no visitor can reach.
-// It is told only the visitor's host, so one to a loopback address is meant for the visitor's own machine.
 func relocate(answer *http.Response, target *url.URL) {
 	call, location := answer.Request, answer.Header.Get("Location")
 	if call.TLS == nil {
 		return
 	}
-	for _, host := range []string{call.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
+	for _, host := range []string{target.Host, call.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
 		if rest, ok := strings.CutPrefix(location, target.Scheme+"://"+host+strings.TrimSuffix(target.EscapedPath(), "/")+"/"); ok {
 			answer.Header.Set("Location", "https://"+call.Host+"/"+rest)
 		}

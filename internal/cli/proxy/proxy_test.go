@@ -304,7 +304,7 @@ func TestAnUploadOutlastsTheStartOfItsAnswer(t *testing.T) {
 func TestARedirectToTheWebServersOwnPortLeadsToTheProxy(t *testing.T) {
 	w := newWorld(t)
 	for location, want := range map[string]string{
-		"http://a.test:PORT/docs/?q": "https://a.test/docs/?q", "http://127.0.0.1:PORT/": "http://127.0.0.1:",
+		"http://a.test:PORT/docs/?q": "https://a.test/docs/?q", "http://127.0.0.1:PORT/": "https://a.test/",
 		"http://b.test:PORT/": "http://b.test:", "http://a.test:1/": "http://a.test:1/", "/docs/": "/docs/", "http://a.test/b": "https://a.test/b",
 	} {
 		w.expect("https://a.test/move?"+location, "301 "+want)

@@ -4,10 +4,9 @@
 
 **Cause.** nginx makes a redirect from its own scheme and port, and the proxy passed that on.
 
-**Fix.** A `Location` with the scheme, port and path of `--to`, and the visitor's host, becomes one for the visitor's host over HTTPS. So does Apache's, which has the visitor's port.
-
-At first the host of `--to` counted too. A model's review pointed out that a login which ends at a program on the visitor's own `localhost:8080` then never got there. The web server is never told that name, so such a redirect is now left alone.
+**Fix.** A `Location` with the scheme, port and path of `--to`, and its host or the visitor's, becomes one for the visitor's host over HTTPS. So does Apache's, which has the visitor's port.
 
 **Tests.** `TestARedirectToTheWebServersOwnPortLeadsToTheProxy`.
 
-**Cost.** A web server cannot send a visitor from HTTPS to plain HTTP at the same name.
+**Cost.** A web server cannot send a visitor from HTTPS to plain HTTP at the same name. Nor can it send one to the visitor's own machine at the very address of `--to`.
+Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes.
