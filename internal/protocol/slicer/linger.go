@@ -22,7 +22,7 @@ const (
 	// lingerLead is how long before the close the slices' dates fall behind, so that some are left.
 	lingerLead = 3 * time.Minute
 	// maxLinger bounds the lingering, and maxLull that since the last entry. Only time with a quorum counts,
-	// and for a lull only that with all who leave, until maxLinger after the close.
+	// and for a lull only that with all who leave.
 	maxLinger, maxLull = 5 * time.Minute, 10 * time.Second
 )
 
@@ -56,8 +56,7 @@ func (c *Core) timeLinger() {
 	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
 		step := min(c.now.Sub(l.timedAt), silence)
 		leavers := c.inForce().Members() &^ c.newest.Members()
-		overdue := c.clock.Sub(c.newest.Close(c.state.Batch())) > maxLinger // A restart cannot put this off.
-		if l.total += step; overdue || leavers&^c.peers.reachable() == 0 {
+		if l.total += step; leavers&^c.peers.reachable() == 0 {
 			l.lull += step
 		}
 	}

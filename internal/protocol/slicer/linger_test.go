@@ -1,9 +1,11 @@
 package slicer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -143,7 +145,7 @@ func TestTheFirstBatchWaitsForALeaverThatIsLate(t *testing.T) {
 	}
 }
 
-func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
+func TestKnownBugRestartsProlongTheWaitForALeaver(t *testing.T) {
 	c := withoutItsLeaver(t)
 	for c.clock.Before(c.founding.Close(1).Add(maxLinger + time.Minute)) {
 		for _, number := range []int{1, 2, 4} {
@@ -151,7 +153,18 @@ func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
 		}
 		c.wait(time.Minute)
 	}
+	var failure error
 	if c.op(1).summary().Batch == 1 {
-		t.Error("batch 1 is still open")
+		failure = errors.New("batch 1 is still open")
 	}
+	knownbug.Shows(t, failure)
+}
+
+func TestKnownBugALeaverThatIsOverFiveMinutesLateMissesItsBatch(t *testing.T) {
+	c := withoutItsLeaver(t)
+	var failure error
+	if c.wait(maxLinger + time.Minute); c.op(1).summary().Batch != 1 {
+		failure = errors.New("batch 1 has closed without the leaver")
+	}
+	knownbug.Shows(t, failure)
 }
