@@ -114,7 +114,7 @@ func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took p
 		}
 	}
 	if took.Len() <= c.policy.Faults() {
-		return took, errors.Join(errs...)
+		return took, fmt.Errorf("too few operators have confirmed the notice, which may take effect all the same:\n%w", errors.Join(errs...))
 	}
 	return took, nil
 }

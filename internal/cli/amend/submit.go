@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -37,7 +38,7 @@ func (c *Consortium) Newest(ctx context.Context) (*policy.Policy, error) {
 	return c.sources.Newest(ctx, callTimeout)
 }
 
-// Submit gives a proposal to every operator in force. It fails if none takes it.
+// Submit gives a proposal to every operator in force. It fails if none can have taken it.
 func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) error {
 	if p.Amendment.Verify(p.Before) != nil {
 		return fmt.Errorf("%w\n%s", policy.ErrUnapproved, p.Needs())
@@ -52,7 +53,14 @@ func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) err
 			"run this again once that is published", p.firstTooLate()-1)
 	}
 	took, refusals := c.post(ctx, p)
-	if took == 0 {
+	return report(out, took, refusals)
+}
+
+func report(out io.Writer, took policy.Set, refusals error) error {
+	if took == 0 && errors.As(refusals, new(*api.RetryError)) {
+		fmt.Fprintf(out, "%v\nNo operator can confirm the amendment yet. They may have kept it, and it may still be recorded.\n", refusals)
+		return nil
+	} else if took == 0 {
 		return fmt.Errorf("no operator took the amendment:\n%w", refusals)
 	}
 	if refusals != nil {
