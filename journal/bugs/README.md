@@ -5,15 +5,18 @@
 - [A restored door took spent nonces again](acme/a-backup-took-spent-nonces.md)
 - [A burst waited at finalize](acme/a-burst-waited-at-finalize.md)
 - [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
+- [A deactivated account's short entry said only that it was waiting](acme/a-closed-accounts-short-entry-only-waited.md)
 - [A door that had left held new owners](acme/a-door-that-had-left-held-new-owners.md)
 - [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
+- [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
 - [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
 - [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
 - [An order that finalize had called `processing` was lost in an outage, or with its door's disk](acme/a-seal-acknowledged-an-order.md)
+- [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
 - [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
 - [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
@@ -70,6 +73,7 @@
 - [A lying door hands a stock client a certificate that does not verify (a limit)](acme/lying-door-hands-out-bad-certificate.md)
 - [An operator that missed a key change said a final no to the new key](acme/missed-key-change-rejects-orders.md)
 - [An operator that came back was not asked for the names that it had missed](acme/missed-names-were-never-made-up.md)
+- [mod_md never renewed once its door had forgotten its order](acme/mod-md-kept-a-forgotten-order.md)
 - [Moving an operator lost the last hour's ACME orders at its door](acme/move-strands-acme-orders.md)
 - [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
@@ -91,7 +95,7 @@
 - [An endorser tested RSA keys one by one](acme/orders-keys-were-tested-one-by-one.md)
 - [An operator that could not store ACME orders was healthy, and one flipped bit kept it so](acme/orders-never-reopen.md)
 - [Four faults that held orders up](acme/orders-that-faults-held-up.md)
-- [With `instant = false`, an outage across two closes leaves an order short (open)](acme/outage-across-two-closes.md)
+- [With `instant = false`, an outage across two closes left an order short](acme/outage-across-two-closes.md)
 - [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
 - [An override for a domain in Unicode was taken, and did nothing](acme/override-in-unicode-does-nothing.md)
 - [A domain under a new suffix could have no override](acme/override-under-a-new-suffix.md)
@@ -110,6 +114,7 @@
 - [After a restart, a door brought all its certbots back in the same second](acme/restart-forgets-the-crowd.md)
 - [An orderly restart gave 503 to much of the crowd that the door had held](acme/restart-refused-held-polls.md)
 - [A door that was restored or killed called issued orders `invalid`](acme/restored-door-calls-order-invalid.md)
+- [Restores in turn lost an authorization's deactivation](acme/restores-in-turn-lost-a-deactivation.md)
 - [A restarted door told a revoked certificate to renew in a week](acme/revoked-certificate-told-to-wait.md)
 - [An order whose key was listed stayed `processing`, and then turned `valid`](acme/revoked-order-turned-valid.md)
 - [After a lost disk, one address could fetch only 1,000 of its orders](acme/search-limit-hides-orders.md)
@@ -121,7 +126,9 @@
 - [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
 - [Orders that cannot be sealed hold up a door's good owners](acme/stuck-orders-stall-a-door.md)
 - [A live backup of `accounts.db` passed the scrub, and revived deactivated accounts](acme/torn-backup-revives-accounts.md)
+- [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
 - [Two accounts could change to the same key](acme/two-accounts-one-key.md)
+- [Two key changes that had both failed closed the account](acme/two-failed-key-changes-closed-the-account.md)
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
 - [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
 - [An order was `invalid` at one operator, and then `valid`](acme/two-stamps-two-ends.md)
@@ -161,12 +168,15 @@
 - [A notice that ended between two batches missed later entries](doors/notice-ends-in-padding.md)
 - [A door said `pending` of a request that it had called included](doors/pending-after-included-at-a-submission.md)
 - [A door that was cut off said `pending` of a request that had its certificate](doors/pending-at-a-cut-off-door.md)
+- [A door that had just fallen behind called an issued request pending](doors/pending-at-a-door-that-had-just-fallen-behind.md)
 - [A rebuilt door called an included request rejected](doors/rebuilt-door-rejects-an-included-request.md)
 - [`LanternRefusing` stayed at 0% while a door refused 93% of its requests](doors/refusing-alert-is-blind.md)
+- [`LanternRefusing` missed ACME orders over their allowance](doors/refusing-alert-missed-acme.md)
 - [A status could be `pending`, short or `expired` after another operator knew better](doors/stale-statuses-passed-the-gate.md)
 - [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
 - [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [An orderly restart cut a TLS handshake that paused for 750 ms](doors/stop-cuts-a-distant-handshake.md)
+- [The wait for a seventh pass outlasted the request](doors/the-grace-outlasted-a-request.md)
 - [An overdue order was passed over, and a refund left credit](doors/two-slips-in-the-line-and-the-allowance.md)
 - [Unread answers to submissions held three times the listener's budget](doors/unread-submissions-passed-the-budget.md)
 - [An unused connection kept a stopping worker alive for 32 s](doors/unused-connection-keeps-worker.md)
@@ -184,9 +194,11 @@
 - [One hung operator kept new entries from every mirror](log/a-hung-source-stalled-mirrors.md)
 - [An operator or mirror without `format` never started again](log/a-lost-format-file-stopped-the-start.md)
 - [A mirror whose source was down denied a certificate](log/a-mirror-without-its-source-denied-a-certificate.md)
+- [A mirror's policy had no amendments](log/a-mirrors-policy-had-no-amendments.md)
 - [A watch that had no window slept for a minute](log/a-watch-with-no-window-slept-a-minute.md)
 - [Damage that an export met waited a day for the mirror](log/an-export-could-not-tell-its-mirror.md)
 - [`audit` convicted an earlier release behind a cache that ignores the query](log/an-old-mirror-behind-a-cache.md)
+- [An unreadable log looked empty](log/an-unreadable-log-looked-empty.md)
 - [A full audit passed a source that withheld signatures at `/v1/windows/N`](log/audit-misses-withheld-signatures.md)
 - [The audit passed a forged tile, and another log's policy](log/audit-passes-tiles-and-policy.md)
 - [A full audit passed wrong entries that the source's tip called pruned](log/audit-skips-what-a-tip-calls-pruned.md)
@@ -248,6 +260,7 @@
 - [A full disk could leave a key file that no start would read](operating/a-cut-line-in-the-key-file.md)
 - [A key's thief could keep it from being revoked](operating/a-deactivation-blocked-a-revocation-by-key.md)
 - [A fork left an operator healthy](operating/a-fork-leaves-an-operator-healthy.md)
+- [In a handover, three tools misled](operating/a-handover-misled-the-tools.md)
 - [A leaver never signed the windows that it missed](operating/a-leaver-never-signs-what-it-missed.md)
 - [A repeated rotation overwrote keys in use](operating/a-repeated-rotation-overwrites-keys.md)
 - [`export --out s3://bucket/x` claimed success](operating/a-url-is-taken-for-a-path.md)
@@ -264,6 +277,7 @@
 - [`doctor` passed a link that was down one way](operating/doctor-passed-a-link-that-was-down.md)
 - [`doctor` passed a key file on which the operator would not start](operating/doctor-passed-a-read-only-key.md)
 - [`doctor` passed a widened listener that met another program's port](operating/doctor-passed-a-widened-listener.md)
+- [`doctor` passed orders that the operator could not open](operating/doctor-passed-unreadable-orders.md)
 - [`doctor` passed a live backup on which the operator could not start](operating/doctor-passes-a-live-backup.md)
 - [`doctor` passed settings on which the operator then exits](operating/doctor-passes-what-cannot-start.md)
 - [`doctor` told a departing operator to destroy keys that the log still needed](operating/doctor-says-destroy-keys.md)
@@ -272,6 +286,7 @@
 - [`lantern evidence` called a true proof a bad signature](operating/evidence-after-a-rotation.md)
 - [`lantern evidence` convicted an operator by its retired key](operating/evidence-from-retired-keys.md)
 - [After an outage, `amend fetch` reported no amendments](operating/fetch-takes-silence-for-none.md)
+- [Five more answers came from stale state](operating/five-answers-from-stale-state.md)
 - [In an idle consortium a rebuilt operator is forgetful for three closes](operating/forgetful-for-three-closes.md)
 - [A full batch was called healthy](operating/full-batch-was-healthy.md)
 - [After going back to `e9294e5`, an operator with the shipped configuration did not start](operating/going-back-fails-on-the-shipped-config.md)
@@ -297,6 +312,7 @@
 - [A leaver that lost its disk never signed its last window](operating/rebuilt-leaver-never-signs.md)
 - ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)
 - [An operator locked itself out by deciding its own rotation first](operating/rotation-locks-out-by-deciding-first.md)
+- [Slow disks stopped issuance, and raised no alert](operating/slow-disks-raised-no-alert.md)
 - [`lantern_spare_operators` counted peers that heard nobody](operating/spares-that-were-not-there.md)
 - [The page and `lantern status` counted spares across broken links](operating/spares-were-counted-across-broken-links.md)
 - [`status --mirror` called a mirror with gaps ok](operating/status-passes-a-mirror-with-gaps.md)
@@ -314,6 +330,7 @@
 - [A `cert.pem` that could not be replaced never made `renew` exit with 3](owners/a-file-left-behind-is-never-urgent.md)
 - [On a full disk, `renew` dropped an interrupted request](owners/a-full-disk-drops-a-request.md)
 - [`watch` raised the alarm for a site's own new key](owners/a-key-made-during-a-watch.md)
+- [A replacement waited at the door that had held up its request](owners/a-replacement-waited-at-the-same-door.md)
 - [`watch --follow` stopped looking for minutes](owners/a-watch-stopped-looking.md)
 - [An ACL on `key.pem` opened the key to its group, and locked the server out](owners/acl-opens-a-key.md)
 - [An added name that failed its check kept `server.pem` on an old certificate](owners/added-name-freezes-server-pem.md)
@@ -372,6 +389,7 @@
 - [Adding a name took the old names down for a day](owners/new-name-skips-the-day.md)
 - [A refused directory never gave exit status 3](owners/no-alert-for-refused-directory.md)
 - [A renewal.toml with no dns_wait waited 0 s](owners/no-dns-wait-by-default.md)
+- [No search worked between the first close and its window](owners/no-search-between-the-first-close-and-its-window.md)
 - [After an expiry or a revocation, `renew` left browsers out until its next run](owners/no-wait-after-an-expiry.md)
 - [`Obtain` returned a certificate that the same client had revoked](owners/obtain-returned-a-revoked-certificate.md)
 - [An odd host or target reached the web server's private hosts](owners/odd-host-passes-the-proxy.md)
@@ -391,6 +409,7 @@
 - [The proxy dropped bytes of an upload](owners/proxy-dropped-bytes-of-an-upload.md)
 - [The proxy served an ordinary certificate without its whole chain](owners/proxy-dropped-part-of-a-chain.md)
 - [The proxy labelled an untyped answer as HTML](owners/proxy-guesses-a-type.md)
+- [The proxy kept serving what `revoke --compromised DIR` had revoked](owners/proxy-kept-what-revoke-had-revoked.md)
 - [The proxy made a web server's local pages public](owners/proxy-made-local-pages-public.md)
 - [Behind the proxy, nginx sent visitors to its own port](owners/proxy-passed-on-a-private-port.md)
 - [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
@@ -454,6 +473,7 @@
 - [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
 - [Three sources could hide a stolen key's certificate](owners/three-sources-hide-a-stolen-keys-certificate.md)
 - [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
+- [Two hung operators cost a watch a minute](owners/two-hung-operators-cost-a-watch-a-minute.md)
 - [Two spellings of one `--standalone` port failed a good site](owners/two-spellings-of-a-port.md)
 - [A visitor's `X_Real_IP` passed for the proxy's](owners/underscores-speak-for-the-proxy.md)
 - [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
@@ -466,9 +486,11 @@
 
 ## Protocol
 
+- [A door kept a short request whose key was listed, and never rejected it](protocol/a-barred-request-lacked-its-noes.md)
 - [A request that a revocation had barred was called waiting](protocol/a-barred-request-was-called-waiting.md)
 - [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
 - [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
+- [A full batch had an empty slice signed each second](protocol/a-full-batch-signed-empty-slices.md)
 - [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
 - [A liar had its junk charged to honest doors](protocol/a-liar-spends-honest-doors-shares.md)
 - [One door's proofs stopped every receipt, and held up the close](protocol/a-liars-proofs-hold-up-the-close.md)
@@ -516,6 +538,7 @@
 - [Nine registrable names were refused as public suffixes](protocol/names-refused-as-suffixes.md)
 - [A newcomer that was short of CPU asked again for what was in line](protocol/newcomer-asks-again-for-what-is-in-line.md)
 - [Over a very slow link, a restarted operator never rejoined](protocol/no-connection-over-a-slow-link.md)
+- [With `instant = false`, an order in a handover's last batch was lost with one validator](protocol/no-spares-before-a-handover.md)
 - [No status for a short entry after its close](protocol/no-status-for-a-short-entry-after-its-close.md)
 - [After a lost quorum, certificates were issued on CAA checks of any age](protocol/old-caa-checks-after-a-lost-quorum.md)
 - [An operator's return after a long outage got good requests rejected](protocol/old-yes-ends-the-wait.md)
@@ -547,6 +570,7 @@
 - [A door with a slow clock gave a receipt on a yes that missed the reports](protocol/slow-door-counts-a-late-yes.md)
 - [An operator that had lost `recent/` let others call an acknowledged request unknown](protocol/stand-in-confirms-unknown.md)
 - [A core that had stopped reopened only once the evidence could be written](protocol/stopped-core-waits-for-other-disks.md)
+- [An operator's stores could take a slice that was never decided](protocol/stores-took-an-undecided-slice.md)
 - [A returning operator validated only part of the stranded entries](protocol/stranded-entries-after-a-restart.md)
 - [One stranded entry had a liar's whole lane proved at once](protocol/stranded-entry-unleashes-proofs.md)
 - [Junk in a liar's lane had its proofs checked outside the doors' turns](protocol/tallied-junk-skips-turns.md)
@@ -634,6 +658,7 @@
 - [A lost or damaged table lost its orders, and stopped the door's writes](storage/a-lost-table-lost-its-orders.md)
 - [A second damage deleted the first `orders.damaged`](storage/a-second-damage-deleted-the-first.md)
 - [An old copy of `requests/` passed for current](storage/an-old-index-passed-for-current.md)
+- [The poll of an unreadable order got 500](storage/an-unreadable-order-gave-500.md)
 - [A flooded list's marks were deleted when no peer could replace them](storage/damaged-marks-are-deleted.md)
 - [Damaged orders on a full disk ended the operator](storage/damaged-orders-on-a-full-disk.md)
 - [The first operators to leave format 1 called fresh outcomes expired](storage/early-upgraders-call-outcomes-expired.md)
@@ -641,16 +666,20 @@
 - [Going back to `e9294e5` lost a flooded batch's outcomes](storage/going-back-loses-outcomes.md)
 - [Half a filled tile hid entries that were replayed](storage/half-a-tile-hid-replayed-entries.md)
 - [A peer that hung held up each flooded list for 20 seconds](storage/hanging-peer-stalls-flooded-lists.md)
+- [An operator's memory keeps growing (open in part)](storage/memory-keeps-growing.md)
 - [An operator was `impaired` for an hour after its orders were mended](storage/mended-orders-impaired-an-operator-for-an-hour.md)
 - [After a flood, a request that was never made was called rejected](storage/never-made-is-rejected.md)
 - [New disks, one at a time, lost confirmed accounts](storage/new-disks-in-turn-lost-accounts.md)
 - [An operator of `e9294e5` never gets a flooded batch's outcomes (open)](storage/old-release-lacks-a-flooded-list.md)
 - [One bit in `accounts.db` ate all memory at every start](storage/one-bit-in-accounts-ate-memory.md)
 - [One small file lost all of a door's orders](storage/one-small-file-lost-all-orders.md)
+- [A door could store twice its credit](storage/the-credit-left-out-the-twins.md)
+- [A table's twin was never synced or remade](storage/twins-were-never-synced-or-remade.md)
 - [An operator restored from a live backup never recovered, and `doctor` saw no damage](storage/wal-without-its-snapshot.md)
 
 ## Testing
 
+- [A drill's patience was as long as its own outage](testing/a-drill-waited-as-long-as-its-outage.md)
 - [A new validator excused any repeated entry](testing/a-new-validator-excused-any-repeat.md)
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
 - [A test raced the mending of a list's marks](testing/a-test-raced-the-mending-of-marks.md)
@@ -660,7 +689,9 @@
 - [The browser's drill counted on a sixth validator for every site](testing/browser-drill-counts-on-a-sixth-validator.md)
 - [The checker failed any run with an orderly stop](testing/checker-fails-an-orderly-stop.md)
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
+- [CI could skip tests, and pass](testing/ci-could-skip-tests.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
+- [Three kinds of gate were still eased](testing/gates-that-were-still-eased.md)
 - [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
 - [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
@@ -673,6 +704,7 @@
 - [The simulator gave a door no time to answer after a handover](testing/no-time-after-a-handover.md)
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
+- [`go test ./...` failed for every user but root](testing/the-readmes-tests-needed-root.md)
 - [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)
 
 ## Upgrades
@@ -680,11 +712,13 @@
 - [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
 - [A holder that learnt late of the other holds never checked the request](upgrades/a-hold-that-is-vouched-for-late.md)
 - [An operator said that it was ready after it had prevoted](upgrades/a-kept-ready-outlives-a-prevote.md)
+- [A leaver that upgraded 15 s late lost receipts](upgrades/a-late-leaver-lost-receipts.md)
 - [A power cut left an old log file where the new core reads](upgrades/a-moved-file-keeps-both-names.md)
 - [A request that had a receipt was called unknown](upgrades/a-receipt-was-unknown-during-adoption.md)
 - [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
+- [After a pause across two closes, one crash stranded every held request](upgrades/an-overdue-batch-was-a-short-entrys-last-chance.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
 - [A batch that five had decided was not published by any five upgraded operators](upgrades/decided-batch-waits-for-its-deciders.md)
 - [A held order ended `invalid` after a key change, beside one empty disk](upgrades/empty-disk-and-key-change-lose-a-held-order.md)
@@ -711,6 +745,7 @@
 
 - [One door could dictate a dns-persist-01 record](validation/a-door-dictated-a-persistent-record.md)
 - [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
+- [A name server could feign an operator's own fault](validation/a-name-server-feigned-an-operators-fault.md)
 - [At a short period, a silent site was never rejected](validation/a-silent-site-is-never-rejected.md)
 - [A host with nginx's stock rate limit had good requests rejected](validation/bare-503-uses-up-attempts.md)
 - [An operator's own block on DNS over TCP was blamed on sites](validation/blocked-dns-over-tcp.md)
