@@ -267,12 +267,16 @@ func TestADoorThatIsFetchingTheLogCallsNothingRejected(t *testing.T) {
 
 // Its owner has its certificate from another door, and has taken the response down.
 func TestADoorThatIsBehindCallsNothingRejected(t *testing.T) {
-	inOffice(t, 0, func(o *office) {
-		set(o, &o.verdict, noSite)
-		set(o, &o.behind, true)
-		o.allow(1)
-		o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[certificate]", 0)
-	})
+	// Another call's barrier does for pending, but the noes may have come after it.
+	for _, confirmed := range []time.Duration{0, time.Hour} {
+		inOffice(t, 0, func(o *office) {
+			o.confirmed.Store(int64(confirmed))
+			set(o, &o.verdict, noSite)
+			set(o, &o.behind, true)
+			o.allow(1)
+			o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), "[certificate]", 0)
+		})
+	}
 }
 
 func TestAHeldRequestThatIsSentAgainIsAskedAbout(t *testing.T) {
