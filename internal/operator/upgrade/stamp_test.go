@@ -15,15 +15,30 @@ type leapt struct{ sliced }
 
 func (leapt) Whole() uint64 { return 1 }
 
+// The stamp returns to the entry's batch once the request is spent, and without waiting for that to be recorded.
 func TestAnOverdueBatchIsNotAShortEntrysLastChance(t *testing.T) {
-	for _, late := range []time.Duration{0, 4 * time.Hour} {
+	const late = 4 * time.Hour
+	for name, c := range map[string]struct {
+		closes [3]time.Duration
+		stamps [3]uint64 // after each
+	}{
+		"on time":             {[3]time.Duration{0, 0, 0}, [3]uint64{0, 0, 0}},
+		"opened late":         {[3]time.Duration{late, 0, 0}, [3]uint64{0, 1, 0}},
+		"closed late":         {[3]time.Duration{0, late, 0}, [3]uint64{0, 1, 0}},
+		"late for a lifetime": {[3]time.Duration{late, late, late}, [3]uint64{0, 1, 0}},
+	} {
 		inWorld(t, func(w *world) {
 			h, o := w.hold("first", 1, 2, 3), w.operators[0]
 			w.leave(1, 2, 3)
 			w.start(w.operators[:3]...)
-			w.closeSlices(late, h)
-			if w.closeSlices(late); o.counts(h) != (late > 0) {
-				t.Errorf("after closes that were %v late, it counts: %t", late, o.counts(h))
+			for i, entered := range [][]held{{h}, nil, nil} {
+				w.publishSlices(c.closes[i], entered...)
+				for range 2 {
+					if stamp, held := o.Held(h.ID, w.open()); stamp != c.stamps[i] || !held || o.counts(h) != (stamp+1 == w.open()) {
+						t.Errorf("%s: in batch %d the stamp is %d, %t, and it counts: %t", name, w.open(), stamp, held, o.counts(h))
+					}
+					settle()
+				}
 			}
 		})
 	}

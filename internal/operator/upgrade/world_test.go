@@ -257,8 +257,14 @@ func (w *world) publish(signers ...int) {
 	}
 }
 
-// closeSlices publishes a batch of format 3, late by so much, with entries for some requests.
+// closeSlices is publishSlices, and gives the operators time to act on the batch.
 func (w *world) closeSlices(late time.Duration, entered ...held) {
+	w.publishSlices(late, entered...)
+	settle()
+}
+
+// publishSlices publishes a batch of format 3, late by so much, with entries for some requests.
+func (w *world) publishSlices(late time.Duration, entered ...held) {
 	bundles := w.bundles(window.Format3, len(entered))
 	outline, closing := bundle.OutlineOf(bundles), w.Policy.Close(w.open())
 	f := w.edge.Open().AppendBundles(outline.Full...).Append(outline.Last...)
@@ -271,7 +277,6 @@ func (w *world) closeSlices(late time.Duration, entered ...held) {
 	}
 	w.stage(bundles)
 	w.publish(1, 2, 3)
-	settle()
 }
 
 func settle() { time.Sleep(5 * time.Second) }

@@ -8,6 +8,8 @@
 
 **Test.** `TestAnOverdueBatchIsNotAShortEntrysLastChance` and `TestAnIndexThatBeginsAfterAHeldRequestsEntryCannotTell` failed. The second replaces `TestAStampStaysWithItsEntry`, which kept the index's answer whole by pinning the stamp. The finder's script passes, with a crash and with a liar.
 
+**A weaker test.** At first nothing checked that the stamp returns once the request is spent, so the planted bug `stamp-passes-an-entry` went uncaught: the recorder had settled the request before the test looked. A second model reader had the first test check the stamp after each close, before and after the recorder's turn.
+
 **Cost.** Each door may mend it. One run made four more entries for one request.
 
 **Left.** The mending ends with the request's lifetime, since a status may then have said that its last chance has passed. A longer pause and a lost validator still leave it short: `TestKnownBugAPauseOfALifetimeLeavesAHeldRequestOneChance`. No cure for that was tried.
