@@ -213,6 +213,26 @@ func TestAnHeirSeeksSpareValidators(t *testing.T) {
 	c.expect(c.op(4).submit(order), 5*time.Second, Complete)
 }
 
+func TestAnHeirStopsSeekingASpareThatNeverEndorses(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: 2 * time.Minute}, 7)
+	order := c.order()
+	c.op(1).stamps[order.ID(c.founding)] = order.Batch
+	c.passClose()
+	c.op(7).refuses = notYet("not yet")
+	c.expect(c.op(1).submit(order), 3*time.Second, Included)
+	c.op(1).crash()
+	parcels := 0
+	c.lose = func(from, to int, m *message.Message) bool {
+		if from == 2 && to == 7 && m.Kind == message.SliceParcel {
+			parcels++
+		}
+		return false
+	}
+	if c.passClose(); parcels != spareTries {
+		t.Errorf("an heir has packed it %d times", parcels)
+	}
+}
+
 // afterAnOutage has operators 1 to 6 validate an order at door 1. Five come back after some closes, but not those that are away.
 func afterAnOutage(t *testing.T, closes int, away ...int) (*cast, *request.Request) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
