@@ -193,7 +193,7 @@ func (d *Desk) seat(s seat, logged *api.Status, wasOpen bool) {
 		s.advance(done)
 	case logged != nil:
 		s.hasNews()
-		d.open(e.ID, e.Request, &admitted{ticket: e.Ticket, owner: e.Owner, seats: seats{s}})
+		d.open(e.ID, e.Request, &admitted{ticket: e.Ticket, owner: e.Owner, logged: true, seats: seats{s}})
 	case s.inside:
 		d.open(e.ID, e.Request, &admitted{seats: seats{s}})
 	default:

@@ -34,6 +34,7 @@ type admitted struct {
 	finished     bool   // it is under way no longer
 	acknowledged bool
 	revokes      bool
+	logged       bool // the log had it already, which outranks any noes
 	seats        seats
 
 	withdraw func() // once the core has it; only for runMachine
@@ -139,7 +140,7 @@ func (d *Desk) end(a *admitted, n native.News) {
 		return
 	}
 	d.finish(a)
-	if d.noteFailure(a); !a.revokes {
+	if d.noteFailure(a); !a.revokes && !a.logged {
 		d.day.Rejected(n.ID[:])
 	}
 }

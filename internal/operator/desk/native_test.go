@@ -2,8 +2,11 @@ package desk
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/native"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -104,6 +108,30 @@ func TestAShortEntryIsAcknowledgedAndMended(t *testing.T) {
 		again := o.call(o.t.Context(), time.Minute, list)
 		o.reach(list[0].ID, slicer.Complete)
 		o.want(again, "[certificate]", 0)
+	})
+}
+
+// Its owner has sent it again, and the site no longer answers.
+func TestNoesToARequestThatTheLogHasAreNoRejection(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		figures := day.Open(filepath.Join(o.t.TempDir(), day.File), o.policy, time.Now)
+		o.step(func() { o.CountIn(figures) })
+		set(o, &o.verdict, noSite)
+		o.allow(1)
+		o.reach(o.entries("short")[0].ID, slicer.Included)
+		for range 2 {
+			o.want(o.call(o.t.Context(), time.Minute, o.entries("short", "new")), "[included rejected]", 0)
+		}
+		o.wantChecked("in the end", "short", "new")
+		ended, end := context.WithCancel(o.t.Context())
+		end()
+		figures.Run(ended, nil) // It only saves the report.
+		served := httptest.NewRecorder()
+		figures.ServeHTTP(served, nil)
+		var report day.Report
+		if err := json.Unmarshal(served.Body.Bytes(), &report); err != nil || report[0].Rejected != 1 {
+			o.t.Errorf("the status page is given %s: %v", served.Body, err)
+		}
 	})
 }
 
