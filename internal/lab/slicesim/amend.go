@@ -144,7 +144,9 @@ func (r *run) noteChain(at *process) {
 	for _, q := range r.processes {
 		if q.file == nil && p.Members().Has(q.number) {
 			q.file = p
-			r.after(r.MostlyShort(r.policy.Period), q.start)
+			wait := r.MostlyShort(r.policy.Period)
+			r.expect(q.number, wait)
+			r.after(wait, q.start)
 		}
 	}
 	r.tracef("the log of %d proves amendment %d", at.number, p.Revision())

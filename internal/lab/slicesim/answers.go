@@ -129,8 +129,10 @@ func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 		r.auditNoes(u, objectors)
 		return
 	}
-	switch {
-	case len(s.entries) > 0 && r.barredIn(s) == 0 || s.grantedIn > 0:
+	switch logged := len(s.entries) > 0 && r.barredIn(s) == 0 || s.grantedIn > 0; {
+	case logged && u.byNoes:
+		u.door.life.auditOutranked(s)
+	case logged:
 		r.violate("rejected", "door %d rejects %v, which the log has", u.door.number, s)
 	case s.held && r.barredIn(s) == 0 && r.open <= r.heldStamp(r.open)+1:
 		r.violate("rejected", "door %d rejects %v, which was held, while batch %d is open", u.door.number, s, r.open)

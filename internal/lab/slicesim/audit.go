@@ -25,6 +25,7 @@ type auditor struct {
 	sealedBy  [maxOperators + 1]int
 	proposals map[mtc.Hash]*proposal
 	proposed  uint64 // the last slice that has had a proposal
+	published uint64 // the last that an honest operator has
 	said      map[statement][]byte
 	cast      map[string]bool       // the signatures of the votes that have been written
 	prevoters map[ballot]policy.Set // whether or not the vote got anywhere
@@ -349,6 +350,8 @@ func (r *run) auditPublish(p *process, signed *window.SignedSlice) {
 		r.violate("checkable", "operator %d publishes a slice %d that is not the log's, or lacks a quorum: %v", p.number, signed.Number, signed.Signers())
 	case p.logged < signed.Number:
 		r.violate("whole", "operator %d publishes slice %d, and lacks its entries", p.number, signed.Number)
+	default:
+		r.published = max(r.published, signed.Number)
 	}
 }
 

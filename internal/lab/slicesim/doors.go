@@ -20,6 +20,7 @@ type pursuit struct {
 	began   time.Duration // when a core first had it; 0 if none has
 	stamp   uint64        // the latest that a core has reported
 
+	byNoes bool // the door's own check has ended it, and not its core
 	done   bool // the owner has a final answer, or has left
 	answer *slicer.Answer
 	took   time.Duration

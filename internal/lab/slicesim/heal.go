@@ -24,6 +24,10 @@ type healing struct {
 	stopped     policy.Set // for good
 	outageUntil time.Duration
 	healBy      time.Duration
+	// newcomers are those that an amendment has seated since the storm. The run may start them after healBy, so they have until joinBy.
+	newcomers policy.Set
+	joinBy    time.Duration
+	restDone  bool // all others have caught up
 	// settled is since when the healed operators have been up to date, and nothing excuses a delay. It is 0 before.
 	settled time.Duration
 	probes  []*pursuit // a good request and a good order, made after that
@@ -39,8 +43,7 @@ func (r *run) heal() {
 		r.stopped = r.everyone &^ r.healed
 	}
 	r.tracef("the storm is over for %v", r.healed)
-	overdue := max(r.policy.OpenBatch(r.time()), r.open) - r.open
-	r.troubles, r.traps, r.healBy = nil, nil, r.now+healingTime+time.Duration(overdue)*closeBound
+	r.troubles, r.traps, r.healBy = nil, nil, r.now+healingTime+r.closingTime()
 	if r.Bare && r.OneIn(2) {
 		r.cutOneWay()
 	}
@@ -59,6 +62,29 @@ func (r *run) heal() {
 	}
 }
 
+// closingTime is what the overdue batches may take.
+func (r *run) closingTime() time.Duration {
+	return time.Duration(max(r.policy.OpenBatch(r.time()), r.open)-r.open) * closeBound
+}
+
+// expect notes that a newcomer's people will start it after a while. That is within a period of its
+// amendment's window, but after an outage the overdue batches close at once, and seat it before then.
+func (r *run) expect(newcomer int, after time.Duration) {
+	if r.ended && r.settled == 0 {
+		r.newcomers, r.joinBy = r.newcomers.With(newcomer), max(r.joinBy, r.now+after+2*closeBound+r.closingTime())
+	}
+}
+
+// catchUpBy returns when the healed must have caught up. A newcomer's late start excuses the others only if they are no quorum.
+func (r *run) catchUpBy() time.Duration {
+	rest := r.healed &^ r.newcomers
+	r.restDone = r.restDone || r.behindOf(rest) == ""
+	if r.restDone || (rest&r.newest.At(r.open).Members()).Len() < r.policy.Quorum {
+		return max(r.healBy, healingTime, r.joinBy)
+	}
+	return max(r.healBy, healingTime)
+}
+
 // watch ends the run once nothing is owed, and has not been for a while.
 func (r *run) watch() {
 	r.after(250*time.Millisecond, r.watch)
@@ -66,7 +92,7 @@ func (r *run) watch() {
 		if behind := r.behind(); behind == "" {
 			r.tracef("the healed have caught up")
 			r.settled = r.now
-		} else if r.now > max(r.healBy, healingTime) {
+		} else if r.now > r.catchUpBy() {
 			r.violate("progress", "%v after %v were healed, %s", r.now-r.storm, r.healed, behind)
 		}
 		return
@@ -98,11 +124,16 @@ func (r *run) serving() (list []*process) {
 }
 
 // behind says which healed operator has yet to catch up, or returns "".
-func (r *run) behind() string {
+func (r *run) behind() string { return r.behindOf(r.healed) }
+
+func (r *run) behindOf(some policy.Set) string {
 	if r.open != r.policy.OpenBatch(r.time()) || r.state().Time().After(r.time()) {
 		return fmt.Sprintf("batch %d is open, at slice %d", r.open, r.last())
 	}
 	for _, p := range r.serving() {
+		if !some.Has(p.number) {
+			continue
+		}
 		if l := p.life; l == nil || r.now < p.pausedUntil {
 			return fmt.Sprintf("operator %d is down", p.number)
 		} else if l.summary.Recovering || l.summary.Published < r.last() || p.served < r.open {

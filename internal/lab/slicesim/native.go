@@ -98,6 +98,7 @@ func (l *life) takeNews(news native.News) {
 		l.post(func() { l.core.Withdraw(news.ID) })
 		if u.life = nil; news.Event == native.Rejected && !u.done {
 			l.run.count("requests rejected before any parcel")
+			u.byNoes = true
 			l.conclude(u, slicer.Answer{ID: news.ID, Stage: slicer.Rejected, Reasons: l.reasons(news.ID, news.Passers)})
 		}
 	}

@@ -69,6 +69,7 @@ type life struct {
 
 	heard   policy.Set // the peers whose pulse it has had
 	inbox   []func()
+	gates   []gate
 	alarm   time.Duration   // of the earliest step on the agenda that waits for no input; 0 if none
 	busy    bool            // with a sync
 	stepped time.Time       // the clock in the last step
@@ -239,6 +240,9 @@ func (l *life) step() {
 	r.notePolicy(l.summary.Policy)
 	if l.honest() {
 		r.auditMemory(l)
+	}
+	if l.honest() && l.lacking == 0 {
+		l.passGates()
 	}
 	w := &world{life: l}
 	if err := slicedriver.Apply(ready, w); l.alive() && err != nil {

@@ -21,6 +21,7 @@
 //	audit.go     the checks on what operators say and sign; yeses.go and votes.go have more
 //	ledger.go    the checks on each slice; reference.go says what it must have
 //	answers.go   the checks on what doors tell owners
+//	gate.go      the checks on what a door reads after a barrier
 //	bounds.go    the checks on memory and stores
 //	heal.go      the end of the storm, and the checks on progress
 //	wait.go      a run with no storm, which times certificates
