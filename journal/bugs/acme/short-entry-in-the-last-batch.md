@@ -9,7 +9,7 @@
 A validator can also stop in the last seconds, or stay up and not sign. So from the middle of that batch, the door enters the order again if passers are up that its entry lacks. It tries three times.
 At first that could use up the door's three entries, as a model-run test of the fix found. It now leaves the last.
 An order that only five passed still needs all five.
-At first an heir sought no spares, since it does not know who passed. It now tries whoever is up, three times: `TestAnHeirSeeksSpareValidators`, which failed before. An order in that batch whose site failed at one operator costs each heir three parcels.
+At first an heir sought no spares, since it does not know who passed. It now tries whoever is up, three times: `TestAnHeirSeeksSpareValidators`, which failed before. An order in that batch whose site failed at one operator costs each heir three parcels: `TestAnHeirStopsSeekingASpareThatNeverEndorses`, which counts five without the bound.
 
 **Tests.** `TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose`, `TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose`, `TestSparesLeaveADoorItsLastEntry`.
 
