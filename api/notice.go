@@ -19,6 +19,8 @@ import (
 // replaced; then see [NoticePoll].
 type Notice struct {
 	Decision []byte `json:"decision,omitempty"`
+	// Unsure is set in the answer of an operator that may have missed a later notice.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // NoticePath returns the path that has a notice only if it is newer than held, which may be nil.

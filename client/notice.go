@@ -17,9 +17,13 @@ import (
 // noticeTimeout is how long one operator has to send or take a notice.
 const noticeTimeout = 5 * time.Second
 
+// ErrUnsure means that an operator has a notice, and cannot tell whether a later one has replaced it.
+var ErrUnsure = errors.New("too few operators are in touch to tell whether there is a later notice")
+
 // Notice returns the newest decision in which the operators ask for early renewal,
 // or nil if there is none. [request.Decision.RenewAt] says what it asks of one
-// certificate. The error is set if no operator that is surely honest has answered.
+// certificate. The error is set if no operator that is surely honest knows that there is no
+// later one. The newest that was heard is returned all the same.
 func (c *Client) Notice(ctx context.Context) (*request.Decision, error) {
 	p := noticePoll{Client: c}
 	if !p.askRest(ctx) && p.answered != 0 { // the silent ones may have been replaced
@@ -65,11 +69,13 @@ func (p *noticePoll) askRest(ctx context.Context) bool {
 			if p.asked = p.asked.With(d.number); a.err == nil {
 				a.err = p.heard.Hear(p.inForce(), d.number, &a.Notice)
 			}
+			if path.Store(api.NoticePath(p.heard.Newest)); a.err == nil && a.Unsure {
+				a.err = ErrUnsure
+			}
 			if a.err != nil {
 				p.lastErr = fmt.Errorf("operator %d: %w", d.number, a.err)
 				continue
 			}
-			path.Store(api.NoticePath(p.heard.Newest))
 			if p.answered = p.answered.With(d.number); p.enough() && !p.heard.InDoubt() {
 				return true
 			}
@@ -88,7 +94,8 @@ func (p *noticePoll) unasked() (doors []*door) {
 }
 
 // Announce gives every operator a notice, and returns those that have taken it.
-// The others fetch it from them, so the error is set only if too few have.
+// The others fetch it from them, so the error is set only if too few have. It is
+// [ErrUnsure] if enough have, and too few of them know that no notice outranks it.
 func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took policy.Set, _ error) {
 	c.LearnAmendments(ctx)
 	body := api.Notice{Decision: notice.Marshal()}
@@ -96,25 +103,32 @@ func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took p
 		return 0, err
 	}
 	doors := c.doors()
-	errs := make([]error, len(doors))
+	answers, errs := make([]api.Notice, len(doors)), make([]error, len(doors))
 	var calls sync.WaitGroup
 	for i, d := range doors {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 			defer cancel()
-			if err := d.api.call(ctx, api.PathNotice, body, new(api.Notice), 0); err != nil {
+			if err := d.api.call(ctx, api.PathNotice, body, &answers[i], 0); err != nil {
 				errs[i] = fmt.Errorf("operator %d: %w", d.number, err)
 			}
 		})
 	}
 	calls.Wait()
+	var sure policy.Set
 	for i, d := range doors {
-		if errs[i] == nil {
-			took = took.With(d.number)
+		if errs[i] != nil {
+			continue
+		}
+		if took = took.With(d.number); !answers[i].Unsure {
+			sure = sure.With(d.number)
 		}
 	}
 	if took.Len() <= c.policy.Faults() {
 		return took, fmt.Errorf("too few operators have confirmed the notice, which may take effect all the same:\n%w", errors.Join(errs...))
+	}
+	if sure.Len() <= c.policy.Faults() {
+		return took, ErrUnsure
 	}
 	return took, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -184,7 +185,7 @@ the next close.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	reach := consortiumFlags(cmd)
-	noWait := cmd.Flags().Bool("no-wait", false, "stop once an operator says that it has taken the amendment")
+	noWait := cmd.Flags().Bool("no-wait", false, "stop once an operator says that it has taken the amendment; exit with 3 if none can tell")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		p, c, err := reach()
 		if err != nil {
@@ -194,7 +195,12 @@ the next close.`,
 		if err != nil {
 			return err
 		}
-		if err := c.Submit(cmd.Context(), proposal, cmd.OutOrStdout()); err != nil || *noWait {
+		switch err := c.Submit(cmd.Context(), proposal, cmd.OutOrStdout()); {
+		case errors.Is(err, amend.ErrUnconfirmed) && *noWait:
+			return exitError{unsureStatus, err}
+		case errors.Is(err, amend.ErrUnconfirmed):
+			cmd.Println(err)
+		case err != nil || *noWait:
 			return err
 		}
 		cmd.Printf("Waiting for a window to record it. The next close is at %s.\n", p.Close(p.OpenBatch(time.Now())).Format(time.RFC3339))
@@ -250,7 +256,7 @@ also have the keys' signature on each live window that lists them.`,
 	return cmd
 }
 
-// unsureStatus is that of a fetch that has printed what it could prove.
+// unsureStatus is that of a command that has done what it can, and cannot tell the rest.
 const unsureStatus = 3
 
 func newAmendFetchCommand() *cobra.Command {

@@ -173,6 +173,10 @@ until the next close. After a failure, run the same command again.`,
 		c := client.New(p, client.Options{})
 		if d.IsNotice() {
 			took, err := c.Announce(cmd.Context(), d)
+			if errors.Is(err, client.ErrUnsure) {
+				cmd.PrintErrf("Warning: %v. Submit this again once they are.\n", err)
+				err = nil
+			}
 			if err == nil {
 				cmd.Printf("Operators %v now ask for the renewals. Any others that can read the notice will fetch it from them.\n", took)
 				if !d.Outranks.IsZero() {

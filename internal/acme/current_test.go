@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -104,7 +105,12 @@ func TestRenewalIsPutOffOnlyByADoorThatHasEveryRevocation(t *testing.T) {
 				} else if again := must(resp, err).RetryAfter(); again <= 30*time.Minute != (c.want == "soon") {
 					t.Errorf("it asks the client back in %v", again)
 				}
-				w.revoker.renewAt, w.revoker.unsure = time.Now().Add(-time.Hour), nil
+				// A later notice may have replaced one that is due. Nothing undoes a revocation.
+				w.revoker.renewAt, w.revoker.unsure = time.Now().Add(-time.Hour), cmp.Or(w.revoker.unsure, errors.New("not yet"))
+				if _, err := a.Send(w.ctx, http.MethodGet, url, nil); (err != nil) != (c.want == "503") {
+					t.Errorf("with a notice that is due it says %v", err)
+				}
+				w.revoker.unsure = nil
 				w.ok(errorOf(a.Send(w.ctx, http.MethodGet, url, nil)))
 			})
 		})

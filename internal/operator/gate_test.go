@@ -54,6 +54,7 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		`"POST "+api.PathStatus`:            {api.PathStatus, `{"ids":["` + id + `"]}`, api.TypeTryLater},
 		`"GET "+api.PathRequests+"/{id}"`:   {api.PathRequests + "/" + id, "", api.TypeTryLater},
 		`"GET "+api.PathOrigins+"/{index}"`: {api.PathOrigins + "/1000000000", "", api.TypeTryLater},
+		`"GET "+api.PathPolicy`:             {api.PathPolicy, "", "cannot tell"},
 		`api.PathNotice`:                    {api.PathNotice, "", api.TypeTryLater},
 		`statuspage.Pattern`:                {"/?q=a.test", "", "This operator is behind"},
 	}
@@ -62,7 +63,6 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		`acme.Prefix`:                "package acme has this test too",
 		`"POST "+api.PathRequests`:   "an inclusion is signed, and package desk tests the gate for the rest",
 		`"POST "+api.PathAmendments`: "it is gated: see TestACutOffOperatorConfirmsNoAmendment",
-		`"GET "+api.PathPolicy`:      "it is signed",
 		`"GET "+api.PathEvidence`:    "it is signed",
 		`"/"`:                        "the log is signed, and mirrors need it in an outage",
 		`nameindex.Pattern`:          "it is a hint, which its reader checks against the log",

@@ -31,12 +31,9 @@ func (o *Operator) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	door := frontdoor.New(o.policy, screen{o}, o.desk, o, o.parts.Now)
 	for _, pattern := range frontdoor.Patterns() {
-		switch {
-		case strings.HasPrefix(pattern, api.PathRequests):
+		if strings.HasPrefix(pattern, api.PathRequests) {
 			mux.Handle(pattern, o.whenStarted(door.ServeHTTP))
-		case pattern == api.PathPolicy:
-			mux.Handle(pattern, o.whenCaughtUp(door))
-		default:
+		} else {
 			mux.Handle(pattern, door)
 		}
 	}

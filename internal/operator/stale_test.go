@@ -30,10 +30,22 @@ func TestAnOperatorVouchesForNoDiskBeforeItHasCaughtUp(t *testing.T) {
 	if !o.currentHealth().Forgetful {
 		t.Error("it is not forgetful")
 	}
-	for _, path := range []string{api.PathPolicy, "/v1/names/a.test"} {
+	answer := httptest.NewRecorder()
+	if o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/names/a.test", nil)); answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("a name gives %d", answer.Code)
+	}
+}
+
+func TestThePolicyIsServedInAnOutageAndSaysThatItMayBeOld(t *testing.T) {
+	restarted := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
+	for name, o := range map[string]*Operator{"restarted": restarted, "cut off": cutOffOperator(t)} {
+		impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		answer := httptest.NewRecorder()
-		if o.public.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != http.StatusServiceUnavailable {
-			t.Errorf("%s gives %d", path, answer.Code)
+		o.public.ServeHTTP(answer, httptest.NewRequestWithContext(impatient, http.MethodGet, api.PathPolicy, nil))
+		cancel()
+		p, err := policy.Parse(answer.Body.Bytes())
+		if err != nil || p.Hash() != o.policy.Hash() || !strings.HasPrefix(answer.Body.String(), "# This operator cannot tell") {
+			t.Errorf("%s, it gives %d %.80q: %v", name, answer.Code, answer.Body, err)
 		}
 	}
 }

@@ -3,11 +3,13 @@ package operator
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -78,10 +80,37 @@ func TestAnOperatorIsForgetfulUntilItHasTheAccounts(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
 	runAccounts(t, o)
+	hearOfNoNotice(t, o)
 	var core *slicehost.Host
 	t.Run("its core runs and stops", func(t *testing.T) { core = runCore(t, o) })
 	core.View().Forgetful = false
 	if o.host.Store(core); core.Forgetful() || !o.currentHealth().Forgetful {
 		t.Errorf("its core is forgetful: %t, and it says %+v", core.Forgetful(), o.currentHealth())
 	}
+}
+
+func TestAnOperatorIsForgetfulUntilItHasTheNotice(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	if shareAccounts(t, o); !o.isCopying() {
+		t.Error("it has asked no peer for the notice, and the next operator may be restored")
+	}
+	if hearOfNoNotice(t, o); o.isCopying() {
+		t.Error("it has everything, and is still copying")
+	}
+}
+
+type noNotice struct{}
+
+func (noNotice) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func hearOfNoNotice(t *testing.T, o *Operator) {
+	var running sync.WaitGroup
+	running.Go(func() {
+		_ = o.board.Run(t.Context(), o.number, func(int) *http.Client { return &http.Client{Transport: noNotice{}} })
+	})
+	t.Cleanup(running.Wait)
+	logtest.Eventually(t, "it has heard its peers", o.board.IsCopied)
 }

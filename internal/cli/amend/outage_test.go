@@ -29,10 +29,10 @@ func TestAnAmendmentThatMayHaveBeenKeptIsNotCalledRefused(t *testing.T) {
 	p, _ := policytest.New(template, 4)
 	c := &Consortium{http: http.DefaultClient}
 	_, refusals := c.post(t.Context(), &Proposal{Before: p, Amendment: policytest.Amendment(p, policytest.Evict(4))})
-	if err := report(io.Discard, 0, refusals); err != nil {
-		t.Error(err)
+	if err := report(io.Discard, 0, refusals); !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("it says %v", err)
 	}
-	if report(io.Discard, 0, errors.New("it is a rival")) == nil {
+	if err := report(io.Discard, 0, errors.New("it is a rival")); err == nil || errors.Is(err, ErrUnconfirmed) {
 		t.Error("a refusal passes")
 	}
 }

@@ -38,7 +38,10 @@ func (c *Consortium) Newest(ctx context.Context) (*policy.Policy, error) {
 	return c.sources.Newest(ctx, callTimeout)
 }
 
-// Submit gives a proposal to every operator in force. It fails if none can have taken it.
+// ErrUnconfirmed is no refusal.
+var ErrUnconfirmed = errors.New("no operator can confirm the amendment yet; some may have kept it, and it may still be recorded")
+
+// Submit gives a proposal to every operator in force. It fails unless one says that it has taken it, perhaps with [ErrUnconfirmed].
 func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) error {
 	if p.Amendment.Verify(p.Before) != nil {
 		return fmt.Errorf("%w\n%s", policy.ErrUnapproved, p.Needs())
@@ -58,8 +61,7 @@ func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) err
 
 func report(out io.Writer, took policy.Set, refusals error) error {
 	if took == 0 && errors.As(refusals, new(*api.RetryError)) {
-		fmt.Fprintf(out, "%v\nNo operator can confirm the amendment yet. They may have kept it, and it may still be recorded.\n", refusals)
-		return nil
+		return errors.Join(refusals, ErrUnconfirmed)
 	} else if took == 0 {
 		return fmt.Errorf("no operator took the amendment:\n%w", refusals)
 	}

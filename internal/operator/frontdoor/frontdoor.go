@@ -100,9 +100,13 @@ func (d *door) serveOrigin(w http.ResponseWriter, r *http.Request) {
 	reply(w, origin, err)
 }
 
-func (d *door) servePolicy(w http.ResponseWriter, _ *http.Request) {
+// servePolicy answers in an outage too, since the amendments are signed. Only the gate can say that there are no more.
+func (d *door) servePolicy(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/toml")
-	w.Header().Set("Cache-Control", "public, max-age=300")
+	w.Header().Set("Cache-Control", "no-cache")
+	if d.issuer.Current(r.Context()) != nil {
+		_, _ = w.Write([]byte("# This operator cannot tell whether there are later amendments.\n"))
+	}
 	_, _ = w.Write(d.issuer.Newest().Marshal())
 }
 

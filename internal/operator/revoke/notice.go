@@ -1,7 +1,6 @@
 package revoke
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,6 +95,9 @@ func (b *Board) Notice() *request.Decision {
 	return nil
 }
 
+// IsCopied reports whether the board has had every notice at some time since it was opened.
+func (b *Board) IsCopied() bool { return b.heard.Load() != nil }
+
 // doubt returns an error if the board may have missed a notice.
 func (b *Board) doubt() error {
 	if at := b.heard.Load(); at == nil || time.Since(*at) > sureFor {
@@ -148,7 +150,7 @@ func refuseNotice(err error) error {
 // ServeHTTP serves api.PathNotice to peers, who become sure by asking each other.
 func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) { b.serve(w, r, false) }
 
-// ServePublic serves it to owners, and answers only if it is sure that there is no newer notice. It takes one all the same.
+// ServePublic serves it to owners. A board that may have missed a notice still gives and takes one, and says that it is unsure.
 func (b *Board) ServePublic(w http.ResponseWriter, r *http.Request) { b.serve(w, r, true) }
 
 // lastingDoubt is doubt, once the next poll has had time to end it.
@@ -175,7 +177,11 @@ func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
 	case http.MethodGet:
 		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
 		if p := b.posted.Load(); p != nil && p.Beats(after, r.URL.Query().Get("place")) && !b.isSpent(p.Decision) {
-			answer = p.body
+			if answer = p.body; doubt != nil { // This spares encoding megabytes again.
+				answer = append([]byte(`{"unsure":true,`), answer[1:]...)
+			}
+		} else {
+			err = doubt
 		}
 		if most, err := strconv.Atoi(r.URL.Query().Get("most")); err == nil && len(answer) > most {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
@@ -187,12 +193,13 @@ func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
 		if err = refuseNotice(err); err == nil {
 			err = b.take(body)
 		}
+		answer, _ = json.Marshal(api.Notice{Unsure: doubt != nil}) // It has only a flag.
 	default:
 		w.Header().Set("Allow", "GET, POST")
 		w.WriteHeader(http.StatusMethodNotAllowed)
 		return
 	}
-	if err = cmp.Or(err, doubt); err != nil {
+	if err != nil {
 		problem := api.NewProblem(err)
 		w.WriteHeader(problem.StatusCode())
 		answer, _ = json.Marshal(problem) // It has only text and a number.

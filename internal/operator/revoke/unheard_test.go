@@ -17,7 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-func TestABoardThatMayHaveMissedANoticeVouchesForNone(t *testing.T) {
+func TestABoardThatMayHaveMissedANoticeSaysSo(t *testing.T) {
 	log, now := logtest.New(t, 1), time.Now().Truncate(time.Second)
 	d := &request.Decision{List: revocation.New([]revocation.Range{{Start: 0, End: 1 << 20}}, nil), RenewFrom: now, RenewBy: now.Add(time.Hour)}
 	for number := 1; number <= 5; number++ {
@@ -26,12 +26,21 @@ func TestABoardThatMayHaveMissedANoticeVouchesForNone(t *testing.T) {
 	b := OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), log.Store, logtest.Logger(t))
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
-		for _, method := range []string{http.MethodPost, http.MethodGet} {
+	for _, unsure := range []bool{true, false} {
+		call := func(method, path string) (code int, got api.Notice) {
 			answer, body := httptest.NewRecorder(), bytes.NewReader(must(json.Marshal(api.Notice{Decision: d.Marshal()})))
-			if b.ServePublic(answer, httptest.NewRequestWithContext(impatient, method, api.PathNotice, body)); answer.Code != want || b.Notice() == nil {
-				t.Errorf("%s gives %d, want %d; it has %v", method, answer.Code, want, b.Notice() != nil)
-			}
+			b.ServePublic(answer, httptest.NewRequestWithContext(impatient, method, path, body))
+			logtest.Must(t, json.Unmarshal(answer.Body.Bytes(), &got))
+			return answer.Code, got
+		}
+		if code, got := call(http.MethodPost, api.PathNotice); code != http.StatusOK || got.Unsure != unsure {
+			t.Errorf("unsure: %t; a notice gets %d %+v", unsure, code, got)
+		}
+		if code, got := call(http.MethodGet, api.PathNotice); code != http.StatusOK || got.Unsure != unsure || !bytes.Equal(got.Decision, d.Marshal()) {
+			t.Errorf("unsure: %t; it serves %d, with %d bytes and unsure: %t", unsure, code, len(got.Decision), got.Unsure)
+		}
+		if code, _ := call(http.MethodGet, api.NoticePath(d)); (code == http.StatusServiceUnavailable) != unsure {
+			t.Errorf("unsure: %t; a call for a later one gets %d", unsure, code)
 		}
 		sure(b)
 	}

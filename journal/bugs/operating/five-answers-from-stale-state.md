@@ -6,6 +6,6 @@
 
 **Fix.** Each passes its gate, or gives 503. An amendment or a notice is still kept, so that it spreads when the operator returns.
 
-**Test.** `TestACutOffOperatorConfirmsNoAmendment`, `TestABoardThatMayHaveMissedANoticeVouchesForNone` and `TestAnOperatorVouchesForNoDiskBeforeItHasCaughtUp` failed. Renewal information was checked only by the finder's script.
+**Test.** `TestACutOffOperatorConfirmsNoAmendment`, `TestABoardThatMayHaveMissedANoticeSaysSo` and `TestAnOperatorVouchesForNoDiskBeforeItHasCaughtUp` failed. Renewal information was checked only by the finder's script.
 
-**Cost.** An operator that hears too few peers serves no notice, and one that has not caught up no policy file. A mirror has the policy.
+**Cost.** An operator that hears too few peers serves no notice, and one that has not caught up no policy file. That was too much, and [is undone](an-outage-withheld-signed-things.md).
