@@ -103,3 +103,25 @@ func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 		same(operator)
 	}
 }
+
+func TestARebuiltOperatorHasAnOldRevocationsStatus(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '2s', lifetime = 6, cores = 2 }"})
+	account, c := issuertest.NewKey(), client.New(lab.Policy, client.Options{})
+	r := order(t, lab, account, true, "good.test")
+	must(t, c.Submit(t.Context(), 1, r)[0].Err)
+	revocation, err := c.NewRevocation(t.Context(), client.Revocation{Certificate: awaitOutcome(t, lab, 1, r.ID(lab.Policy)).Certificate, Signer: account})
+	must(t, err)
+	must(t, c.Submit(t.Context(), 1, revocation)[0].Err)
+	id := revocation.ID(lab.Policy)
+	want := awaitOutcome(t, lab, 1, id)
+	for batch := range lab.Policy.Lifetime + 8 {
+		awaitAnswer(t, lab.Operator(1).URL+api.WindowPath(id.Batch()+batch), http.StatusOK, "")
+	}
+	undo, err := lab.Strike(scenario.Event{Action: scenario.EmptyDisk, Operators: []int{2}})
+	must(t, err)
+	must(t, undo())
+	if got := awaitOutcome(t, lab, 2, id); got.State != api.Revoked || *got.Batch != *want.Batch {
+		t.Errorf("it is %+v", got)
+	}
+}

@@ -115,11 +115,16 @@ func (r Reading) revoked(id request.ID, g origins.Grant) (*api.Status, error) {
 	if !r.isClosed(g.Batch) && r.view.Signed() < g.Slice {
 		return nil, r.unsigned()
 	}
+	return Revoked(id, g), nil
+}
+
+// Revoked returns the status of a revocation whose grant is signed.
+func Revoked(id request.ID, g origins.Grant) *api.Status {
 	s := &api.Status{ID: id, State: api.Revoked, Verdicts: yeses(g.Validators), Batch: &g.Batch}
 	if s.Detail = fmt.Sprintf("The list of batch %d has the revocation.", g.Batch); g.ListsKeys {
 		s.Detail += " No key that it lists will be certified again."
 	}
-	return s, nil
+	return s
 }
 
 func (r Reading) unsigned() error {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
@@ -282,21 +281,5 @@ func TestARevocationsStatusIsKept(t *testing.T) {
 		if s, err := o.node(1).status(id); err != nil || s.State != api.Revoked {
 			t.Errorf("it is %+v, %v", s, err)
 		}
-	})
-}
-
-func TestKnownBugARebuiltOperatorLacksAnOldRevocationsStatus(t *testing.T) {
-	inCluster(t, func(t *testing.T, o *owner) {
-		id := o.revokeLongAgo()
-		o.stop(1)
-		o.dirs[1] = t.TempDir()
-		o.start(1)
-		o.awaitClose()
-		o.awaitClose()
-		_, err := o.node(1).status(id)
-		if err != nil && !errors.Is(err, api.ErrExpired) {
-			t.Fatal(err)
-		}
-		knownbug.Shows(t, err)
 	})
 }

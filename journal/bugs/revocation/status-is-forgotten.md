@@ -10,4 +10,14 @@
 
 **Cost.** A key in memory for each, and one more sync for a slice with a revocation. The lists have room for 420,000 a batch, so only 4 million are kept in all, which is 12,483 a batch by default.
 
-**Open** beyond those, and at an operator that was rebuilt since: `TestKnownBugARebuiltOperatorLacksAnOldRevocationsStatus`. Its peers' pages have only entries. Sending grants needs a new message, which was not built.
+## At a rebuilt operator
+
+Its peers' pages have only entries, which it checks against the log. No signed list has a revocation's ID, so a grant cannot be copied on one peer's word.
+
+**Fix.** Before an operator calls a request past the horizon `expired`, it asks its peers for their grants, and believes three that agree. An ID does not show whether it is a revocation's, so it asks about any.
+
+**Tests.** The drill `TestARebuiltOperatorHasAnOldRevocationsStatus` failed with `expired`. `TestAGrantIsBelievedOfThreePeersAndWaitsForNoSilentOne` has liars and hung peers.
+
+**Cost.** A new call between peers, which `3e43c57d` answers with 404. Such an `expired` takes a round trip more, and 2 s at most. Only four calls ask at a time, so in a flood the answer can be `expired` as before. `tryLater` was not chosen for that: after an outage it would keep a crowd of owners from making new requests.
+
+**Open** beyond 12,483 in a batch, and where under three peers that answer have kept it, since two may be lying: `TestKnownBugAnOldRevocationThatOnlyTwoPeersKeptIsExpired`. The API defines `expired` as an outcome that is no longer kept.
