@@ -225,7 +225,7 @@ func (m *Machine) Ready() Ready {
 	m.sendHeld()
 	clear(m.questions[:])
 	out := m.out
-	if out.Wait = m.Policy.Period; len(m.reminders.turns) > 0 {
+	if out.Wait = m.Policy.Period; len(m.reminders.heard) > 0 {
 		out.Wait = min(out.Wait, m.reminders.due-m.now)
 	}
 	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {

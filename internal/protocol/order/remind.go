@@ -11,16 +11,18 @@ import (
 // that could revive its order, each that has it repeats it to the others.
 
 const (
-	// In each askAfter, remindAtOnce are repeated in turn, or as many as have remindBytes of terms. The memory has mostReminders.
+	// In each askAfter, remindAtOnce are repeated in turn, or as many as have remindBytes of terms. The memory has mostReminders
+	// for each source, so that none can crowd out another's.
 	remindBytes   = 8 << 10
 	remindAtOnce  = 32
 	mostReminders = 4096
 )
 
 type reminders struct {
-	turns []AuthzID
-	heard map[AuthzID]policy.Set // who has said so
-	due   time.Duration
+	turns  [policy.MaxOperator + 1][]AuthzID // by source
+	heard  map[AuthzID]policy.Set            // the sources that have each
+	source int                               // whose turn is next
+	due    time.Duration
 }
 
 func (o *Order) isDeactivated(name int) bool {
@@ -39,22 +41,36 @@ func (o *Order) isRevivable() bool {
 }
 
 // noteReminder takes an operator's word for a deactivation, and returns all that have given theirs.
+// One that this operator has stored is in the share of its front door, whoever repeats it.
 func (m *Machine) noteReminder(o *Order, id AuthzID, from int) policy.Set {
 	r := &m.reminders
-	if r.heard[id] == 0 {
-		switch {
-		case !o.isRevivable():
-			return 0
-		case len(r.turns) == 0:
-			r.heard, r.due = map[AuthzID]policy.Set{}, m.now+askAfter
-		case len(r.turns) == mostReminders: // After a start, the first are of expired orders.
-			delete(r.heard, r.turns[0])
-			r.turns = r.turns[1:]
-		}
-		r.turns = append(r.turns, id)
+	if o.isDeactivated(id.Name) {
+		from = o.door()
 	}
-	r.heard[id] = r.heard[id].With(from)
+	if o.isRevivable() && !r.heard[id].Has(from) {
+		if len(r.heard) == 0 {
+			r.heard, r.due = map[AuthzID]policy.Set{}, m.now+askAfter
+		}
+		if len(r.turns[from]) == mostReminders { // After a start, the first are of expired orders.
+			r.take(from)
+		}
+		r.add(from, id)
+	}
 	return r.heard[id] & m.members
+}
+
+func (r *reminders) add(source int, id AuthzID) {
+	r.turns[source], r.heard[id] = append(r.turns[source], id), r.heard[id].With(source)
+}
+
+// take forgets a source's next reminder, and returns it.
+func (r *reminders) take(source int) AuthzID {
+	id := r.turns[source][0]
+	r.turns[source] = r.turns[source][1:]
+	if r.heard[id] &^= policy.Set(0).With(source); r.heard[id] == 0 {
+		delete(r.heard, id)
+	}
+	return id
 }
 
 func (m *Machine) resumeReminders(o *Order) {
@@ -65,29 +81,39 @@ func (m *Machine) resumeReminders(o *Order) {
 	}
 }
 
+// repeatDeactivations takes one from each source in turn, and none twice.
 func (m *Machine) repeatDeactivations() {
 	r := &m.reminders
 	if m.now < r.due {
 		return
 	}
-	sent := 0
-	for _, id := range r.turns[:min(len(r.turns), remindAtOnce)] {
-		if sent >= remindBytes {
-			break
+	var waiting [len(r.turns)]int
+	left, sent := 0, 0
+	for source, turns := range r.turns {
+		waiting[source], left = len(turns), left+len(turns)
+	}
+	for left = min(left, remindAtOnce); left > 0 && sent < remindBytes; r.source = (r.source + 1) % len(r.turns) {
+		if waiting[r.source] > 0 {
+			waiting[r.source], left = waiting[r.source]-1, left-1
+			sent += m.repeatNext(r.source)
 		}
-		r.turns = r.turns[1:]
-		switch o, err := m.order(id.Order); {
-		case err != nil || !o.isRevivable() || o.Expired(m.Policy, NextBatch(m.Log)):
-			delete(r.heard, id)
-			continue
-		case o.isDeactivated(id.Name):
-			sent += o.size()
-			m.sendAll(m.members&^policy.Set(0).With(m.Self).With(o.door()), Renounce{Terms: o.Terms, Name: id.Name})
-			if !o.IsOwn() {
-				m.answer(o.door(), id, renouncedAt(id.Name))
-			}
-		}
-		r.turns = append(r.turns, id)
 	}
 	r.due = m.now + askAfter*time.Duration(max(sent, remindBytes))/remindBytes
+}
+
+// repeatNext gives a source's next reminder its turn, and returns the bytes of terms that each peer is sent.
+func (m *Machine) repeatNext(source int) (sent int) {
+	id := m.reminders.take(source)
+	switch o, err := m.order(id.Order); {
+	case err != nil || !o.isRevivable() || o.Expired(m.Policy, NextBatch(m.Log)):
+		return 0
+	case o.isDeactivated(id.Name):
+		sent = o.size()
+		m.sendAll(m.members&^policy.Set(0).With(m.Self).With(o.door()), Renounce{Terms: o.Terms, Name: id.Name})
+		if !o.IsOwn() {
+			m.answer(o.door(), id, renouncedAt(id.Name))
+		}
+	}
+	m.reminders.add(source, id)
+	return sent
 }

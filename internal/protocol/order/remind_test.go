@@ -2,6 +2,7 @@ package order_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,23 +56,37 @@ func TestAPeerPaysNothingForRemindersThatAreNotStored(t *testing.T) {
 	}
 }
 
-func TestKnownBugALiarCrowdsOutAReminder(t *testing.T) {
-	repeats := func(madeUp int) bool {
-		c := castWithCapacity(250_000)
-		m, o := c.operators[2].machine, c.longOrder(0, 1)
-		m.Receive(1, order.Renounce{Terms: o.Terms})
-		for i := range madeUp {
-			m.Receive(3, order.Renounce{Terms: c.longOrder(1+i, 1).Terms})
+// repeatsAfter reports whether operator 2 repeats a deactivation of door 1 at its first turn, after a flood.
+func repeatsAfter(flood func(c *cast, m *order.Machine)) bool {
+	c := castWithCapacity(250_000)
+	m, o := c.operators[2].machine, c.longOrder(0, 1)
+	m.Receive(1, order.Renounce{Terms: o.Terms})
+	flood(c, m)
+	m.Ready()
+	m.Tick(c.policy.Opening(o.Batch), time.Minute)
+	return slices.ContainsFunc(m.Ready().Send, func(s order.Addressed) bool {
+		r, ok := s.Message.(order.Renounce)
+		return ok && r.Terms.Hash(c.policy) == o.ID
+	})
+}
+
+func floodFrom(peer int) func(*cast, *order.Machine) {
+	return func(c *cast, m *order.Machine) {
+		for i := range 4096 {
+			m.Receive(peer, order.Renounce{Terms: c.longOrder(1+i, 1).Terms})
 		}
-		m.Ready()
-		m.Tick(c.policy.Opening(o.Batch), time.Minute)
-		return len(m.Ready().Send) > 0
 	}
-	if !repeats(0) {
-		t.Fatal("it is not repeated even with no liar")
+}
+
+func TestALiarCrowdsOutNoReminder(t *testing.T) {
+	if !repeatsAfter(floodFrom(3)) {
+		t.Error("the deactivation is no longer repeated")
 	}
+}
+
+func TestKnownBugAFloodAtItsOwnDoorCrowdsOutAReminder(t *testing.T) {
 	var failure error
-	if !repeats(4096) {
+	if !repeatsAfter(floodFrom(1)) {
 		failure = errors.New("the deactivation is no longer repeated")
 	}
 	knownbug.Shows(t, failure)
