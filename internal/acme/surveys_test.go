@@ -107,29 +107,65 @@ func TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure(t *testing.T
 	})
 }
 
-// No survey hears all five that are barred until operator 3 has voted for the order.
-func TestKnownBugARevokedOrderWithSplitVotesWaitsForTheRest(t *testing.T) {
+// split returns a revoked order that operators 1 to 5 have found short. Those that are early get its last
+// signature, and are for it, while 1 and 2 are down. The rest are against it, while 6 and 7 are down, as they still are.
+func (w *world) split(a *acmeclient.Account, early ...int) *acmeclient.Order {
+	o := w.signedLate(a, 2, func(o *acmeclient.Order) {
+		w.stop(1)
+		w.stop(2)
+		barred := w.statusOf(o.Request)
+		short := *barred
+		short.Bar = 0
+		for n, status := range map[int]*api.Status{4: barred, 5: barred, 6: &short, 7: &short} {
+			w.ownStatuses.Store(n, status)
+		}
+		must(w.pollAt(3, a, o))
+	})
+	for _, n := range early {
+		w.ownStatuses.Delete(n)
+	}
+	must(w.pollAt(3, a, o))
+	w.ownStatuses.Clear()
+	w.start(1)
+	w.start(2)
+	w.stop(6)
+	w.stop(7)
+	return o
+}
+
+func TestARevokedOrderEndsWithTwoDownIfFourAgree(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		o := w.signedLate(a, 2, func(o *acmeclient.Order) {
-			w.stop(1)
-			w.stop(2)
-			barred := w.statusOf(o.Request)
-			short := *barred
-			short.Bar = 0
-			for n, status := range map[int]*api.Status{4: barred, 5: barred, 6: &short, 7: &short} {
-				w.ownStatuses.Store(n, status)
-			}
-			must(w.pollAt(3, a, o))
+		if status := must(w.pollAt(4, a, w.split(a, 3))); status != statusInvalid {
+			w.t.Errorf("five are up, and it is %s", status)
+		}
+	})
+}
+
+func TestARevokedOrderEndsWithAllUpHoweverTheySplit(t *testing.T) {
+	for _, c := range []struct {
+		early []int
+		want  string
+	}{{[]int{3, 4, 6}, statusInvalid}, {[]int{3, 4, 6, 7}, statusValid}} {
+		t.Run(c.want, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a := w.owner()
+				o := w.split(a, c.early...)
+				must(w.pollAt(5, a, o))
+				w.start(6)
+				w.start(7)
+				time.Sleep(pollAgain)
+				w.wantEverywhere(c.want, a, o)
+			})
 		})
-		must(w.pollAt(3, a, o))
-		w.ownStatuses.Clear()
-		w.start(1)
-		w.start(2)
-		w.stop(6)
-		w.stop(7)
+	}
+}
+
+func TestKnownBugARevokedOrderThatSplitsThreeToTwoWaitsForTheRest(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
 		var failure error
-		if must(w.pollAt(4, a, o)) == statusProcessing {
+		if must(w.pollAt(5, a, w.split(a, 3, 4))) == statusProcessing {
 			failure = errors.New("five are up, and it is processing")
 		}
 		knownbug.Shows(w.t, failure)

@@ -76,7 +76,7 @@ type Order struct {
 	Shrunk bool
 	// Barred says that this operator has found its entry revoked while short. See [Machine.Survey].
 	Barred bool
-	// Vote is this operator's on how a revoked order ends. It never changes.
+	// Vote is this operator's on how a revoked order ends. Once it is cast, it never changes.
 	Vote Vote
 	// Served says that this operator has answered its finalize with "valid", so it needs no survey to say that again.
 	Served bool

@@ -95,7 +95,7 @@ func (m *Machine) answerSeek(from int, s Seek) {
 		m.bar(s.Entered)
 	}
 	own := m.stance(s.Order)
-	if s.ForVote && s.Revoked != 0 && own.Vote == 0 {
+	if s.ForVote && s.Revoked != 0 && !own.Vote.isCast() {
 		m.surveyFor(from, s)
 		return
 	}

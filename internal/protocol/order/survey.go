@@ -18,6 +18,9 @@ import (
 //
 // Any other end takes a quorum's votes. Each operator votes once, after a survey of its own. So a failure that has been
 // told is on a quorum's disks, and any f+1 of those bring it back to the rest.
+//
+// Surveys differ while bars and signatures come in, so an operator first stores which way it leans, and votes only as most
+// lean. Honest operators all find the same majority, and there is one once all are heard.
 
 // Revoked is what an operator's log has of a revoked order. It is zero for any other.
 type Revoked uint8
@@ -35,11 +38,15 @@ type Vote uint8
 const (
 	VoteInvalid Vote = 1 + iota
 	VoteValid
+	leansInvalid
+	leansValid
 )
+
+func (v Vote) isCast() bool { return v == VoteInvalid || v == VoteValid }
 
 func readVote(r *wire.Reader) Vote {
 	v := Vote(r.U8())
-	if v != VoteInvalid && v != VoteValid {
+	if v == 0 || v > leansValid {
 		r.Fail("unknown vote %d", v)
 	}
 	return v
@@ -64,10 +71,10 @@ type survey struct {
 	order   *Order
 	revoked Revoked
 	barred  policy.Set
-	votes   [VoteValid + 1]policy.Set
-	// calledAt is how long after its beginning it asked for votes, if called.
-	calledAt time.Duration
-	called   bool
+	votes   [leansValid + 1]policy.Set
+	// calledAt is how long after its beginning it last asked for votes, and calledWith this operator's at the time.
+	calledAt   time.Duration
+	calledWith Vote
 	// peer, if it is not zero, awaits this operator's vote under that number.
 	peer   int
 	number uint64
@@ -131,13 +138,13 @@ func (m *Machine) reviewSurvey(i int) (over bool) {
 		return over
 	}
 	own, found := m.vote(u, heard), m.findings(s, heard)
-	undecided := m.members &^ (u.votes[VoteInvalid] | u.votes[VoteValid])
+	undecided := m.members &^ (u.votes[VoteInvalid] | u.votes[VoteValid]).With(m.Self)
 	switch {
 	case u.peer != 0:
 		m.send(u.peer, u.order.found(u.number, true, own))
 	case found.End != 0, own.Vote == 0, undecided == 0:
-	case !u.called:
-		u.called, u.calledAt = true, waited
+	case u.calledWith != own.Vote:
+		u.calledWith, u.calledAt = own.Vote, waited
 		m.sendAll(undecided, Seek{Number: s.number, Order: s.order, ForVote: true})
 		return false
 	case waited-u.calledAt < 2*seekSettles:
@@ -147,34 +154,51 @@ func (m *Machine) reviewSurvey(i int) (over bool) {
 	return true
 }
 
-// vote casts this operator's, if it has none and the survey allows one, and returns its stance. An honest operator first votes
-// against an order when a quorum is barred. None votes for one unless a quorum still can, since it may have failed.
+// vote takes this operator's as far as the survey allows, and returns its stance.
 func (m *Machine) vote(u *survey, heard policy.Set) *Order {
 	o, err := m.orderOrNew(u.order.ID, u.order.Terms)
 	if err != nil {
 		return &blank
 	}
-	u.note(m.Self, o.Barred, o.Vote)
-	var vote Vote
-	switch invalid, valid := heard&u.votes[VoteInvalid], heard&u.votes[VoteValid]; {
-	case o.Vote != 0, u.revoked == 0, u.isUnbarred(m.Policy, heard):
-		return o
-	case invalid.Len() > m.Policy.Faults(), (heard&u.barred).Len() >= m.Policy.Quorum && valid.Len() <= m.Policy.Faults():
-		vote = VoteInvalid
-	case u.revoked == RevokedIssued && (heard&^invalid).Len() >= m.Policy.Quorum:
-		vote = VoteValid
-	default:
-		return o
+	for {
+		u.note(m.Self, o.Barred, o.Vote)
+		next := m.nextVote(u, heard, o.Vote)
+		if next == o.Vote {
+			return o
+		}
+		_ = m.finalize(o, u.order.KeyHash) // as in bar
+		o = m.edit(o)
+		o.Vote = next
 	}
-	_ = m.finalize(o, u.order.KeyHash) // as in bar
-	o = m.edit(o)
-	o.Vote = vote
-	u.note(m.Self, o.Barred, vote)
-	return o
 }
 
+// nextVote returns own, or the step after it. An honest operator first leans against an order when a quorum is barred.
+// None is for one unless a quorum still can be, since it may have failed.
+func (m *Machine) nextVote(u *survey, heard policy.Set, own Vote) Vote {
+	invalid, valid := heard&u.votes[VoteInvalid], heard&u.votes[VoteValid]
+	against, inFavour := (heard & u.against()).Len(), (valid | heard&u.votes[leansValid]).Len()
+	mayBeValid := u.revoked == RevokedIssued && (heard&^invalid).Len() >= m.Policy.Quorum
+	switch f, all := m.Policy.Faults(), m.members.Len(); {
+	case own.isCast(), u.revoked == 0, u.isUnbarred(m.Policy, heard):
+		return own
+	case invalid.Len() > f, 2*against > all && valid.Len() <= f:
+		return VoteInvalid
+	case mayBeValid && (valid.Len() > f || 2*inFavour >= all):
+		return VoteValid
+	case own != 0:
+		return own
+	case against > f, (heard&u.barred).Len() >= m.Policy.Quorum && inFavour <= f:
+		return leansInvalid
+	case mayBeValid:
+		return leansValid
+	}
+	return own
+}
+
+func (u *survey) against() policy.Set { return u.votes[VoteInvalid] | u.votes[leansInvalid] }
+
 func (u *survey) isUnbarred(p *policy.Policy, heard policy.Set) bool {
-	return (heard &^ (u.barred | u.votes[VoteInvalid])).Len() >= p.Quorum
+	return (heard &^ (u.barred | u.against())).Len() >= p.Quorum
 }
 
 func (m *Machine) findings(s *seek, heard policy.Set) Findings {

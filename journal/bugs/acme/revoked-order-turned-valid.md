@@ -48,4 +48,4 @@ It votes `invalid` on five bars or on three such votes. It votes `valid` if it h
 **Cost.** Two kinds of message, a stored part, and 130 lines. Such an order takes seven surveys and a write at each operator, once, and its poll up to 2 s more.
 
 **What is left.** Votes are copied only at a poll. If all but two of them are lost between two polls, the order turns `valid`, with its revoked certificate: `TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure`.
-At the poll, those two look like two liars, so only [a copy at each rebuild](order-gone-after-rebuilds.md) could help. The votes can also split, if liars help or the signature comes in the midst of them. The order then stays `processing`, for good if neither side can reach five. A model-run test of the fix left 1 of 168 raced orders `processing` with all seven healthy, probably so. `TestKnownBugARevokedOrderWithSplitVotesWaitsForTheRest` shows four against one, with two down. One vote each is no consensus, and to put the end in the log would change `apply`.
+At the poll, those two look like two liars, so only [a copy at each rebuild](order-gone-after-rebuilds.md) could help. The votes could also [split](split-votes-left-an-order-processing.md).
