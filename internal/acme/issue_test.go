@@ -386,12 +386,13 @@ func TestRenewalInformation(t *testing.T) {
 		replace := func(by *acmeclient.Account, id, name string) error {
 			return errorOf(by.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", name}}, "replaces": id}, nil))
 		}
-		w.refused(replace(a, id, "a.test"), 409, typeAlreadyReplaced)
+		more := map[string]any{"identifiers": []identifier{{"dns", "a.test"}, {"dns", "b.test"}}, "replaces": id}
+		w.refused(errorOf(a.Post(w.ctx, a.Directory.NewOrder, more, nil)), 409, typeAlreadyReplaced)
 		w.refused(replace(a, id, "b.test"), 400, typeMalformed, "none of this order's names")
 		w.refused(replace(a, keyID+".AQAAAAEAAA", "a.test"), 400, typeMalformed, "no certificate")
 		w.ok(replace(w.owner(), id, "a.test"))
 		must(a.Post(w.ctx, renewal.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
-		w.ok(replace(a, id, "a.test"))
+		must(a.Post(w.ctx, a.Directory.NewOrder, more, nil))
 
 		w.revoker.renewAt = time.Time{}
 		w.fallBehind()

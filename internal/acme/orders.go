@@ -57,7 +57,8 @@ func (s *Server) newOrder(c *call) (response, error) {
 			return response{}, tryLater(time.Second, "another order that replaces that certificate is being made")
 		}
 	}
-	if err := s.checkReplaces(c, wishes.Replaces, names); err != nil {
+	same, err := s.checkReplaces(c, names, wishes)
+	if err != nil {
 		return response{}, err
 	}
 	if err := s.admit(c); err != nil {
@@ -65,6 +66,9 @@ func (s *Server) newOrder(c *call) (response, error) {
 	}
 	if err := s.checkMayBegin(c); err != nil {
 		return response{}, err
+	}
+	if same != nil {
+		return s.showNewOrder(c, same), nil
 	}
 	var (
 		random   order.Random
@@ -84,9 +88,13 @@ func (s *Server) newOrder(c *call) (response, error) {
 	if err = s.Orders.Place(c.Context(), o); errors.Is(err, runner.ErrFailing) {
 		paid.refund()
 	}
+	return s.showNewOrder(c, o), err
+}
+
+func (s *Server) showNewOrder(c *call, o *order.Order) response {
 	out := s.showOrder(c.Context(), c.base, o)
 	out.status = http.StatusCreated
-	return c.paced(out), err
+	return c.paced(out)
 }
 
 // admit holds a new order that could not be finalized, or would wait too long for its turn.

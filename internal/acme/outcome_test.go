@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/base64"
+	"maps"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,17 +99,18 @@ func TestOrdersMadeAtOnceReplaceACertificateOnce(t *testing.T) {
 		payload := map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": encode(leaf.AuthorityKeyId) + "." + encode(leaf.SerialNumber.Bytes())}
 		var (
 			calls sync.WaitGroup
-			made  atomic.Int32
+			made  sync.Map // by URL
 		)
 		for range 6 {
 			calls.Go(func() {
-				if _, err := a.Post(w.ctx, a.Directory.NewOrder, payload, nil); err == nil {
-					made.Add(1)
+				if answer, err := a.Post(w.ctx, a.Directory.NewOrder, payload, nil); err == nil {
+					made.Store(answer.Header.Get("Location"), true)
 				}
 			})
 		}
-		if calls.Wait(); made.Load() != 1 {
-			t.Errorf("%d orders replace it", made.Load())
+		calls.Wait()
+		if orders := maps.Collect(made.Range); len(orders) != 1 {
+			t.Errorf("%d orders replace it", len(orders))
 		}
 	})
 }

@@ -102,33 +102,46 @@ func noSuchSerial() *problem { return notFound("this CA has no certificate with 
 
 // checkReplaces applies RFC 9773, section 5. The log does not say which account
 // ordered a certificate, so each account's claims are kept apart: a claim gains it
-// nothing, and hinders no other.
-func (s *Server) checkReplaces(c *call, id string, names []string) error {
+// nothing, and hinders no other. If the account's claim is this very order, and still
+// open, it returns that: the client may never have had the answer.
+func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (same *order.Order, _ error) {
+	id := wishes.Replaces
 	// An owner who moves to this CA renews another's certificate.
 	if keyID, _, err := parseCertificateID(id); id == "" || err == nil && !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
-		return nil
+		return nil, nil
 	}
 	index, err := s.indexIn(id)
 	if err != nil {
-		return malformed(`"replaces": %v`, err)
+		return nil, malformed(`"replaces": %v`, err)
 	}
 	if _, found := s.batchOf(index); !found {
 		if err := s.awaitCurrent(c); err != nil {
-			return err
+			return nil, err
 		}
 		if _, found = s.batchOf(index); !found {
-			return malformed(`"replaces": %v`, noSuchSerial())
+			return nil, malformed(`"replaces": %v`, noSuchSerial())
 		}
 	}
 	// An entry that has expired, or that this operator is still copying, is taken on trust.
 	if entry, err := s.Log.Entry(index); err == nil && !slices.ContainsFunc(entry.Names, func(name string) bool { return slices.Contains(names, name) }) {
-		return malformed(`"replaces": that certificate has none of this order's names`)
+		return nil, malformed(`"replaces": that certificate has none of this order's names`)
 	}
 	earlier, err := s.Orders.Store.Replacing(c.account.ID, id)
-	if err != nil || s.statusBeforeOutcome(earlier) == statusInvalid || s.outcome(c.Context(), earlier).failure != nil {
-		return nil //nolint:nilerr // there is no such order, or it is invalid
+	if err != nil {
+		return nil, nil //nolint:nilerr // there is no such order
 	}
-	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
+	if s.Orders.Doubts(earlier) && s.statusBeforeOutcome(earlier) != statusInvalid {
+		if earlier, err = s.untilSure(c, earlier.ID, s.Orders.Reassure); err != nil {
+			return nil, err
+		}
+	}
+	switch status := s.statusBeforeOutcome(earlier); {
+	case status == statusInvalid, s.outcome(c.Context(), earlier).failure != nil:
+		return nil, nil
+	case status != statusProcessing && slices.Equal(earlier.Names, names) && earlier.Wishes() == wishes:
+		return earlier, nil
+	}
+	return nil, newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
 }
 
 // replacedBy returns what an order replaces, if anything. Other operators than its front door have that from its terms.

@@ -1,6 +1,9 @@
 package acme
 
 import (
+	"crypto/x509"
+	"encoding/base64"
+	"os"
 	"strings"
 	"testing"
 
@@ -33,5 +36,55 @@ func TestEveryOperatorThatJudgedAnOrderShowsWhatItReplaces(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// renewing returns a call that orders the renewal of a new certificate, and returns the order.
+func (w *world) renewing(a *acmeclient.Account) func(profile string, names ...string) (*acmeclient.Order, error) {
+	leaf := must(x509.ParseCertificate(must(a.Collect(w.ctx, w.finalized(a, "a.test")))[0]))
+	id := base64.RawURLEncoding.EncodeToString(leaf.AuthorityKeyId) + "." + base64.RawURLEncoding.EncodeToString(leaf.SerialNumber.Bytes())
+	return func(profile string, names ...string) (*acmeclient.Order, error) {
+		o, identifiers := new(acmeclient.Order), []identifier{}
+		for _, name := range names {
+			identifiers = append(identifiers, identifier{"dns", name})
+		}
+		made, err := a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": identifiers, "replaces": id, "profile": profile}, o)
+		if err == nil {
+			o.URL = made.Header.Get("Location")
+		}
+		return o, err
+	}
+}
+
+func TestARenewalWhoseAnswerWasLostGetsTheSameOrder(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		renew := w.renewing(a)
+		lost := must(renew("", "a.test"))
+		w.restartFrom(1, w.dirs[1])
+		o := must(renew("", "a.test"))
+		if o.URL != lost.URL || o.Status != statusPending {
+			t.Errorf("it got %s, which is %s, and not %s", o.URL, o.Status, lost.URL)
+		}
+		w.refused(errorOf(renew("", "a.test", "b.test")), 409, typeAlreadyReplaced)
+		w.refused(errorOf(renew(compactProfile, "a.test")), 409, typeAlreadyReplaced)
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.refused(errorOf(renew("", "a.test")), 409, typeAlreadyReplaced)
+	})
+}
+
+func TestARestoredDoorDoesNotOfferARenewalThatWasFinalizedSince(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, backup := w.owner(), t.TempDir()
+		renew := w.renewing(a)
+		o := must(renew("", "a.test"))
+		w.stop(1)
+		w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
+		w.start(1)
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.restartFrom(1, backup)
+		w.refused(errorOf(renew("", "a.test")), 409, typeAlreadyReplaced)
 	})
 }
