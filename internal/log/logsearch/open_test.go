@@ -110,3 +110,28 @@ func TestTwoLiarsAndTwoThatLagHideNoKeysCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuildGivesNoOlderCertificateWhileAValidatorLags(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-time.Hour).Truncate(time.Second), Instant: true})
+	site := l.Author.Site(9, 0)
+	site.Validators = 0b111110
+	other := site
+	other.Names = []string{"other.test"}
+	l.Author.Sites = func(batch uint64, i int) (history.Site, bool) {
+		if i == 1 {
+			return other, batch == 0
+		}
+		return site, i == 2
+	}
+	l.Append(3, logtest.Everyone)
+	l.Grow(300, logtest.Everyone&^0b10)
+	log := open(t, l)
+	if _, err := log.Rebuild(t.Context(), Query{Key: site.Key}); err == nil || !strings.Contains(err.Error(), "after the close") {
+		t.Errorf("it ends with %v", err)
+	}
+	for _, q := range []Query{{Key: site.Key, Name: "other.test"}, {Key: site.Key, Batch: new(uint64(0))}} {
+		if _, err := log.Rebuild(t.Context(), q); err != nil {
+			t.Errorf("an entry that was not asked for is in the way: %v", err)
+		}
+	}
+}

@@ -35,14 +35,20 @@ const (
 	parallelBatches = 4
 )
 
-var errFound = errors.New("found")
+var (
+	errFound    = errors.New("found")
+	errUnsigned = errors.New("too few of its validators have signed the newest slice: try again, at the latest after the close, or name an earlier batch")
+)
 
 // Rebuild returns the newest certificate for a key that verifies now. One of the open batch is standalone.
 func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, _ error) {
 	var refusal error // of the newest certificate that was found
 	latest, unread, err := l.openThenLatest(ctx, func(latest *window.Signed) (unread error) {
-		der, refusal, unread = l.rebuildOpen(ctx, latest, q)
-		return unread
+		for round := 0; ; round++ { // A slice is served as soon as any quorum has signed it.
+			if der, refusal, unread = l.rebuildOpen(ctx, latest, q); der != nil || !errors.Is(unread, errUnsigned) || round == 2 || !l.rest(ctx, round) {
+				return unread
+			}
+		}
 	})
 	open, _ := logclient.Before(latest)
 	switch _, fork := errors.AsType[*verify.ConflictError](err); {
@@ -59,6 +65,7 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, _ error) {
 }
 
 // rebuildOpen returns neither a certificate nor an error if the open batch has no entry for the query.
+// An entry that the newest slice cannot prove is unread, since it may have a certificate by an earlier one.
 func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (_ []byte, refusal, unread error) {
 	if batch, _ := logclient.Before(latest); q.Batch != nil && *q.Batch != batch {
 		return nil, nil, nil
@@ -66,13 +73,15 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 	open, found, unread := scanOpen(ctx, l, latest, nil, 0, q.find)
 	for _, m := range slices.Backward(found) {
 		der, err := l.standalone(latest, open, m)
-		if (policy.Set(m.Validators) & open.Slice.Signers()).Len() < l.policy.Quorum {
-			err = errors.New("too few of its validators have signed the newest slice: try again after the close")
-		} else if err == nil {
+		if err == nil {
 			err = l.heads.Verifier().Verify(der, q.Name, time.Now())
 		}
 		if err == nil {
 			return der, nil, unread
+		}
+		if (policy.Set(m.Validators)&open.Slice.Signers()).Len() < l.policy.Quorum && !errors.Is(err, verify.ErrWrongName) {
+			unread = fmt.Errorf("the key has an entry in batch %d, but %w", open.Number, errUnsigned)
+			continue
 		}
 		refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", open.Number, err))
 	}
