@@ -9,7 +9,6 @@ import (
 	"iter"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -238,7 +237,7 @@ func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."
-	cmd := exec.CommandContext(ctx, h.Program, verb, record, request.TXTValue(c.KeyAuthorization))
+	cmd := hook.Command(ctx, h.Program, verb, record, request.TXTValue(c.KeyAuthorization))
 	if err := hook.Run(cmd, h.Output); err != nil {
 		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, errors.Join(err, ctx.Err()))
 	}

@@ -3,12 +3,20 @@ package hook
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"os/exec"
 	"time"
 )
+
+// Command is [exec.CommandContext], but on Linux the end of ctx also kills what the program has started and still has as children.
+func Command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Cancel = func() error { return kill(cmd.Process) }
+	return cmd
+}
 
 // Run is cmd.Run with both its outputs sent to out, or nowhere for nil. What a child writes more than
 // a second after cmd has ended is discarded, and does the child no harm, even once this process has gone.

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/hook"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 )
@@ -57,7 +58,7 @@ func (h Hook) call(ctx context.Context, s logsearch.Sighting, output io.Writer) 
 	if h.Program == "" {
 		return post(ctx, h.URL, body)
 	}
-	program := exec.CommandContext(ctx, h.Program)
+	program := hook.Command(ctx, h.Program)
 	program.Stdin, program.Stdout, program.Stderr, program.WaitDelay = bytes.NewReader(append(body, '\n')), output, output, time.Second
 	return program.Run()
 }

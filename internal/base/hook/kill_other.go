@@ -1,0 +1,7 @@
+//go:build !linux
+
+package hook
+
+import "os"
+
+func kill(p *os.Process) error { return p.Kill() }
