@@ -13,6 +13,9 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -168,6 +171,36 @@ func TestAShortOrderDoesNotExpireWhileAnUpgradeHoldsIt(t *testing.T) {
 		w.locked(func() { w.statuses[o.Request] = &api.Status{State: api.Included, MissingSigners: operators(7)} })
 		if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing {
 			t.Errorf("it is %s", o.Status)
+		}
+	})
+}
+
+func TestAHeldOrderWhosePassesLapsedBlamesNoSite(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const reason = "Too few operators gave a verdict in time."
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		no := api.NewVerdict(7, timedOut, []string{"a.test"})
+		w.locked(func() {
+			w.statuses[o.Request] = &api.Status{State: api.Rejected, Detail: reason, Verdicts: []api.Verdict{no}}
+		})
+		w.ok(a.Poll(w.ctx, o))
+		w.refused(o.Error, 500, typeServerInternal, reason)
+	})
+}
+
+func TestAnOrderThatHasAnEntryMayBePackedAgainWithALaterStamp(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		o := w.finalized(w.owner(), "a.test")
+		r := w.requests[o.Request]
+		desk, it := w.operator(5).Desk, seal.Item{Request: r, ID: o.Request, Stamp: r.Batch + 1}
+		ref := seal.Ref{Door: 1, Batch: it.Stamp}
+		if desk.Grant(ref, it, verdict.Order{}).Yes() {
+			t.Error("a first entry gets a second stamp")
+		}
+		it.Related = sealtest.Entries(256)
+		if v := desk.Grant(ref, it, verdict.Order{}); !v.Yes() {
+			t.Errorf("it says %+v", v)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -49,6 +50,38 @@ func TestAnOrderWithTwoKeysHasOneEnd(t *testing.T) {
 		if w.validators(o.Request).Has(7) {
 			t.Error("operator 7 has said yes to both keys")
 		}
+	})
+}
+
+// A door with two disks stands in for a liar. It shows operator 7 one stamp, and has the order entered with a later one.
+func TestKnownBugALyingDoorHasItsOrderCalledInvalidAndThenValid(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key, shown, acted := w.owner(), newKey(), w.dirs[1], t.TempDir()
+		o := w.ready(a, "a.test")
+		r := must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(key), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(key, "a.test")))))
+		w.stop(1)
+		w.ok(os.CopyFS(acted, os.DirFS(shown)))
+		w.start(1)
+		w.verdictOf(1, r)
+		w.verdictOf(7, r)
+		w.restartFrom(1, acted)
+		w.nextBatch()
+		w.locked(func() { w.withholding = operators(5, 6) })
+		w.unsealed(a.Finalize(w.ctx, o, key))
+		w.restartFrom(1, shown)
+		w.nextBatch()
+		before := must(w.pollAt(7, a, o))
+		w.locked(func() { w.withholding = 0 })
+		w.restartFrom(1, acted)
+		time.Sleep(time.Minute)
+		if after := must(w.pollAt(7, a, o)); after != statusValid {
+			t.Fatalf("it ends as %s", after)
+		}
+		var failure error
+		if before == statusInvalid {
+			failure = errors.New("operator 7 has called it invalid, and then valid")
+		}
+		knownbug.Shows(w.t, failure)
 	})
 }
 

@@ -91,6 +91,24 @@ func TestAFailedOrderIsNotValidWhileTwoThatKnowAreDownAndOneHasLostItsDisk(t *te
 	})
 }
 
+// The four that have no trace of its failure are a majority.
+func TestAFailedOrderStaysInvalidIfOneThatKnowsIsDownAndTwoHaveLostTheirDisks(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.signedLate(a, 5, func(*acmeclient.Order) {})
+		w.restartFrom(1, t.TempDir())
+		w.restartFrom(2, t.TempDir())
+		time.Sleep(time.Minute)
+		w.stop(3)
+		if status, _ := w.pollAt(1, a, o); status == statusValid {
+			t.Error("it is valid")
+		}
+		w.start(3)
+		time.Sleep(pollAgain)
+		w.wantEverywhere(statusInvalid, a, o)
+	})
+}
+
 func TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()

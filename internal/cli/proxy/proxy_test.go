@@ -3,6 +3,7 @@ package proxy_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/cli/proxy"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/sitetest"
@@ -309,6 +311,17 @@ func TestARedirectToTheWebServersOwnPortLeadsToTheProxy(t *testing.T) {
 	} {
 		w.expect("https://a.test/move?"+location, "301 "+want)
 	}
+}
+
+// It has the same bytes as a web server's redirect to itself.
+func TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten(t *testing.T) {
+	var failure error
+	if got := newWorld(t).get("https://a.test/move?http://127.0.0.1:PORT/callback", ""); !strings.Contains(got, "301 ") {
+		t.Fatal(got)
+	} else if !strings.Contains(got, "301 http://127.0.0.1:") {
+		failure = errors.New(got)
+	}
+	knownbug.Shows(t, failure)
 }
 
 func TestAnOddByteLeavesAPathsEscapesAlone(t *testing.T) {

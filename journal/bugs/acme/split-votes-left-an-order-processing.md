@@ -6,7 +6,7 @@
 
 **Fix.** What was the vote is now only how an operator leans. It votes when it finds four leaning one way, or three votes. Honest operators cannot find two majorities, and seven always have one. An end still takes five votes, each cast once, so liars get no second end.
 
-**Tests.** `TestARevokedOrderEndsWithAllUpHoweverTheySplit`, `TestARevokedOrderEndsWithTwoDownIfFourAgree`.
+**Tests.** `TestARevokedOrderEndsWithAllUpHoweverTheySplit`, `TestARevokedOrderEndsWithTwoDownIfFourAgree`. The rule that none is for an order unless five still can be now shows only with two lost disks: `TestAFailedOrderStaysInvalidIfOneThatKnowsIsDownAndTwoHaveLostTheirDisks`.
 
 **Cost.** Two more values of the stored and sent vote. Such an order takes a second write and up to a second survey at each operator. With an operator down, its first poll takes about a second more.
 

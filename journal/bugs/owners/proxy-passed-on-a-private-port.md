@@ -9,4 +9,4 @@
 **Tests.** `TestARedirectToTheWebServersOwnPortLeadsToTheProxy`.
 
 **Cost.** A web server cannot send a visitor from HTTPS to plain HTTP at the same name. Nor can it send one to the visitor's own machine at the very address of `--to`.
-Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes.
+Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes: `TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten`.
