@@ -137,7 +137,7 @@ func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (sa
 	}
 	switch status := s.statusBeforeOutcome(earlier); {
 	case status == statusInvalid, s.outcome(c.Context(), earlier).failure != nil:
-		return nil, nil
+		return nil, nil //nolint:nilerr // it is invalid
 	case status != statusProcessing && slices.Equal(earlier.Names, names) && earlier.Wishes() == wishes:
 		return earlier, nil
 	}
