@@ -1,11 +1,11 @@
-# `lantern rebuild` gave an older certificate while a validator lagged
+# `rebuild` gave an older certificate
 
-**Found by** a model-run test of the owner's tools. A site renewed with the same key, and five operators validated it. With one of them down, every `rebuild` wrote the last batch's certificate and exited 0. With all up and busy, 4 of 150 did.
+**Found by** a model-run test of mirrors and readers. One honest source lacked the newest batch, and about half the runs wrote the certificate before. An open batch that could not be read did the same.
 
-**Cause.** Only the newest slice is served, as soon as any five have signed it. If that lacked one of the entry's validators, the entry counted as one that does not verify, and the search went on to older batches.
+**Cause.** A hint does not say which batches it covers. The open batch's error was dropped once a closed batch had a certificate.
 
-**Fix.** Such an entry makes the open batch unread. The search tries three times, and then fails, unless the batch has closed. An entry for other names than `--name` is still passed over.
+**Fix.** A hint counts only from a source whose tip, read first, has the newest batch. An open batch that no source would show, or whose entries cannot be read, is an error. `--batch` still gives a closed batch's.
 
-**Test.** `TestRebuildGivesNoOlderCertificateWhileAValidatorLags`.
+**Tests.** `TestRebuildGivesNoOlderCertificateForASourcesLag` and `TestRebuildGivesNoOlderCertificateForAnOpenBatchThatItCannotRead`.
 
-**Cost.** While that validator is down, `rebuild` fails after 3 s until the close, unless `--batch` names an earlier batch.
+**Cost.** One more call for a hint.
