@@ -3,12 +3,18 @@ package logsearch
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -132,6 +138,35 @@ func TestRebuildGivesNoOlderCertificateWhileAValidatorLags(t *testing.T) {
 	for _, q := range []Query{{Key: site.Key, Name: "other.test"}, {Key: site.Key, Batch: new(uint64(0))}} {
 		if _, err := log.Rebuild(t.Context(), q); err != nil {
 			t.Errorf("an entry that was not asked for is in the way: %v", err)
+		}
+	}
+}
+
+func TestRebuildTakesFromAnOperatorWhatTheNewestSliceCannotProve(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Truncate(time.Second), Instant: true})
+	site := l.Author.Site(9, 0)
+	site.Validators = 0b111110
+	l.Author.Sites = func(_ uint64, i int) (history.Site, bool) { return site, i == 2 }
+	l.Grow(300, logtest.Everyone)
+	own, anothers := l.Instant(2), l.Instant(3)
+	l.Grow(301, logtest.Everyone&^0b10)
+	forged := bytes.Clone(own)
+	forged[len(forged)-1]++
+	target, err := url.Parse(l.URL)
+	logtest.Must(t, err)
+	for _, told := range [][]byte{own, anothers, forged} {
+		mux := http.NewServeMux()
+		mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
+		mux.HandleFunc(api.PathOrigins+"/", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(api.Origin{}) })
+		mux.HandleFunc(api.PathRequests+"/", func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(api.Status{State: api.Included, Certificate: told})
+		})
+		operator := httptest.NewServer(mux)
+		defer operator.Close()
+		log, err := OpenWith(l.Policy(), []string{operator.URL}, nil)
+		logtest.Must(t, err)
+		if der, err := log.Rebuild(t.Context(), Query{Key: site.Key}); (err == nil) != bytes.Equal(told, own) || err == nil && !bytes.Equal(der, own) {
+			t.Errorf("told its own: %t, and it ends with %v", bytes.Equal(told, own), err)
 		}
 	}
 }

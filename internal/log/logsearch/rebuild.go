@@ -80,12 +80,35 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 			return der, nil, unread
 		}
 		if (policy.Set(m.Validators)&open.Slice.Signers()).Len() < l.policy.Quorum && !errors.Is(err, verify.ErrWrongName) {
+			if der = l.fromOperator(ctx, m, q); der != nil {
+				return der, nil, nil
+			}
 			unread = fmt.Errorf("the key has an entry in batch %d, but %w", open.Number, errUnsigned)
 			continue
 		}
 		refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", open.Number, err))
 	}
 	return nil, refusal, unread
+}
+
+// fromOperator returns an entry's certificate as its request's status has it, or nil. Operators keep the signatures of earlier slices.
+func (l *Log) fromOperator(ctx context.Context, m match, q Query) []byte {
+	for _, s := range l.ordered() {
+		var origin api.Origin
+		var status api.Status
+		call, cancel := context.WithTimeout(ctx, hintTimeout)
+		get := func(path string, into any) bool {
+			_, err := s.Raw(call, path, api.MaxBodySize, func(data []byte) error { return json.Unmarshal(data, into) })
+			return err == nil
+		}
+		told := get(fmt.Sprintf("%s/%d", api.PathOrigins, m.Index), &origin) && get(api.PathRequests+"/"+origin.Request.String(), &status)
+		cancel()
+		if c, err := mtc.ParseCertificate(status.Certificate); told && err == nil && c.Index == m.Index &&
+			l.heads.Verifier().Verify(status.Certificate, q.Name, time.Now()) == nil {
+			return status.Certificate
+		}
+	}
+	return nil
 }
 
 func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query, refusal error) (der []byte, err error) {

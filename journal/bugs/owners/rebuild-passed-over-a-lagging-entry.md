@@ -4,8 +4,8 @@
 
 **Cause.** Only the newest slice is served, as soon as any five have signed it. If that lacked one of the entry's validators, the entry counted as one that does not verify, and the search went on to older batches.
 
-**Fix.** Such an entry makes the open batch unread. The search tries three times, and then fails, unless the batch has closed. An entry for other names than `--name` is still passed over.
+**Fix.** For such an entry the sources are asked for its request's status, and the certificate in that is verified. Failing that, the open batch counts as unread. The search tries three times, and then fails, unless the batch has closed. An entry for other names than `--name` is still passed over.
 
-**Test.** `TestRebuildGivesNoOlderCertificateWhileAValidatorLags`.
+**Tests.** `TestRebuildGivesNoOlderCertificateWhileAValidatorLags`, `TestRebuildTakesFromAnOperatorWhatTheNewestSliceCannotProve`.
 
-**Cost.** While that validator is down, `rebuild` fails after 3 s until the close, unless `--batch` names an earlier batch.
+**Cost.** Mirrors have no statuses. With only those as sources, or an entry that its validators have yet to sign, `rebuild` fails after 3 s until the close, unless `--batch` names an earlier batch.
