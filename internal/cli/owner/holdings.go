@@ -3,6 +3,7 @@ package owner
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -54,7 +55,7 @@ func (f *folder) requestOf(c *mtc.Certificate) *request.ID {
 
 // Holdings returns what the sites in and below dirs vouch for: the key of each unfinished request, and of each
 // certificate that is not revoked, for its names; and that of each other certificate and dropped request,
-// for that request's entries. It only reads.
+// for that request's entries. It only reads. If it has found the sites, and only some files cannot be read, the error has [logsearch.ErrKeysUnread].
 func Holdings(p *policy.Policy, dirs []string) (keys []logsearch.Key, err error) {
 	held := func(spki []byte, names []string) {
 		keys = append(keys, logsearch.Key{Hash: sha256.Sum256(spki), Whole: spki, Names: names})
@@ -62,6 +63,7 @@ func Holdings(p *policy.Policy, dirs []string) (keys []logsearch.Key, err error)
 	sites := findSites(dirs, func(dir string, failure error) {
 		err = errors.Join(err, &fs.PathError{Op: "reading", Path: dir, Err: failure})
 	})
+	found := err == nil
 	for _, dir := range sites {
 		f := &folder{dir: dir}
 		unfinished, unread := load(f, pendingFile, parsePending) // first, since a renewal may be turning it into a certificate
@@ -80,20 +82,23 @@ func Holdings(p *policy.Policy, dirs []string) (keys []logsearch.Key, err error)
 			f.eachCertificate(keptDir+"/*"+revokedSuffix, retired),
 			f.eachCertificate(keysDir+"/*"+retiredSuffix, retired))
 	}
+	if found && err != nil {
+		err = fmt.Errorf("%w: %w", logsearch.ErrKeysUnread, err)
+	}
 	return keys, err
 }
 
-func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) error {
+func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) (unread error) {
 	files, _ := fs.Glob(os.DirFS(f.dir), pattern) // The pattern is sound.
 	for _, file := range files {
 		c, err := userfile.Load(f.path(file), parseCertificate)
 		if err == nil {
 			visit(c)
 		} else if !errors.Is(err, fs.ErrNotExist) { // A renewal may be running.
-			return err
+			unread = errors.Join(unread, err)
 		}
 	}
-	return nil
+	return unread
 }
 
 func parseCertificate(data []byte) (*mtc.Certificate, error) {

@@ -54,6 +54,7 @@ type state struct {
 	enqueued chan struct{}
 	saved
 	savedAt time.Time
+	domains []byte                          // what domainsFile must have, until it does
 	onDisk  []byte                          // placeFile
 	seen    map[uint64]map[uint64]listing   // by batch and index
 	unsaved map[uint64][]logsearch.Sighting // by batch
@@ -125,10 +126,14 @@ func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logse
 	} else if s.From == nil {
 		s.Place = logsearch.Place{From: from, Skipped: s.Skipped}
 	}
-	if err := s.save(); err != nil { // first, or a crash would pass the new domains off as searched
-		return s.Place, nil, err
+	if !slices.Equal(domains, searched) {
+		s.domains = []byte(strings.Join(domains, "\n") + "\n")
 	}
-	return s.Place, valid, maybe.WriteFile(s.path(domainsFile), []byte(strings.Join(domains, "\n")+"\n"), 0o600)
+	place := s.Place
+	if s.From == from && from != nil && *from > s.open { // It is kept only once the log has come so far.
+		s.From = nil
+	}
+	return place, valid, nil
 }
 
 // rewound returns the place from which to search again. No batch that was still to be searched is left out.
@@ -195,6 +200,14 @@ func (s *state) save() error {
 	if s.savedAt = time.Now(); s.dir == "" {
 		return nil
 	}
+	if s.domains != nil { // The old ones must not pass as searched up to the new place, nor the new ones up to the old.
+		if err := os.Remove(s.path(domainsFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if err := syncDir(s.dir); err != nil {
+			return err
+		}
+	}
 	for batch := range s.unsaved {
 		if err := s.appendSeen(batch); err != nil {
 			return err
@@ -213,6 +226,12 @@ func (s *state) save() error {
 	}
 	for _, batch := range expired {
 		_ = os.Remove(s.path(seenFile(batch))) // Failing only wastes space.
+	}
+	if s.domains != nil {
+		if err := maybe.WriteFile(s.path(domainsFile), s.domains, 0o600); err != nil {
+			return err
+		}
+		s.domains = nil
 	}
 	return nil
 }

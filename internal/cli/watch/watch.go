@@ -81,6 +81,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if w.Place, w.Earlier, err = m.state.resume(domains, o.From, o.Notes); err != nil {
 		return err
 	}
+	m.warnUnsaved(m.state.save())
 	err = m.run(ctx, len(domains), func(ctx context.Context) error { return log.Watch(ctx, w) })
 	if err = errors.Join(err, m.doubt); m.surprises.Load() > 0 && o.hasKeys() { // which stands, whatever could not be checked
 		return errors.Join(fmt.Errorf("%d entries have %w", m.surprises.Load(), ErrSurprise), err)
@@ -117,7 +118,7 @@ func (m *monitor) measure(to admin.Metrics, domains int) {
 	to.Counter("watch_entries", "Entries found for the domains.", m.entries.Load())
 	to.Counter("watch_surprises", "Entries found with a key that is not the owner's.", m.surprises.Load())
 	to.Counter("watch_hook_failures", "Calls of the hook that failed.", m.hookFailures.Load())
-	to.Counter("watch_warnings", "Times that the log or the keys could not be read, or the log was out of date.", m.warnings.Load())
+	to.Counter("watch_warnings", "Times that the log or the keys could not be read, the state could not be saved, or the log was out of date.", m.warnings.Load())
 }
 
 func (m *monitor) note(format string, args ...any) { _, _ = fmt.Fprintf(m.Notes, format+"\n", args...) }
@@ -191,7 +192,16 @@ func (m *monitor) moved(to logsearch.Place, level bool) error {
 	if m.next.Store(*to.From); level {
 		m.level.Store(time.Now().Unix())
 	}
-	return m.state.move(to, level)
+	m.warnUnsaved(m.state.move(to, level))
+	return nil
+}
+
+// warnUnsaved lets the search go on, since the next start only repeats what was not saved.
+func (m *monitor) warnUnsaved(err error) {
+	if err != nil {
+		m.warnings.Add(1)
+		m.note("warning: the state is not saved: %v", err)
+	}
 }
 
 func describe(s logsearch.Sighting) string {

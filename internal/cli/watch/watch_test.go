@@ -291,3 +291,65 @@ func TestEntriesThatReplaceSearchedOnesAreAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstBatchThatDoesNotExistIsNotKept(t *testing.T) {
+	w := newWorld(t)
+	w.log.Append(1, logtest.Everyone)
+	w.From = new(uint64(2049))
+	w.wantError("does not exist yet")
+	w.From = nil
+	w.want("batch 0")
+}
+
+// An alarm is a writer that calls a function at each write with some text.
+type alarm struct {
+	text string
+	ring func()
+}
+
+func (a alarm) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte(a.text)) {
+		a.ring()
+	}
+	return len(b), nil
+}
+
+func TestAWatchThatFollowsFromBeyondTheLogWarns(t *testing.T) {
+	w := newWorld(t)
+	w.log.Append(1, logtest.Everyone)
+	var warned atomic.Bool
+	w.From, w.Notes = new(uint64(2049)), alarm{"does not exist yet", func() { warned.Store(true) }}
+	w.follow()
+	logtest.Eventually(t, "it warns", warned.Load)
+}
+
+func TestAStateThatCannotBeSavedKeepsNoSurpriseFromTheHook(t *testing.T) {
+	w := newWorld(t)
+	r := w.receive()
+	first := w.log.Append(2, logtest.Everyone).Head().Start
+	second := w.log.Append(2, logtest.Everyone).Head().Start
+	obstacle := filepath.Join(w.State, domainsFile, "in the way")
+	logtest.Must(t, os.MkdirAll(obstacle, 0o700))
+	if w.wantError(domainsFile); !r.has(first) || !r.has(second) {
+		t.Error("the hook is not told")
+	}
+	logtest.Must(t, os.RemoveAll(filepath.Dir(obstacle)))
+	w.want("batch 0", "batch 1")
+	w.want()
+}
+
+func TestADamagedFileOfASiteStopsNoWatch(t *testing.T) {
+	w := newWorld(t)
+	w.log.Append(1, logtest.Everyone)
+	site := t.TempDir()
+	for _, name := range []string{"renewal.toml", "pending.json"} {
+		logtest.Must(t, os.WriteFile(filepath.Join(site, name), nil, 0o600))
+	}
+	var warned atomic.Bool
+	w.Sites, w.Notes = []string{site}, alarm{"pending.json", func() { warned.Store(true) }}
+	if w.want("UNKNOWN KEY"); !warned.Load() {
+		t.Error("it does not name the file")
+	}
+	w.Sites = []string{filepath.Join(site, "mistyped")}
+	w.wantError("mistyped")
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// ErrKeysUnread is in a watch's warning that the owner's keys could not be read again.
+// ErrKeysUnread is in a watch's warning that the owner's keys could not all be read.
 var ErrKeysUnread = errors.New("keys of yours may be called unknown")
 
 // A Key is one that the owner expects to see. It counts in every entry, unless one of the last fields is set.
@@ -105,7 +105,9 @@ func (w *Watch) followKeys(latest *window.Signed) {
 }
 
 func (w *Watch) rereadKeys() {
-	if err := w.readKeys(); err != nil {
+	if err := w.readKeys(); errors.Is(err, ErrKeysUnread) {
+		w.Warn(err)
+	} else if err != nil {
 		w.Warn(fmt.Errorf("%w: %w", ErrKeysUnread, err))
 	}
 }

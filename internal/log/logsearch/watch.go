@@ -45,6 +45,7 @@ type Watch struct {
 	// below it, and any wildcard that covers it.
 	Domains []string
 	// Keys, if set, returns the owner's. Renewals change them, so a watch that follows asks again before it reports more.
+	// An error at the start ends the watch, unless it has [ErrKeysUnread].
 	Keys func() ([]Key, error)
 	// Entries, if set, returns the indexes of some requests' entries.
 	Entries func([]request.ID) []uint64
@@ -95,7 +96,9 @@ type Place struct {
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
 	w.matcher, w.whole, w.forked = newMatcher(w.Domains), make(map[mtc.Hash][]byte), new(atomic.Bool)
-	if err := w.readKeys(); err != nil {
+	if err := w.readKeys(); errors.Is(err, ErrKeysUnread) {
+		w.Warn(err)
+	} else if err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -183,7 +186,7 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, latest *window.Signed, wait
 		w.From = new(latest.First())
 	}
 	first := *w.From
-	if first > latest.Number+1 && !w.Follow {
+	if first > latest.Number+1 {
 		return fmt.Errorf("batch %d does not exist yet: the newest is %d", first, latest.Number)
 	}
 	if first > latest.Number {
