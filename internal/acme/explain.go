@@ -135,6 +135,8 @@ func diagnose(p *policy.Policy, findings []finding, passed policy.Set) (kind, hi
 	switch {
 	case strings.HasPrefix(kind, "problem"): // a number that this release does not know
 		return typeUnauthorized, ""
+	case blaming[kind] <= p.Faults():
+		return kind, "Those that failed it did so for different reasons, and too few give any one to be sure of it"
 	case passed == 0:
 		return kind, ""
 	case kind == request.RejectedIdentifier.String():
