@@ -31,7 +31,7 @@ func methodsFor(name string, issuers []string) []request.Method {
 	})
 }
 
-var errNotKept = notFound("authorizations are kept only by the operator that made the order")
+var errNotKept = notFound("authorizations are kept only by the operator that made the order, and not across a lost or restored disk; the order itself says how it has fared")
 
 // authzIn returns the authorization that the path names. Its Name is also set with errNotKept.
 func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
@@ -40,7 +40,7 @@ func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
 	if err != nil || name < 0 || name >= len(o.Names) || strconv.Itoa(name) != text {
 		return order.AuthzID{}, notFound("the order has no such authorization")
 	}
-	if !o.IsOwn() {
+	if !o.IsOwn() || o.IsFinalized() && o.Authzs[name].State < order.Valid { // The disk is from before it was decided.
 		return order.AuthzID{Name: name}, errNotKept
 	}
 	return order.AuthzID{Order: o.ID, Name: name}, nil

@@ -54,6 +54,14 @@ func failureOf(p *policy.Policy, o *order.Order, name int) any {
 		return nil
 	case len(authz.Problem) > 0:
 		return json.RawMessage(authz.Problem)
+	case authz.IsRecalled():
+		findings, _, _ := findingsOf(blameForLoss(p, verdictsOf(authz.Results, nil)))
+		kind, _ := diagnose(p, findings, 0)
+		detail := o.Names[name] + ": a challenge failed, and this operator has since lost the rest of its outcome"
+		for _, f := range findings {
+			detail += ". " + f.describe(p)
+		}
+		return badRequest(kind, "%s.", detail)
 	default:
 		return explain(p, o.Names[name], authz.Results)
 	}

@@ -37,12 +37,12 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 	})
 }
 
-// recallDeactivations asks the peers before an authorization from an earlier life is shown as good, since any
+// recallDeactivations asks the peers before an authorization from an earlier life is shown as good or untried, since any
 // start may be from an old disk. A 503 would lose an open order, whose finalize asks again.
 func (s *Server) recallDeactivations(c *call, o *order.Order) (*order.Order, error) {
 	id, wrongPath := c.authzIn(o)
 	ended := o.IsFinalized() || o.Has(order.Invalid)
-	if shown := wrongPath == nil && len(c.payload) == 0 && o.ControlShownTo(id.Name) != 0; !shown || s.Orders.IsOfThisLife(o) || s.expired(o) {
+	if shown := wrongPath == nil && len(c.payload) == 0 && (o.ControlShownTo(id.Name) != 0 || !ended && isPending(o.Authzs[id.Name])); !shown || s.Orders.IsOfThisLife(o) || s.expired(o) {
 		return o, nil
 	}
 	if _, err := s.survey(o, doubtGivenUp); err != nil && ended {

@@ -101,7 +101,7 @@ func (a *authzObject) write(t text) text {
 		t = t.raw(`,"wildcard":true`)
 	}
 	authz, shown := &a.order.Authzs[a.name], methodsFor(a.order.Names[a.name], a.issuers)
-	if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; concluded {
+	if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; concluded && !authz.IsRecalled() {
 		shown = []request.Method{authz.Method}
 	}
 	t = t.raw(`,"challenges":[`)
@@ -131,7 +131,7 @@ func (c *challengeObject) writeFor(t text, method request.Method) text {
 	t = t.string(`"type":`, method.String()).string(`","url":`, c.base).hex(pathChallenge, c.order.ID[:])
 	t = t.number("/", c.name).raw("/").raw(method.String()).string(`","token":`, c.token)
 	authz := &c.order.Authzs[c.name]
-	if authz.Method != method {
+	if authz.Method != method && !authz.IsRecalled() {
 		return t.raw(`","status":"` + statusPending + `"}`)
 	}
 	if t = t.string(`","status":`, c.outcome); authz.State == order.Valid {

@@ -3,6 +3,7 @@ package acme
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // deactivatedAfterBackups returns a ready order whose authorization is deactivated, and each operator's disk from before that.
@@ -126,6 +128,102 @@ func TestKnownBugARestoredDoorWithNoQuorumShowsADeactivatedAuthorizationAsValid(
 		var failure error
 		if got, err := a.Post(w.ctx, o.Authorizations[0], nil, nil); err == nil && !strings.Contains(string(got.Body), statusDeactivated) {
 			failure = errors.New("it is valid")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+// failedAfterBackup returns an order whose challenge some operators have failed, at a door that has forgotten that.
+func (w *world) failedAfterBackup(a *acmeclient.Account, failing policy.Set) *acmeclient.Order {
+	o := must(a.NewOrder(w.ctx, "a.test"))
+	backup := w.backUp(1)
+	w.sitesShow(failing, timedOut, time.Second)
+	w.refused(a.Validate(w.ctx, o, request.HTTP01), 400, "connection")
+	w.restartFrom(1, backup)
+	return o
+}
+
+func (w *world) statusAt(a *acmeclient.Account, url string) (status, body string) {
+	var got struct{ Status string }
+	resp := must(a.Post(w.ctx, url, nil, &got))
+	return got.Status, string(resp.Body)
+}
+
+func TestARestoredDoorCallsNoFailedOrderPending(t *testing.T) {
+	for first := range 3 {
+		onFakeTime(t, Config{}, func(w *world) {
+			a := w.owner()
+			o := w.failedAfterBackup(a, operators(2, 5, 6))
+			urls := []string{o.URL, o.Authorizations[0], strings.Replace(o.Authorizations[0], pathAuthz, pathChallenge, 1) + "/http-01"}
+			for _, url := range slices.Concat(urls[first:], urls[:first]) {
+				if status, body := w.statusAt(a, url); status != statusInvalid || !strings.Contains(body, "timed out") || strings.Contains(body, "passed it") {
+					w.t.Errorf("asked first for %s, it says %s", urls[first], body)
+				}
+			}
+		})
+	}
+}
+
+func TestTwoLiarsFailNoUntriedOrderAtARestartedDoor(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		const forOrders = 1
+		a, packet := w.owner(), wire.Writer{forOrders}
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		order.Answer{Authz: order.AuthzID{Order: idOf(o)}, Tried: true, Verdict: timedOut}.Write(&packet)
+		w.stop(7) // so that the search stays open for a second
+		w.restartFrom(1, w.dirs[1])
+		time.Sleep(5 * time.Second)
+		for _, from := range []int{6, 7, 6, 7} {
+			time.AfterFunc(time.Second/2, func() { w.operator(1).Receive(from, packet) })
+		}
+		if status, body := w.statusAt(a, o.URL); status != statusPending {
+			w.t.Errorf("it says %s", body)
+		}
+	})
+}
+
+func TestKnownBugAFailureThatOnlyTwoPeersSawIsPendingAtARestoredDoor(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		var failure error
+		if status, _ := w.statusAt(a, w.failedAfterBackup(a, operators(1, 2, 3)).URL); status == statusPending {
+			failure = errors.New("it is pending")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+func TestARestoredDoorSaysThatItHasLostAnIssuedOrdersAuthorization(t *testing.T) {
+	for _, entered := range []bool{true, false} {
+		onFakeTime(t, Config{}, func(w *world) {
+			a := w.owner()
+			o := must(a.NewOrder(w.ctx, "a.test"))
+			backup := w.backUp(1)
+			w.ok(a.Validate(w.ctx, o, request.HTTP01))
+			w.ok(a.Finalize(w.ctx, o, newKey()))
+			if w.restartFrom(1, backup); !entered { // It learns from its peers before its log has caught up.
+				must(w.operator(1).Orders.Seek(w.ctx, idOf(o)))
+			}
+			w.refused(errorOf(a.Post(w.ctx, o.Authorizations[0], nil, nil)), 404, typeMalformed, "restored disk")
+		})
+	}
+}
+
+func TestKnownBugARestoredDoorTakesASecondReplacement(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		id := certificateID(must(a.Collect(w.ctx, o))[0])
+		backup := w.backUp(1)
+		w.replacing(a, id)
+		again := func() error {
+			return errorOf(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": id}, nil))
+		}
+		w.refused(again(), 409, typeAlreadyReplaced)
+		var failure error
+		if w.restartFrom(1, backup); again() == nil {
+			failure = errors.New("it takes another order")
 		}
 		knownbug.Shows(w.t, failure)
 	})

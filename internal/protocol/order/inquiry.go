@@ -216,6 +216,8 @@ func (m *Machine) discount(stall time.Duration) {
 func (m *Machine) hear(from int, a Answer) {
 	if a.Verdict.Detail == renounced {
 		m.hearRenunciation(from, a.Authz)
+	} else if a.Tried && !a.Verdict.Yes() {
+		m.hearFailure(from, a)
 	}
 	if a.Tried {
 		m.pace.operators[from].answeredAt = m.now

@@ -49,10 +49,11 @@ type seek struct {
 	order     mtc.Hash
 	began     time.Duration
 	denied    policy.Set
-	claims    map[int]Found      // by peer
-	passes    map[int]Passes     // by peer
-	renounced map[int]policy.Set // by name
-	survey    *survey            // if it is one
+	claims    map[int]Found            // by peer
+	passes    map[int]Passes           // by peer
+	renounced map[int]policy.Set       // by name
+	noes      map[int][]OperatorResult // likewise
+	survey    *survey                  // if it is one
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -102,6 +103,7 @@ func (m *Machine) answerSeek(from int, s Seek) {
 	o, err := m.order(s.Order)
 	if err == nil {
 		m.remindOfRenunciation(from, o)
+		m.remindOfFailures(from, o)
 		if o.door() == from && len(o.Passes) > 0 {
 			m.send(from, Kept{s.Number, o.Passes})
 		}
@@ -188,6 +190,7 @@ func (m *Machine) adopt(f Found) error {
 }
 
 func (m *Machine) endSeek(i int, sought Sought) {
+	m.recallFailures(m.seeks[i])
 	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
 	if u := m.seeks[i].survey; u == nil || u.peer == 0 { // No call awaits one that a peer asked for.
 		m.out.Sought = append(m.out.Sought, sought)

@@ -1,0 +1,16 @@
+# A restored door called a failed order `pending`
+
+**Found by** a model-run test of restored backups. The order's challenge had failed since the backup. The same door gave an issued order's authorization 404, "kept only by the operator that made the order", or once `pending`. It also took a second order that replaces the same certificate.
+
+**Cause.** Only the door stores a challenge's outcome, and its question to peers after a start asked only about a finalize or a deactivation.
+
+**Fix.** Peers answer that question with their stored noes too. If three have failed a name that this disk has as untried, it is `invalid` with their reasons. Nobody knows which challenge was tried, so all show the error. A read of an untried authorization from before the start now asks too. A lost authorization of a finalized order gets 404 with the true reason.
+
+**Tests.** `TestARestoredDoorCallsNoFailedOrderPending` and `TestARestoredDoorSaysThatItHasLostAnIssuedOrdersAuthorization` failed. `TestTwoLiarsFailNoUntriedOrderAtARestartedDoor` holds the other side.
+
+**Cost.** After a start, the first read of each older order's untried authorization takes a round trip, or 5 s with no quorum. No message or format is new. `3e43c57d` sends no such noes, and ignores them.
+
+**Open.**
+
+- Under three peers that answer have a no, as when the door was one of three that failed it: `TestKnownBugAFailureThatOnlyTwoPeersSawIsPendingAtARestoredDoor`. Believing two was tried, and let two liars fail any open order after a restart, as the last test above showed. The order is then truly open: five can still pass it.
+- The second replacement, if the backup lacks the first: `TestKnownBugARestoredDoorTakesASecondReplacement`. The account's list of orders lacks that order too. No cure was coded. The log has the claim, but no index by it, so each renewal after a start would read some batches of records, or ask peers that keep a new index. Any other door takes such an order by design, and `replaces` lifts no limit.
