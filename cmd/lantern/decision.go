@@ -51,7 +51,7 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 		if !flags.Changed("start-in") {
 			delay = p.Period
 		}
-		draft.Start, draft.Notes = time.Now().Add(delay), cmd.ErrOrStderr()
+		draft.Now, draft.Start, draft.Notes = time.Now(), time.Now().Add(delay), cmd.ErrOrStderr()
 		d, err := draft.Make(p)
 		if err != nil {
 			return err

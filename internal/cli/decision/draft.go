@@ -31,6 +31,7 @@ const maxNoticeSize = api.MaxBodySize * 2 / 3
 // A Draft says what a decision is to cover.
 type Draft struct {
 	Data string // an operator's data directory, which is only read
+	Now  time.Time
 
 	// Batches and Indexes are numbers, or two joined by a hyphen for those and all between.
 	Batches, Indexes []string
@@ -122,7 +123,11 @@ func (d Draft) read(h *held) (*revocation.List, error) {
 			ranges = append(ranges, h.batch(n))
 		}
 		if open := h.batch(h.open()); span.End-1 == h.open() {
-			_, _ = fmt.Fprintf(d.Notes, "Batch %d is still open: this covers only the %d entries that it has so far.\n", h.open(), open.End-open.Start)
+			if closed := h.store.Policy().Close(h.open()); !d.Now.Before(closed) {
+				return nil, fmt.Errorf("--batch: batch %d was due to close at %s, and this operator lacks its window, so it may lack some of its entries: "+
+					"try again, or at an operator that `lantern status` calls ok", h.open(), closed.Format(time.RFC3339))
+			}
+			_, _ = fmt.Fprintf(d.Notes, "Batch %d is still open: this covers only the %d entries that this operator has of it so far.\n", h.open(), open.End-open.Start)
 		}
 	}
 	for i, r := range ranges {

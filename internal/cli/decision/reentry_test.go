@@ -2,10 +2,12 @@ package decision
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -85,6 +87,17 @@ func TestAnOperatorThatIsBehindCountsNoDecisionShort(t *testing.T) {
 		d := &request.Decision{List: revocation.New([]revocation.Range{{Start: last, End: last + 1 + beyond}}, nil)}
 		if got, err := Sites(p, d, script.Data, true); (err != nil) != (beyond > 0) {
 			t.Errorf("with %d entries that it lacks, got %v and:\n%s", beyond, err, got)
+		}
+	}
+}
+
+func TestAnOperatorThatIsBehindDraftsNoPartOfAClosedBatch(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{Instant: true}, 7)
+	script := originstest.New(t, p)
+	script.Enter(order(script, "a.test"))
+	for now, refused := range map[time.Time]bool{p.Close(0).Add(-time.Second): false, p.Close(0): true} {
+		if _, err := (Draft{Data: script.Data, Batches: []string{"0"}, Now: now, Notes: io.Discard}).Make(p); (err != nil) != refused {
+			t.Errorf("%v after the close it says %v", now.Sub(p.Close(0)), err)
 		}
 	}
 }
