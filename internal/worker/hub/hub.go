@@ -51,6 +51,8 @@ type Hub struct {
 	lobby      source.Lobby
 	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
 	guests, conns sync.Map
+	// strays has, by name, when a worker last called a path that this release lacks.
+	strays sync.Map
 
 	connections, attending, ownCalls, clientCalls limit.Room[string] // by name
 
@@ -71,6 +73,7 @@ type Link struct {
 func New(c Config, log *slog.Logger) (*Hub, error) {
 	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
 	h.roster.Store(new(credential.Roster))
+	h.mux.HandleFunc("/", h.noteStray)
 	if err := h.reread(); err != nil && h.roster.Load().Core == nil {
 		return nil, err
 	}
@@ -126,6 +129,7 @@ func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() err
 	}
 	defer release()
 	l.Trouble = trouble
+	h.strays.Delete(l.Name) // It may have been upgraded.
 	h.change(func() { h.links = append(h.links, &l) })
 	defer h.change(func() { h.links = slices.DeleteFunc(h.links, func(other *Link) bool { return other == &l }) })
 	h.log.Info("a worker has come", "worker", l.Name, "to", l.Role, "address", l.Address)

@@ -102,6 +102,17 @@ func TestRoll(t *testing.T) {
 	}
 }
 
+func TestAWorkerOfAnotherReleaseIsFailingUntilItIsUpgraded(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both()})
+	for _, step := range [][2]string{{"serve", "a is ok"}, {"earlier-check", "a is failing: it runs a release"}, {"check", "a is ok"}} {
+		_, err := c.call("a", step[0])
+		check(t, err)
+		if got := fmt.Sprint(c.Roll()[0]); !strings.HasPrefix(got, step[1]) {
+			t.Errorf("after a call of %s, %s", step[0], got)
+		}
+	}
+}
+
 func TestADismissedWorkerIsCutOff(t *testing.T) {
 	c := newCore(t, map[string][]credential.Role{"thief": {credential.Check}, "other": {credential.Serve}})
 	for name, path := range map[string]string{"thief": "check", "other": "serve"} {

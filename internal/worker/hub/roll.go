@@ -1,11 +1,23 @@
 package hub
 
 import (
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 )
+
+// strayFor outlasts a worker's pause between two tries of a link.
+const strayFor = 10 * time.Second
+
+func (h *Hub) noteStray(w http.ResponseWriter, r *http.Request) {
+	if m, listed := h.roster.Load().Identify(r.TLS); listed {
+		h.strays.Store(m.Name, time.Now())
+	}
+	http.NotFound(w, r)
+}
 
 // Roll returns the state of each listed worker, by name, for anyone to read. Credentials
 // or processes that share a name count as one worker, which fails if any of them does.
@@ -23,6 +35,9 @@ func (h *Hub) Roll() (roll []api.Worker) {
 			} else if w.State == api.WorkerMissing {
 				w.State = api.WorkerOK
 			}
+		}
+		if at, strayed := h.strays.Load(m.Name); strayed && time.Since(at.(time.Time)) < strayFor {
+			w.State, w.Why = api.WorkerFailing, "it runs a release that cannot work with its core's"
 		}
 		slices.Sort(w.Roles)
 		w.Roles = slices.Compact(w.Roles)
