@@ -52,6 +52,8 @@ func (h *handbook) try(machine int, section string, i int) error {
 	file := h.path(machine, "change.amendment")
 	if h.amendment != nil {
 		h.must(os.WriteFile(file, h.amendment, 0o644))
+	} else if strings.Contains(script, "--out change.amendment") {
+		h.must(os.WriteFile(file, []byte("from an earlier change"), 0o644))
 	}
 	cmd := exec.CommandContext(h.Context(), "bash", "-ec", script)
 	cmd.Dir, cmd.Env = filepath.Dir(n.Config), append(os.Environ(), "PATH="+filepath.Dir(h.Lantern)+":"+os.Getenv("PATH"))

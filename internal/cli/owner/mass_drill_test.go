@@ -40,7 +40,7 @@ func (u user) as(operator int, ok bool, commands string) string {
 	u.check(u.lab.Keys[operator-1].Save(key))
 	cmd := exec.CommandContext(u.Context(), "sh", "-ec", commands)
 	cmd.Dir = u.dir
-	cmd.Env = []string{"PATH=" + filepath.Dir(u.lab.Lantern), "KEY=" + key, "DATA=" + u.lab.Operator(operator).Data}
+	cmd.Env = []string{"PATH=" + filepath.Dir(u.lab.Lantern) + ":" + os.Getenv("PATH"), "KEY=" + key, "DATA=" + u.lab.Operator(operator).Data}
 	out, err := cmd.CombinedOutput()
 	if u.Logf("%s", out); (err == nil) != ok {
 		u.Fatalf("%s: %v", commands, err)
@@ -94,6 +94,9 @@ func TestMassRevocationRunbook(t *testing.T) {
 	old, sound := u.index("prompt.test"), u.index("sound.test")
 	affected := fmt.Sprintf("\ufeff# from the fault's report\r\n%d\r\n%[2]d-%[2]d\r\n", old, u.index("absent.test"))
 	u.check(os.WriteFile(filepath.Join(u.dir, "affected.txt"), []byte(affected), 0o600))
+	for _, earlier := range []string{"renew.decision", "revoke.decision"} {
+		u.check(os.WriteFile(filepath.Join(u.dir, earlier), nil, 0o600))
+	}
 	steps := u.runbook("Mass revocation")
 	if len(steps) != 6 {
 		t.Fatalf("the runbook has %d blocks of commands", len(steps))
@@ -126,5 +129,5 @@ func TestMassRevocationRunbook(t *testing.T) {
 	u.verify("prompt.test", "prompt.test")
 	u.verify("sound.test", "sound.test")
 	u.want(u.as(1, true, steps[5]), "Nothing to do")
-	u.want(u.as(1, false, strings.Replace(steps[3], "revoke.decision", "again.decision", 1)), "nothing to decide")
+	u.want(u.as(1, false, steps[3]), "nothing to decide")
 }
