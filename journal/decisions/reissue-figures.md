@@ -165,6 +165,24 @@ Mapped files grew from 69 to 135 MiB. The collector's aim of 880 MiB leaves too 
 In a smaller burst, four of six stacks of the core's tasks waited for a read lock on the accounts' cache. An endorser takes a door's requests one after another, and each such wait costs a trip through a long run queue.
 So a build examined 64 at once. It ran twice beside a nearby commit, each on four cores, with 0.15 of the burst. Finalize's p99 was 10.4 against 14.3 s, and then 16.8 against 16.5. It was not kept.
 
+### `acme-hour.toml`, at c1c5f990
+
+The collector's aim was now 768 MiB. The machine's load average reached 104.
+
+| | |
+|---|---|
+| Issued | 249,999 of 250,000 |
+| Good orders that became invalid | 0 of 224,937 |
+| The wait: median; p99 | 6.0; 59 |
+| Finalize to certificate: median; p99; longest | 1.7; 14.3; 17.8 |
+| Close to publication, of 249,998 entries | 0.38 |
+| Peak memory | 1,021 MiB |
+| The longest that the lab was late | 2.9 |
+
+It fails `failed`, `on_time` and `held_up`. The one owner again had 100 names on a slow site, and was still at its challenges when the run stopped. Its door's store was not read this time.
+
+The lower aim saved 42 MiB. Finalize's p99 rose from 3.8 s. One run cannot tell whether the collector, another fix or the busy machine did that.
+
 ### `seconds-two-dead.toml`
 
 This run is no measure of the target. It had about 18 cores, since other work took the rest, and it overlapped the end of the first. It was stopped two minutes after its load.
