@@ -4,7 +4,7 @@ import "github.com/lantern-trust/lantern/internal/log/logstore"
 
 // maxHops is through how many mirrors a claim is passed on. Mirrors that follow
 // each other count up to it once no source has the entries, and then stop waiting.
-const maxHops = 8
+const maxHops = 64
 
 // noteAwaited tells the store whether the entries that g lacks are missing, or as good as pruned. They are
 // missing while a source that the keeper has named claims or awaits them, or more operators claim them than may be lying.
@@ -25,15 +25,15 @@ func (f *Follower) noteAwaited(g logstore.Gap) error {
 }
 
 // reviewAwaited follows the sources' claims for each batch of which only the outline is here.
-func (f *Follower) reviewAwaited() error {
+func (f *Follower) reviewAwaited() {
 	for g := range f.store.Gaps() {
 		if g.Entries && !g.Outline {
 			if err := f.noteAwaited(g); err != nil {
-				return err
+				f.cannotStore("the mark of a missing batch", err)
+				return
 			}
 		}
 	}
-	return nil
 }
 
 // claims counts the sources that say that they have the entries of a batch, and those that have said

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -142,6 +143,40 @@ func TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits(t *testing.T) {
 	if tip := first.Tip(); len(tip.Awaited) > 0 {
 		t.Errorf("a whole mirror awaits %v", tip.Awaited)
 	}
+}
+
+// behindAChain returns what a mirror makes of entries that its source awaits from so many hops away.
+func behindAChain(t *testing.T, hops uint8) error {
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	last, c := prunedCopy(t, l), emptyCopy(t, l)
+	follow(t, c, mirror.Options{}, logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathTip {
+			last.Handler.ServeHTTP(w, r)
+			return
+		}
+		tip := *last.Tip()
+		tip.Awaited = []api.TipAwaited{{Hops: hops}}
+		_ = json.NewEncoder(w).Encode(tip)
+	})))
+	return openFirst(t, c)
+}
+
+func TestTheNinthMirrorOfAChainAwaitsToo(t *testing.T) {
+	t.Parallel()
+	for _, before := range []uint8{8, 63} {
+		if err := behindAChain(t, before); !errors.Is(err, logstore.ErrNotYet) {
+			t.Errorf("after %d mirrors it gives: %v", before, err)
+		}
+	}
+}
+
+func TestKnownBugThe65thMirrorOfAChainCallsMissingEntriesPruned(t *testing.T) {
+	t.Parallel()
+	err := behindAChain(t, 64)
+	if !errors.Is(err, logstore.ErrPruned) {
+		err = nil
+	}
+	knownbug.Shows(t, err)
 }
 
 func TestTwoMirrorsDoNotKeepEachOtherWaiting(t *testing.T) {

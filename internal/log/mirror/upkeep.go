@@ -64,8 +64,6 @@ func (f *Follower) prune(ctx context.Context) {
 		if err := f.store.ScrubDoubted(func(int) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
 			f.log.Warn("cannot check a stored batch", "error", err)
 		}
-		if err := f.reviewAwaited(); err != nil {
-			f.cannotStore("the mark of a missing batch", err)
-		}
+		f.reviewAwaited()
 	}
 }

@@ -26,14 +26,24 @@ The audit no longer lets a tip's word excuse a 503.
 |---|---|
 | Take a named source's 503 for a claim | Two mirrors that follow each other would wait for good. Not built |
 | One distance for the whole tip | While one batch's false claim died out, it would take a true one with it. Not built |
-| **The tip lists what is `awaited`, with the hops from a real claim** | Chosen. In a loop the hops rise at each review, and the wait ends at eight |
+| **The tip lists what is `awaited`, with the hops from a real claim** | Chosen. In a loop the hops rise at each review, and the wait ends at a bound |
 
 Only a named source's `awaited` counts, so the operators' threshold of three is as it was. The field is absent while nothing is awaited, and earlier readers ignore it.
 The hops are kept in memory. After a restart each mark counts as one hop, until the sources are heard.
 
-**Limit.** The ninth mirror in a chain says 410, and so does one whose source is of an earlier release. A loop may answer 503 for up to eight more reviews, a minute apart at most, after the last claim has gone.
+**Limit.** A mirror whose source is of an earlier release says 410.
 
 **Tests.** `TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits` failed with 410. `TestTwoMirrorsDoNotKeepEachOtherWaiting` has the loop, and `TestARestartedMirrorSaysWhatItAwaitsAtOnce` the restart.
+
+## The ninth mirror of a chain
+
+The bound was eight, since a loop gained one hop at each review, and those were a minute apart.
+
+**Fix.** A named source's new `awaited` is reviewed at once, so a loop counts ten times a second, and the bound is 64. The loop's test still takes 10 s. With the bound raised alone it took 37 s, which at an hourly period would be half an hour of 503.
+
+**Test.** `TestTheNinthMirrorOfAChainAwaitsToo` failed with 410.
+
+**Limit.** This moves the bound, and does not remove it: `TestKnownBugThe65thMirrorOfAChainCallsMissingEntriesPruned`. Hops alone cannot tell a long chain from a loop. A list of the mirrors on the way could, but mirrors have no names. A mirror of `3e43c57d` still stops at eight, and a loop through one still ends there.
 
 ## Two claims cannot be believed
 
