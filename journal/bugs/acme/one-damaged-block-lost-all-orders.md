@@ -22,4 +22,12 @@ Each value is then read through the whole map, which fails if a damaged block ma
 - No order is stored during the copy, which costs a look-up for each key and needs as much disk again. It took 0.8 s and 17 MB for 200,000 orders. `TestKnownBugNoOrderIsStoredDuringASalvage` shows the wait. Writing beside the copy was weighed and left out: an order's changes are appended to a value that may not have been copied yet.
 - A second damage replaces `orders.damaged`. That loses nothing which can be read, since all of that was copied.
 
-**Tried for the wait.** When the copy failed, the store opened the damaged map again with no compactions, and wrote to that. The known-bug test then passed, but only because its disk fails the copy alone. A commit still waits for a copy that is running, each later one begins the copy again, and a full disk refuses both writes. It was not kept. A copy in the background, with the commits since replayed onto it, is untried.
+**Tried for the wait.** When the copy failed, the store opened the damaged map again with no compactions, and wrote to that. The known-bug test then passed, but only because its disk fails the copy alone. A commit still waits for a copy that is running, each later one begins the copy again, and a full disk refuses both writes. It was not kept.
+
+**Tried next: [a copy in the background](../../experiments/salvage-in-the-background.patch).** Orders go whole to a third map, reads fall back on the frozen one, and the third is replayed onto the copy. That cured the known-bug test, and what was stored meanwhile outlasted a restart. Three of its own tests failed:
+
+- If the third map is lost, an order's older version comes back, with an earlier key. Today's salvage never does that. It would need a mark in the damaged folder, which is frozen.
+- An account's list of orders had 1 of 1,000 during the copy. Scans would have to merge two maps.
+- A restart during the copy still waits for all of it.
+
+Two older tests failed too, since they want the damage gone when a commit returns. It was not kept: it risks a second key for an order, to save a pause of about a second after two files are damaged.
