@@ -104,9 +104,10 @@ func TestOnlyItsOwnDoorsOutageOrAQuorumsMeetsARequest(t *testing.T) {
 	}
 }
 
+// Each has waited 20 s for its finalize, which only certbot counts.
 func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
 	for client, want := range map[scenario.Client]time.Duration{
-		scenario.Lego: 30 * time.Second, scenario.Certbot: 90 * time.Second, scenario.Caddy: 5 * time.Minute, scenario.Dehydrated: time.Hour,
+		scenario.Lego: 30 * time.Second, scenario.Certbot: 70 * time.Second, scenario.Caddy: 5 * time.Minute, scenario.Dehydrated: time.Hour,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
@@ -117,6 +118,7 @@ func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
 				t.Fatal(err)
 			}
 			o.account, o.placed.order = &acmeclient.Account{Client: server, Key: o.Population.Account(&o.Site).Key}, &acmeclient.Order{Status: "processing"}
+			o.finalized = began.Add(-20 * time.Second)
 			if err := o.pollOrder(ctx); (time.Since(began) - want).Abs() > time.Second {
 				t.Errorf("%s ended after %v: %v", client, time.Since(began), err)
 			}

@@ -35,6 +35,7 @@ type habits struct {
 	ownPace time.Duration
 	// maxProcessing is how long it polls an order that is processing; zero is no limit.
 	maxProcessing time.Duration
+	fromFinalize  bool // that time runs from before its finalize
 
 	acmeclient.Manner
 	// again has the waits before each new order, after one that failed. With none it exits.
@@ -62,8 +63,8 @@ func defaultHabits(c scenario.Client) habits {
 	switch c {
 	case scenario.Certbot:
 		return habits{
-			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second, maxProcessing: 90 * time.Second,
-			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead, Redirects: 90 * time.Second}, // That runs from before its finalize.
+			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second, maxProcessing: 90 * time.Second, fromFinalize: true,
+			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: certbotsRead, Redirects: 90 * time.Second},
 		}
 	case scenario.Lego:
 		// It polls an order at a sixtieth of its timeout.
@@ -244,7 +245,11 @@ func (o *orderer) pollTask(ctx context.Context, t task) (authz acmeclient.Author
 
 // pollOrder polls a finalized order for as long as it is processing.
 func (o *orderer) pollOrder(ctx context.Context) error {
-	for order, began := o.placed.order, time.Now(); order.Status == "processing"; {
+	began := time.Now()
+	if o.fromFinalize {
+		began = o.finalized
+	}
+	for order := o.placed.order; order.Status == "processing"; {
 		if o.maxProcessing > 0 && time.Since(began) > o.maxProcessing {
 			return errOutOfPatience
 		}

@@ -275,7 +275,7 @@ func (r *run) auditOrder(s *site, e *entry) {
 		r.violate("order", "%v was made at door %d, and has its first entry from %d", s, s.door, e.door)
 	case e.batch > e.stamp+1:
 		r.violate("order", "%v is stamped %d, and has an entry in batch %d", s, e.stamp, e.batch)
-	case (first.site != s || first.stamp != e.stamp && len(s.entries) == 0) && !r.hasForgotten(first.at):
+	case (first.site != s || e.stamp < first.stamp || e.stamp > first.stamp && len(s.entries) == 0) && !r.hasForgotten(first.at):
 		r.violate("order", "%v has an entry under the stamp %d, after %v was sealed under %d", s, e.stamp, first.site, first.stamp)
 	case e.batch > first.stamp+1:
 		r.count("orders mended after their two batches")

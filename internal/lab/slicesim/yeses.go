@@ -3,6 +3,7 @@ package slicesim
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -10,7 +11,11 @@ import (
 
 func (r *run) auditParcel(l *life, c *seal.Parcel) {
 	for _, it := range c.Items {
-		if s := r.byID[it.ID]; s.isOrder() && s.door != l.number {
+		s := r.byID[it.ID]
+		if s.isOrder() && s.isMendedBy(it) && !s.mayBeMendedWith(it.Stamp, c.Batch) {
+			r.violate("order", "door %d packs %v with the stamp %d in batch %d, and it has the entries %v", l.number, s, it.Stamp, c.Batch, s.entries)
+		}
+		if s.isOrder() && s.door != l.number {
 			if r.count("orders packed by an heir"); !s.isMendedBy(it) {
 				r.violate("order", "door %d packs %v as new, and it has the entries %v", l.number, s, s.entries)
 			}
@@ -23,6 +28,11 @@ func (r *run) auditParcel(l *life, c *seal.Parcel) {
 // isMendedBy reports whether an item would be a later entry, which may have a later stamp.
 func (s *site) isMendedBy(it seal.Item) bool {
 	return len(s.entries) > 0 && it.Related.HasIndex(s.entries[0].index)
+}
+
+// mayBeMendedWith reports whether a stamp is an entry's, or the earliest that still counts once the first has run out.
+func (s *site) mayBeMendedWith(stamp, batch uint64) bool {
+	return stamp > s.entries[0].stamp && stamp+1 == batch || slices.ContainsFunc(s.entries, func(e *entry) bool { return e.stamp == stamp })
 }
 
 func (r *run) auditSeal(l *life, s *seal.Seal) {
