@@ -60,13 +60,13 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := checkContacts(contacts); err != nil {
 		return err
 	}
+	if err := s.refreshContacts(c); err != nil { // or the change would not count as the newest
+		return err
+	}
 	if err := s.count(c, limit.AccountChanges, 1); err != nil {
 		return err
 	}
 	if err := s.charge(c, contactWrites*sizeOf(nil, contacts)); err != nil {
-		return err
-	}
-	if err := s.refreshContacts(c); err != nil { // or the change would not count as the newest
 		return err
 	}
 	read, err := s.record(c, c.account.ID)
@@ -100,10 +100,10 @@ func (s *Server) refreshWhole(c *call) error {
 }
 
 func (s *Server) end(c *call, end account.End) error {
-	if err := s.charge(c, len(end.Signed)+2*len(end.Next)); err != nil {
+	if err := s.checkStillAllowed(c); err != nil {
 		return err
 	}
-	if err := s.checkStillAllowed(c); err != nil {
+	if err := s.charge(c, len(end.Signed)+2*len(end.Next)); err != nil {
 		return err
 	}
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.End(c.account.Thumbprint, end) })
@@ -126,6 +126,9 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 		return response{}, malformed(`the inner payload's "account" is another account`)
 	case len(c.account.Former) == account.MaxKeys-1:
 		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", account.MaxKeys)
+	}
+	if err := s.awaitCurrent(c); err != nil {
+		return response{}, err
 	}
 	if err := s.count(c, limit.AccountChanges, 1); err != nil {
 		return response{}, err

@@ -93,7 +93,7 @@ func (s *Server) charge(c *call, size int) error {
 	return s.count(c, limit.AccountBytes, size)
 }
 
-// count charges the call's source, or the customer whose binding it has.
+// count charges the call's source, or the customer whose binding it has. Callers first hear from a quorum, so that an outage costs nothing.
 func (s *Server) count(c *call, r *limit.Row, cost int) error {
 	if c.customer != nil {
 		return s.limits.take(s.limits.charge(r, c.customer.holder(), c.customer.PerHour, cost))
@@ -204,6 +204,9 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	if err := checkContacts(in.Contact); err != nil {
 		return err
 	}
+	if err := s.awaitCurrent(c); err != nil {
+		return err
+	}
 	if !c.counted {
 		if err := s.count(c, limit.NewAccounts, 1); err != nil {
 			return err
@@ -217,13 +220,10 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 	return s.charge(c, sizeOf(c.message.Key, in.Contact))
 }
 
-// checkKey refuses a key that is not fit to be an account's. No other operator looks at it.
+// checkKey refuses a key that is not fit to be an account's. No other operator looks at it, so [Server.awaitCurrent] must come first.
 func (s *Server) checkKey(c *call, key []byte) error {
 	if err := s.Rules.CheckKey(key); err != nil {
 		return badRequest(typeBadPublicKey, "%v", err)
-	}
-	if err := s.awaitCurrent(c); err != nil {
-		return err
 	}
 	for {
 		switch verdict := s.Revoker.ScreenKey(key); {

@@ -2,11 +2,13 @@ package acme
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/limit"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
 
@@ -99,4 +103,49 @@ func TestARefusalAtFinalizeDoesNotBlameTheCSR(t *testing.T) {
 		w.operator(1).server.Rules.(*validate.Rules).Refuse(must(validate.NewRefusals([]validate.Refusal{{Domains: []string{"a.test"}, Reason: "a court order"}})))
 		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeRejectedIdentifier, "a court order")
 	})
+}
+
+func TestCallsThatAnOutageRefusesSpendNoLimit(t *testing.T) {
+	contact := map[string]any{"contact": []string{"mailto:a@a.test"}}
+	for name, c := range map[string]struct {
+		tries int
+		call  func(w *world, a *acmeclient.Account, revoke func() error) error
+	}{
+		"new account": {3, func(w *world, a *acmeclient.Account, _ func() error) error {
+			return errorOf(a.Register(w.ctx, newKey()))
+		}},
+		"contacts": {3, func(w *world, a *acmeclient.Account, _ func() error) error {
+			return errorOf(a.Post(w.ctx, a.URL, contact, nil))
+		}},
+		"key change":   {3, func(w *world, a *acmeclient.Account, _ func() error) error { return w.changeKey(a, newKey()) }},
+		"deactivation": {10, func(w *world, a *acmeclient.Account, _ func() error) error { return w.deactivate(a) }},
+		"revoked key":  {limit.KeysRevoked.Most, func(_ *world, _ *acmeclient.Account, revoke func() error) error { return revoke() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{Limits: Limits{NewAccounts: 2}}, func(w *world) {
+				a, key := w.owner(), newKey()
+				o := w.ready(a, "a.test")
+				w.ok(a.Finalize(w.ctx, o, key))
+				w.nextBatch()
+				payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0]), "reason": order.KeyCompromise}
+				holder := &acmeclient.Account{Client: a.Client, Key: key}
+				revoke := func() error { return errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)) }
+
+				w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} })
+				for n := 5; n <= 7; n++ {
+					w.stop(n)
+				}
+				var calls sync.WaitGroup
+				for range 2 * c.tries {
+					calls.Go(func() { w.refused(c.call(w, a, revoke), 503, typeServerInternal) })
+				}
+				calls.Wait()
+				for n := 5; n <= 7; n++ {
+					w.start(n)
+				}
+				w.desk.set(func() { w.desk.closed = nil })
+				w.ok(c.call(w, a, revoke))
+			})
+		})
+	}
 }

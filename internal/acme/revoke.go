@@ -55,9 +55,6 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	var keys []mtc.Hash
 	if reason == order.KeyCompromise && bytes.Equal(signer, cert.PublicKey) {
 		keys = append(keys, cert.KeyHash)
-		if err := s.limits.take(s.limits.bySource(limit.KeysRevoked, r, 1)); err != nil {
-			return response{}, err
-		}
 	}
 	if err := s.awaitCurrent(c); err != nil { // A refusal is final.
 		return response{}, err
@@ -139,8 +136,14 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door. "+
 			"One that failed only for CAA counts too", verdict.Detail)
 	}
-	refund, err := s.pay(c, ration.ClaimOf(r))
-	if err != nil {
+	var paid bill
+	if len(keys) > 0 {
+		if err := paid.add(s.limits.borrow(s.limits.bySource(limit.KeysRevoked, c.Request, 1))); err != nil {
+			return err
+		}
+	}
+	if err := paid.add(s.pay(c, ration.ClaimOf(r))); err != nil {
+		paid.refund()
 		return err
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
@@ -153,7 +156,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 		return tryLater(s.pause(), "too few operators have said yes to the revocation so far, so it may not take effect")
 	}
 	if err != nil {
-		refund() // It has not left.
+		paid.refund() // It has not left.
 	}
 	return err
 }
