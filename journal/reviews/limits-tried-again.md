@@ -43,5 +43,26 @@ None of these was built. [Known issues](../../docs/reference/known-issues.md) na
 | A key change stops a finalize that has not left | Not built. Peers get the same bytes from a lying door with a thief of the former key |
 | A listed RSA key leaves its usual form free | Built: `apply` lists `rules.Twin` in the place of the negated point, which is one line. Its test then passes. It was not kept: the window signs the list, so `3e43c57d` would compute another head from the same slice |
 | One address spends the room for keys | Not built: a share by each account's part of the live certificates. A provider with 20,000 of 84 million would get two of the 7,700 saved keys, which is what the attack leaves it. `lantern request` also makes an account for each site |
+| A hash in `blocked_keys` bars one exponent | Built, and kept: [the customary exponents are tried](../bugs/validation/a-key-hash-missed-customary-exponents.md) |
+
+## Four proofs
+
+**One address spends the room for keys.** A list has a largest size, which relying parties enforce, and a listed key is kept for ever. So a door has some room R in a batch.
+Names and addresses are cheap, so an attacker can make k parties, each with the accounts, certificates and calls of a provider in a breach. A door that sees those k and one true provider sees k + 1 alike, in any order.
+Their shares total R at most, so one gets no more than R / (k + 1), and the attacker can arrange that this is the provider. Any rule only sets the price of a party, and what it keeps back from one party alone it keeps back from a true breach.
+[The cap that was built](../bugs/revocation/one-address-spends-the-room-for-keys.md) shows both. A provider can still revoke its certificates, which have other room.
+
+**An endorsed order outlives its account.** A confirmed deactivation is on five disks, so three honest operators refuse whatever the account signs afterwards, and that gets four yeses at most.
+An order with five was therefore finalized before the deactivation was confirmed, and every answer is as if it had been issued at once. A thief gains nothing that a faster slice would not have given.
+To drop it always, operators would have to refuse a slice that three have locked. They cannot tell that from one which is decided and signed elsewhere, so it would fork or stop the log.
+Short of a lock, the yeses lapse in five minutes: `TestYesesOutlastAnAccountByMinutesAtMost`. The test that stood for this limit had an order that was already in the log, and so did not show it.
+
+Two ways to narrow it were not built. A deactivation could wait for such orders, which delays its answer and stops no certificate.
+Voters could refuse a seal with such an order, and then any account could cost the 255 beside it a round, or their seal.
+
+**An early copy of a key file signs for a second log.** Take a key that was never used, and is given a policy that names it: it must sign, or no log begins.
+An early copy has the same bytes, and gets the same policy and messages. Nothing in those names the first log, so there is nobody to ask, and it does the same.
+
+**A hash bars one exponent.** Given a modulus, only a guess of the exponent can be tested against SHA-256, and about 2^30 are allowed. So a fixed few can be tried, and no more.
 
 [The threat model's table](../../docs/design/threat-model.md#limits-that-have-no-cure) names the tests.

@@ -2,7 +2,9 @@ package rules
 
 import (
 	"bytes"
+	"crypto/rsa"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -66,7 +68,7 @@ func (b Blocklist) appendFile(path string) (Blocklist, error) {
 	return b, nil
 }
 
-// Check reports whether a DER SubjectPublicKeyInfo is listed, or its [Twin] is.
+// Check reports whether a DER SubjectPublicKeyInfo is listed, or its [Twin] or a customary form is.
 func (b Blocklist) Check(spki []byte) error {
 	if len(b) == 0 {
 		return nil
@@ -77,7 +79,19 @@ func (b Blocklist) Check(spki []byte) error {
 	if twin := Twin(spki); twin != nil && b.has(sha256.Sum256(twin)) {
 		return errBlocked
 	}
+	if algorithm, key, _ := splitKey(spki); algorithm == algorithmRSA && b.hasCustomary(key) {
+		return errBlocked
+	}
 	return nil
+}
+
+// hasCustomary tries an RSA key's modulus with the other exponents that tools have chosen. All would take 2^30 hashes.
+func (b Blocklist) hasCustomary(key []byte) bool {
+	n, _, ok := parseRSA(key)
+	return ok && slices.ContainsFunc([]int{3, 17, 35, 37, 257}, func(e int) bool {
+		form, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: n, E: e}) // nil if it fails
+		return b.has(sha256.Sum256(form))
+	})
 }
 
 func (b Blocklist) has(sum [sha256.Size]byte) bool {

@@ -102,3 +102,15 @@ func TestAKeyHashBarsOnlyItsOwnExponent(t *testing.T) {
 		t.Error("the hash does not bar exactly its own exponent: update the limits in docs/design/threat-model.md")
 	}
 }
+
+func TestAKeyHashWithACustomaryExponentBarsItsUsualForm(t *testing.T) {
+	key, _ := rsa.GenerateKey(rand.Reader, 2048)
+	usual, _ := x509.MarshalPKIXPublicKey(&key.PublicKey)
+	for _, e := range []int{3, 17, 35, 37, 257} {
+		listed, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: key.N, E: e})
+		list, err := loadText(t, fmt.Sprintf("%x\n", sha256.Sum256(listed)))
+		if expect(t, "loading", err, ""); list.Check(usual) == nil {
+			t.Errorf("a hash with the exponent %d leaves the usual form free", e)
+		}
+	}
+}
