@@ -270,6 +270,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [review-of-renouncing-and-numbered-searches](reviews/review-of-renouncing-and-numbered-searches.md) | Review of renouncing, and of numbered searches | Current |
 | [review-of-the-search-and-the-ordinary-certificate](reviews/review-of-the-search-and-the-ordinary-certificate.md) | Review of the search for the newest slice, and of the ordinary certificate | Current |
 | [tests-changed-at-the-end](reviews/tests-changed-at-the-end.md) | Are the tests as strict as at aa407d50? | Current |
+| [tests-changed-for-the-last-fixes](reviews/tests-changed-for-the-last-fixes.md) | Are the tests as strict as at 3ac91a1a? | Current |
 | [limits-tried-again](reviews/limits-tried-again.md) | The documented limits, looked at again | Current |
 | [review-of-the-stores-fixes](reviews/review-of-the-stores-fixes.md) | A second reading of the stores' fixes | Current |
 

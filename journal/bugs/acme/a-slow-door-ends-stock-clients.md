@@ -29,7 +29,7 @@ One more run then lost none, though it had twice the cores.
 **Tests.** Those in `encore_test.go`, `TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute` and `TestTheCoreLearnsWhichClientIsCalling`.
 
 **Cost.** A call that is refused in the end keeps its connection for up to 115 s. Each relayed call has up to 128 more bytes.
-The lab's certbot and lego now give each redirect a time limit of its own, as the real ones do. Its certbot stops following after 90 s, but then still polls for 90 s more, where the real one has 90 in all.
+The lab's certbot and lego now give each redirect a time limit of its own, as the real ones do. Its certbot has 90 s for its finalize and its polls together, as the real one has.
 
 **What failed.** We had a door ask for no lease and no feed of keys while a quorum's answers took over 2 s. In sixteen bursts of 300 to 6,000 owners, the losses moved by under 3%. It was not kept.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Those clients are answered late, with the head first and the body over 100 s. A balancer cannot send a call again once it has the head. Tests only killed the process, whose kernel finishes the answer.
 
-**Tried, and undone.** The core held such polls, if their worker said that a balancer could move them. The tester's script then lost none of six. But a held poll needs the core, and an independent test of the fix found worse:
+**Tried, and undone.** The core held such polls, if their worker said that a balancer could move them. The script that showed it then lost none of six. But a held poll needs the core, and an independent test of the fix found worse:
 
 | Behind HAProxy | Answered late | Held |
 |---|---|---|

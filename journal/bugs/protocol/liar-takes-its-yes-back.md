@@ -12,7 +12,7 @@ or date it so that it was too old by the close. ACME's finalize and revocation c
 **Tests.** `TestALiarTakesNoYesBackAfterTheReceipt`, `TestWhichYesesBackAReceipt`, `TestALongerForkHidesNoYesFromAReport`, `TestWhichForkIsFollowed` and `TestNoReceiptOnAYesThatCanBeTakenBack`.
 The simulator no longer excuses such a rejection in any seed.
 
-**Rejections with only two noes.** A tester once saw 17 of those after receipts, beside a liar that forked a no. We could not repeat it in 56 simulated runs with the lab's liars. The code allows two ways:
+**Rejections with only two noes.** A model-run test once saw 17 of those after receipts, beside a liar that forked a no. We could not repeat it in 56 simulated runs with the lab's liars. The code allows two ways:
 
 - The fork of a no is a yes. The door counts that as the fifth, and the cut has only the no. That is this bug.
 - The door counts the forked no as the third, and in the cut the yes of the other fork beats it. The receipt then foretold a rejection, and one came. It takes an honest no, and the client makes a new request.

@@ -12,7 +12,7 @@ as with any revocation. To age no revocation in the tally would be simpler, and 
 
 **Cost.** Such an outcome names an operator that relied on the others' checks. The simulator's audit allows that only for a revocation that a quorum has signed a yes to, with one of those over 7 hours old. At first it counted every liar as a yes, which a review found too loose. It needs the returning operators to be upgraded, and honest.
 
-**Test.** `TestARevocationThatFivePassedOutlivesALongOutage`. The tester's script now ends with the certificate revoked.
+**Test.** `TestARevocationThatFivePassedOutlivesALongOutage`. The script that showed it now ends with the certificate revoked.
 
 ## Certificates: still open
 

@@ -24,7 +24,7 @@ The fix first went by the cut's `lifetime`. An independent review showed that an
 
 ## A forked no, and a forked yes
 
-A tester also saw rejections with two noes on real processes: [17 of them](liar-takes-its-yes-back.md), beside a liar that forked a no.
+A model-run test also saw rejections with two noes on real processes: [17 of them](liar-takes-its-yes-back.md), beside a liar that forked a no.
 
 **Cause.** An operator steered its checks by every verdict that it had seen, in any fork. A third no ended them for good, so the rejection had two noes, and said that the others gave no verdict in time.
 A fifth yes made them spare work, which a saturated validator does not reach.

@@ -8,6 +8,6 @@
 
 **What failed.** At first it still answered 503 to a call that was 25 s old. A held poll is nearly that old when the core crashes, so an independent test of the fix lost 5 of 42 clients in a crash of 7 s.
 
-**Tests.** `TestAWorkerThatHasGivenUpHandsCallsBack`. The tester's script now loses none of 36.
+**Tests.** `TestAWorkerThatHasGivenUpHandsCallsBack`. The script that showed it now loses none of 36.
 
 **Cost.** In a long outage of the core, a client behind that balancer gets the balancer's error after about 33 s, and not a 503 at once.

@@ -1,0 +1,25 @@
+# Are the tests as strict as at 3ac91a1a?
+
+A model that wrote none of it read every change up to c1c5f990 to the simulator's rules, the judge, the checker, the lab's clients, the scenarios' bounds and `.ci`. Four were weaker than they had to be, and are mended.
+
+| Change | As strict? |
+|---|---|
+| 0ed88a54: a later entry of an order may have any stamp | **No.** The design allows only a later one. An earlier one is a violation again |
+| 0ed88a54: an honest door may mend an order under any stamp | **No.** It must again be an entry's, or else the earliest that counts once the first has run out |
+| 9c5bb9dc: the lab's certbot follows redirects for 90 s | **No.** It then polled for 90 s more. certbot 2.1 sets its deadline before the finalize, and so does the lab now: `TestHowLongEachClientWaitsForAnOrder` |
+| 61acb5c3: three scenarios' `lapsed` became `lapsed_in_outage` | **No.** The default 1% came on top. Each share is one point lower, so the totals are the old ones |
+| 0ed88a54: the rule `entered` holds for a whole lifetime, and counts more passers | Stricter |
+| 0ed88a54: validators may keep an entered order's request for its lifetime | It follows the design. One with no entry has the old bound |
+| 0ed88a54: a door's own mending need not be bound on an endorser's disk | As for an heir's. A yes to another key or an earlier stamp is still a violation, and so are entries for two keys |
+| 41f6f7bd: a decision in a failed commit does not count, if it rests on a vote in the same commit | Yes. No quorum has that vote, so the old rule took for decided what was not. The slice is compared as soon as a store is given it |
+| a4c04b3c: such a decision counts once a start finds it | Yes. It only adds a slice to the ledger, which every later one must match |
+| 9c5bb9dc: each of lego's redirects has its own 30 s, within two minutes | It is more patient, as the real one [was seen to be](../bugs/acme/a-slow-door-ends-stock-clients.md) |
+| `P1/replayed` allows one batch less, and `P4/no-spare` has lost its excuse | Stricter |
+| `goodput` gates, `bare-quorum` has five cores, four scenarios have the default `lapsed`, and CI as root skips less | Stricter |
+
+## What stays eased
+
+| Gate | Why | The test that always shows the cause |
+|---|---|---|
+| `ci/idle-burst` fails under 300, and not 700 | It has issued [451 to 1,273](../bugs/testing/a-tenth-of-a-core-varied.md), by the host's speed | `TestKnownBugAStarvedDoorGivesTooFewTurnsInABurst` |
+| `ci/cpu-collapse` and `ci/room-liars` allow 10% and 5% `lapsed` | Each has had [hundreds of lapses](../bugs/testing/lapses-had-no-bound.md) in 9,000 requests, on a busy machine | `TestKnownBugARequestLapsesWhileItsFifthValidatorIsStarved` |
