@@ -55,7 +55,7 @@ Their shares total R at most, so one gets no more than R / (k + 1), and the atta
 **An endorsed order outlives its account.** A confirmed deactivation is on five disks, so three honest operators refuse whatever the account signs afterwards, and that gets four yeses at most.
 An order with five was therefore finalized before the deactivation was confirmed, and every answer is as if it had been issued at once. A thief gains nothing that a faster slice would not have given.
 To drop it always, operators would have to refuse a slice that three have locked. They cannot tell that from one which is decided and signed elsewhere, so it would fork or stop the log.
-Short of a lock, the yeses lapse in five minutes: `TestYesesOutlastAnAccountByMinutesAtMost`. The test that stood for this limit had an order that was already in the log, and so did not show it.
+Short of a lock, the yeses lapse within minutes: `TestYesesOutlastAnAccountByMinutesAtMost`. The test that stood for this limit had an order that was already in the log, and so did not show it.
 
 Two ways to narrow it were not built. A deactivation could wait for such orders, which delays its answer and stops no certificate.
 Voters could refuse a seal with such an order, and then any account could cost the 255 beside it a round, or their seal.
