@@ -88,3 +88,15 @@ func TestARestoredDoorDoesNotOfferARenewalThatWasFinalizedSince(t *testing.T) {
 		w.refused(errorOf(renew("", "a.test")), 409, typeAlreadyReplaced)
 	})
 }
+
+func TestARenewalThatHasFailedIsNotOfferedAgain(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		renew := w.renewing(a)
+		failed := must(renew("", "a.test"))
+		must(a.Post(w.ctx, failed.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		if o := must(renew("", "a.test")); o.URL == failed.URL || o.Status != statusPending {
+			t.Errorf("it got %s, which is %s", o.URL, o.Status)
+		}
+	})
+}

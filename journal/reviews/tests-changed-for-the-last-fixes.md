@@ -17,6 +17,16 @@ A model that wrote none of it read every change up to c1c5f990 to the simulator'
 | `P1/replayed` allows one batch less, and `P4/no-spare` has lost its excuse | Stricter |
 | `goodput` gates, `bare-quorum` has five cores, four scenarios have the default `lapsed`, and CI as root skips less | Stricter |
 
+## Later changes
+
+| Change | As strict? |
+|---|---|
+| d4e7428c: noes for a request that the log has are a violation only if the door's index lacks it after a barrier | Yes. The door sends every such rejection through that barrier (`TestADoorThatIsBehindCallsNothingRejected`), so no owner heard what the old rule judged. The barrier is now audited too: the planted bug `barrier-takes-one-operators-word` fails the first seed |
+| d4e7428c: a newcomer that the run starts late has a deadline from its start | Yes. No program can catch up while it is not running, and the others keep their deadline while they are a quorum. The product does have a limit here: overdue batches can seat a newcomer with no notice. The manual says so |
+| e0c84c81: renewals at once must share one URL, where only one could succeed | Yes. It is still one order |
+| e0c84c81: `TestRenewalInformation` wants its 409 for other names | The same names have their own test. **One case was lost:** the same names after the first order has failed. It is back as `TestARenewalThatHasFailedIsNotOfferedAgain` |
+| f0a05574: the planted bug `vote-for-an-order-that-may-have-failed` has another test | Yes. It removes the same guard, and the old test stays |
+
 ## What stays eased
 
 | Gate | Why | The test that always shows the cause |
