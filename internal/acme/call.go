@@ -41,7 +41,7 @@ type call struct {
 	// names are those of the order in the path. subject is the key in a CSR that is good for them.
 	names   []string
 	subject []byte
-	// misplaced says that the order is another door's, where its client may do better.
+	// misplaced says that it would change an order of another door's, where its client may do better.
 	misplaced bool
 }
 

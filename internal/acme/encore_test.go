@@ -78,6 +78,24 @@ func TestAFinalizeOutlastsAMomentWithNoQuorum(t *testing.T) {
 	})
 }
 
+func TestADownloadOutlastsACatchUpAtAnyDoor(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		must(a.Collect(w.ctx, o))
+		for door := 1; door <= 2; door++ {
+			w.restartFrom(door, w.dirs[door])
+			catchUp := w.fallBehind()
+			w.unreadable.Store(new(error(&api.RetryError{Reason: "it is behind"})))
+			time.AfterFunc(40*time.Second+time.Millisecond, func() { w.unreadable.Store(nil); catchUp() })
+			if _, err := w.at(door, a).Post(w.ctx, urlAt(door, o.Certificate), nil, nil); err != nil {
+				w.t.Errorf("at door %d: %v", door, err)
+			}
+		}
+	})
+}
+
 func TestACallIsNotRepeatedForEver(t *testing.T) {
 	asStockClients(t, inPlainWorld, func(w *world) {
 		a := w.owner()

@@ -23,7 +23,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err != nil {
 			return response{}, err
 		}
-		c.names, c.misplaced = o.Names, !o.MayPack(s.Self)
+		c.names, c.misplaced = o.Names, !o.MayPack(s.Self) && len(c.payload) > 0
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
