@@ -5,7 +5,7 @@ A model that wrote none of it read every change up to c1c5f990 to the simulator'
 | Change | As strict? |
 |---|---|
 | 0ed88a54: a later entry of an order may have any stamp | **No.** The design allows only a later one. An earlier one is a violation again |
-| 0ed88a54: an honest door may mend an order under any stamp | **No.** It must again be an entry's, or else the earliest that counts once the first has run out |
+| 0ed88a54: an honest door may mend an order under any stamp | **No.** It must again be an entry's, or else the earliest that counts once the first has run out. As before, an heir whose disk binds the order is excused: without that, `--revoke` seed 320 failed, in which a lying door gives two stamps |
 | 9c5bb9dc: the lab's certbot follows redirects for 90 s | **No.** It then polled for 90 s more. certbot 2.1 sets its deadline before the finalize, and so does the lab now: `TestHowLongEachClientWaitsForAnOrder` |
 | 61acb5c3: three scenarios' `lapsed` became `lapsed_in_outage` | **No.** The default 1% came on top. Each share is one point lower, so the totals are the old ones |
 | 0ed88a54: the rule `entered` holds for a whole lifetime, and counts more passers | Stricter |

@@ -12,7 +12,7 @@ import (
 func (r *run) auditParcel(l *life, c *seal.Parcel) {
 	for _, it := range c.Items {
 		s := r.byID[it.ID]
-		if s.isOrder() && s.isMendedBy(it) && !s.mayBeMendedWith(it.Stamp, c.Batch) {
+		if s.isOrder() && s.isMendedBy(it) && !l.mayMend(s, it.Stamp, c.Batch) {
 			r.violate("order", "door %d packs %v with the stamp %d in batch %d, and it has the entries %v", l.number, s, it.Stamp, c.Batch, s.entries)
 		}
 		if s.isOrder() && s.door != l.number {
@@ -30,8 +30,12 @@ func (s *site) isMendedBy(it seal.Item) bool {
 	return len(s.entries) > 0 && it.Related.HasIndex(s.entries[0].index)
 }
 
-// mayBeMendedWith reports whether a stamp is an entry's, or the earliest that still counts once the first has run out.
-func (s *site) mayBeMendedWith(stamp, batch uint64) bool {
+// mayMend reports whether a stamp is an entry's, or the earliest that still counts once the first has run out.
+// A faulty door may have left this operator's disk with another.
+func (l *life) mayMend(s *site, stamp, batch uint64) bool {
+	if f := l.files[s.order]; f.order.Bound && s.door != l.number || f.stamped && f.stamp == stamp {
+		return true
+	}
 	return stamp > s.entries[0].stamp && stamp+1 == batch || slices.ContainsFunc(s.entries, func(e *entry) bool { return e.stamp == stamp })
 }
 
