@@ -119,7 +119,7 @@ func (p *process) start() {
 	if p.pruned > 0 && r.OneIn(2) {
 		p.shed()
 	}
-	c := slicer.Config{Policy: p.given(), Start: r.start, Owing: r.owing(), Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.Uint64() | 2, Log: p.logger()}
+	c := slicer.Config{Policy: p.given(), Start: r.start, Owing: p.owing(), Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.Uint64() | 2, Log: p.logger()}
 	core, log, err := slicedriver.Open(c, p.disk, p.clock())
 	if err != nil {
 		p.fail(err)

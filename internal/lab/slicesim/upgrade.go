@@ -131,14 +131,32 @@ func (r *run) since(s *site) uint64 {
 	return s.Batch
 }
 
-// owing has the first batch of slices wait for every held request, however hopeless.
-func (r *run) owing() func() bool {
-	if r.firstBatch == 0 {
+// A debt has the first batch of slices wait for every held request, however hopeless, and anew after each restart.
+type debt struct {
+	*process
+	waited time.Duration
+}
+
+func (p *process) owing() slicer.Debt {
+	if p.run.firstBatch == 0 {
 		return nil
 	}
-	return func() bool {
-		return slices.ContainsFunc(r.sites, func(s *site) bool { return s.held && len(s.entries) == 0 })
-	}
+	return &debt{process: p}
+}
+
+func (d *debt) Any() bool {
+	return slices.ContainsFunc(d.run.sites, func(s *site) bool { return s.held && len(s.entries) == 0 })
+}
+
+// Has lets a request go once the process has stored its first entry.
+func (d *debt) Has(id request.ID) bool {
+	s := d.run.byID[id]
+	return s != nil && s.held && (len(s.entries) == 0 || d.life == nil || s.entries[0].slice > d.life.summary.Stored)
+}
+
+func (d *debt) Waited(more time.Duration) time.Duration {
+	d.waited += more
+	return d.waited
 }
 
 // slowdown is that of endorsements' dates, which are in milliseconds, in a first batch that is overdue.

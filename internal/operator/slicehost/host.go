@@ -40,7 +40,7 @@ type Config struct {
 	Disk  disk.Disk       // may be nil
 	Store *logstore.Store // the caller keeps it following the peers' logs
 	Start *apply.State    // as in [slicer.Config]
-	Owing func() bool     // likewise
+	Owing slicer.Debt     // likewise
 	Self  int
 	Keys  message.Keyring
 

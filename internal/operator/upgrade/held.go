@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -118,9 +119,10 @@ func parseHold(id request.ID, data []byte) (*hold, error) {
 
 // The tags in the log of holdings.
 const (
-	tagHold  = 1 + iota // by the hash of its ID
-	tagIDs              // those that a commit adds
-	tagWhole            // all of the earlier log has been taken; it has any amendment that was on offer there
+	tagHold   = 1 + iota // by the hash of its ID
+	tagIDs               // those that a commit adds
+	tagWhole             // all of the earlier log has been taken; it has any amendment that was on offer there
+	tagWaited            // for how long the first batch of slices has
 )
 
 const idSize = len(request.ID{})
@@ -142,6 +144,7 @@ type stored struct {
 	ids       []byte // only appended to
 	whole     bool
 	amendment []byte
+	waited    time.Duration
 }
 
 // open also follows a failed write, after which a log takes no other.
@@ -155,6 +158,10 @@ func (hs *holdings) open() (err error) {
 		case tagWhole:
 			s.whole = true
 			s.amendment, err = load()
+		case tagWaited:
+			var data []byte
+			data, err = load()
+			s.waited = time.Duration(wire.NewReader(data).U64())
 		}
 		s.ids = append(s.ids, ids...)
 		return err
@@ -227,6 +234,17 @@ func (hs *holdings) put(holds ...*hold) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	hs.ids = append(hs.ids, added...)
+	return nil
+}
+
+func (hs *holdings) putWait(waited time.Duration) error {
+	hs.writing.Lock()
+	defer hs.writing.Unlock()
+	var w wire.Writer
+	w.U64(uint64(waited))
+	if err := hs.log.Commit([]wal.Entry{{Tag: tagWaited, Data: w}}); err != nil {
+		return errors.Join(err, hs.open())
+	}
 	return nil
 }
 

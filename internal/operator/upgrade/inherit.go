@@ -32,6 +32,7 @@ func (u *Upgrade) openHeld(b *beginning) error {
 	if err := held.open(); err != nil {
 		return err
 	}
+	u.debt.waited.Store(int64(held.waited))
 	if u.held.Store(held); held.whole || old == nil {
 		return nil
 	}

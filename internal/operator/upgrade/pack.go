@@ -38,52 +38,25 @@ type packer struct {
 
 	mu      sync.Mutex
 	due     []request.ID
-	resting []request.ID        // until the next window
-	window  chan struct{}       // closed when that is published
-	unheard []request.ID        // until the validator has room
-	hopeful map[request.ID]bool // those for which the first batch of slices waits
-}
-
-// Owing returns [slicer.Config.Owing]. It follows Start.
-func (u *Upgrade) Owing() func() bool {
-	if u.held.Load() == nil {
-		return nil
-	}
-	return func() bool { return !u.offered.Load() }
-}
-
-// hope has the first batch of slices wait for some more requests.
-func (k *packer) hope(ids []request.ID) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, id := range ids {
-		if id.Batch() <= k.begun.Load().Batch {
-			k.hopeful[id] = true
-		}
-	}
-	k.offered.Store(len(k.hopeful) == 0)
-}
-
-// letGo has it wait for one no longer.
-func (k *packer) letGo(id request.ID) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	delete(k.hopeful, id)
+	resting []request.ID  // until the next window
+	window  chan struct{} // closed when that is published
+	unheard []request.ID  // until the validator has room
 }
 
 // pack returns when ctx ends.
 func (u *Upgrade) pack(ctx context.Context, held *holdings, issuer Issuer, validator Validator) {
 	k := &packer{Upgrade: u, holdings: held, issuer: issuer, validator: validator, began: time.Now(), checking: semaphore.NewWeighted(maxChecking)}
-	k.window, k.hopeful = make(chan struct{}), map[request.ID]bool{}
+	k.window = make(chan struct{})
 	var turns errgroup.Group
 	turns.SetLimit(maxPacking)
 	turns.Go(func() error { k.checkAll(ctx); return nil })
 	turns.Go(func() error { k.followWindows(ctx); return nil })
+	turns.Go(func() error { k.debt.keepWait(ctx, held, u.Logger); return nil })
 	seen := 0
 	for pace.For(ctx, u.Log.Policy().Tick()/4) {
 		all := held.all()
 		added := splitIDs(all[min(seen, len(all)):])
-		k.hope(added)
+		k.debt.add(added, k.begun.Load().Batch)
 		k.add(&k.due, k.ownShareFirst(added)...)
 		seen = len(all)
 		for _, id := range k.take(&k.due) {
@@ -134,13 +107,13 @@ func (k *packer) turn(ctx context.Context, id request.ID) {
 		pace.For(ctx, retryPause)
 		k.add(&k.due, id)
 	case h == nil || h.state != tally.Waiting || slices.ContainsFunc(results, k.isFinal):
-		k.letGo(id)
+		k.debt.letGo(id)
 	case k.pass(h).Holds() || seal.Item{Request: h.Request}.IsOrder():
 		k.issue(ctx, h)
 	case !k.pass(h).Known:
 		k.add(&k.unheard, id)
 	default:
-		k.letGo(id)
+		k.debt.letGo(id)
 	}
 }
 
@@ -150,18 +123,18 @@ func (k *packer) issue(ctx context.Context, h *hold) {
 	p := k.Log.Policy()
 	passers := p.Everyone() &^ k.refusers(h)
 	if passers.Len() < p.Quorum {
-		k.letGo(h.id)
+		k.debt.letGo(h.id)
 		return
 	}
 	k.mu.Lock()
 	window := k.window
 	k.mu.Unlock()
 	stage := k.await(ctx, h, passers, window)
+	if stage != 0 {
+		k.debt.letGo(h.id)
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if stage != 0 {
-		delete(k.hopeful, h.id)
-	}
 	if stage == slicer.Included && window == k.window {
 		k.resting = append(k.resting, h.id)
 	} else if !stage.Final() {
@@ -214,7 +187,7 @@ func (k *packer) check(ctx context.Context, h *hold, answered func()) {
 		},
 		Done: func(v request.Verdict) {
 			if answered(); !v.Yes() {
-				k.letGo(h.id)
+				k.debt.letGo(h.id)
 			}
 			if k.holdings.fresh.Store(h.id, v); v.Yes() {
 				k.add(&k.due, h.id)

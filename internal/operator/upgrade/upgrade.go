@@ -98,7 +98,7 @@ type Upgrade struct {
 	earlier atomic.Pointer[earlier]       // nil if there is none, like the next
 	held    atomic.Pointer[holdings]
 	adopter atomic.Pointer[adopter]
-	offered atomic.Bool // the packer has none left that the first batch of slices might take
+	debt    debt
 	history history
 	yeses   yeses
 }

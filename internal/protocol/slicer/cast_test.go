@@ -57,6 +57,8 @@ type actor struct {
 	wakeAt time.Time
 	tasks  []Task
 
+	lingered time.Duration // in all its lives
+
 	sees    func(Ready)
 	stalls  func(Task) bool // those tasks wait
 	refuses request.Verdict // what its own check says of every request
@@ -114,7 +116,7 @@ func (a *actor) boot() {
 	keys := message.NewKeyring(a.number, policytest.Keys(a.number, 0), policytest.Keys(a.number, 1))
 	config := Config{Policy: a.file, Start: a.start, Self: a.number, Keys: keys, Boot: a.boots << 32, Log: slog.New(slog.DiscardHandler)}
 	if a.held != nil {
-		config.Owing = a.owing
+		config.Owing = actorsDebt{a}
 	}
 	core, err := Restore(config, a.clock.Add(a.skew), a.wal)
 	a.check(err)

@@ -51,9 +51,8 @@ type Config struct {
 	Policy *policy.Policy
 	// Start is slice 0, which the log must have reached. It is nil if the log began in format 3.
 	Start *apply.State
-	// Owing reports whether a request that an earlier release held may yet get its outcome in the first batch of slices.
-	// It must not block. It is nil if none were held.
-	Owing func() bool
+	// Owing is nil if an earlier release held no requests.
+	Owing Debt
 	Self  int
 	Keys  Keys
 	// Boot must not be zero, and must differ at each start.
@@ -179,9 +178,7 @@ func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 	}
 	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})
 	c.endorser.waste.entered(outcome.Change)
-	if len(outcome.Change.Records) > 0 {
-		c.linger.lull = 0
-	}
+	c.noteRepaid(outcome.Change)
 	c.enter(state, outcome.Proof, outcome.Settled)
 }
 

@@ -150,7 +150,7 @@ func (a *actor) examine(t *Examine) {
 		for j, it := range parcel.Items {
 			entries, granted := a.find(it.ID)
 			facts := verdict.Facts{Now: t.Clock, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
-			if facts.Held = a.held[it.ID]; t.OnlyHeld && !facts.Held {
+			if facts.Held, facts.HeldStamp = a.held[it.ID], it.Request.Batch; t.OnlyHeld && !facts.Held {
 				continue
 			}
 			if !a.refuses.Yes() && cmp.Or(a.refusesOnly, it.ID) == it.ID {

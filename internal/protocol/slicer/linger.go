@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // An earlier release's receipts are for the batch in which slices begin, and may need the yes of an operator that
@@ -21,14 +22,22 @@ const (
 	slowdown = 10_000
 	// lingerLead is how long before the close the slices' dates fall behind, so that some are left.
 	lingerLead = 3 * time.Minute
-	// maxLinger bounds the lingering, and maxLull that since the last entry. Only time with a quorum counts,
-	// and for a lull only that with all who leave.
+	// maxLinger bounds the lingering, and maxLull that since a held request's last entry. Only time with a quorum counts.
 	maxLinger, maxLull = 5 * time.Minute, 10 * time.Second
 )
+
+// A Debt is the held requests that may yet get their outcomes in the first batch of slices. No method may block.
+type Debt interface {
+	Any() bool
+	Has(request.ID) bool
+	// Waited adds to the time for which that batch has lingered, in all of the operator's lives, and returns it.
+	Waited(time.Duration) time.Duration
+}
 
 // A linger is for how long a core has waited for held requests.
 type linger struct {
 	timedAt     time.Time
+	lookAt      time.Time // for those that await a leaver
 	total, lull time.Duration
 }
 
@@ -43,7 +52,7 @@ func (e *env) isFirst() bool {
 func (e *env) lingers() bool {
 	halfSpent := e.newest.Close(e.state.Batch() + uint64(e.newest.WindowLength+1)/2) // of its certificates' life
 	return e.isFirst() && e.clock.Before(halfSpent) && !e.state.Closes(e.state.Earliest()) &&
-		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing()
+		e.linger.total < maxLinger && e.linger.lull < min(maxLull, e.newest.Period) && e.Owing.Any()
 }
 
 // lingeringDate returns that of the next slice, once the clock is past it.
@@ -55,12 +64,41 @@ func (c *Core) timeLinger() {
 	l := &c.linger
 	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
 		step := min(c.now.Sub(l.timedAt), silence)
-		leavers := c.inForce().Members() &^ c.newest.Members()
-		if l.total += step; leavers&^c.peers.reachable() == 0 {
-			l.lull += step
+		l.total, l.lull = c.Owing.Waited(step), l.lull+step
+		if !c.now.Before(l.lookAt) {
+			if l.lookAt = c.now.Add(c.tick); c.door.awaitsLeaver() {
+				l.lull = 0
+			}
 		}
 	}
 	l.timedAt = c.now
+}
+
+func (e *env) noteRepaid(change *apply.Change) {
+	if e.isFirst() && slices.ContainsFunc(change.Records, func(r apply.Record) bool { return e.Owing.Has(r.ID) }) {
+		e.linger.lull = 0
+	}
+}
+
+// awaitsLeaver reports whether a held request could get a quorum's yeses, with a leaver's among them, once those who are away have come.
+func (d *door) awaitsLeaver() bool {
+	members := d.inForce().Members()
+	leavers, away := members&^d.newest.Members(), members&^d.peers.reachable()
+	if leavers == 0 || away == 0 {
+		return false
+	}
+	for _, t := range d.tickets {
+		willing := t.passers & members
+		for _, r := range t.reasons {
+			if r.Final || r.Problem != request.ServerInternal {
+				willing &^= only(r.Operator)
+			}
+		}
+		if t.Held && !t.isLogged() && willing.Len() >= d.inForce().Quorum && willing&leavers != 0 && willing&away != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // endorsementDate returns the date of an endorsement that is given at some time.

@@ -2,6 +2,8 @@ package slicer
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,13 +15,19 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-func (a *actor) owing() bool {
-	for id := range a.held {
-		if entries, _ := a.find(id); len(entries) == 0 && a.number != 4 { // which holds nothing
-			return true
-		}
-	}
-	return false
+// An actorsDebt has the held requests that lack an entry. Operator 4 holds none.
+type actorsDebt struct{ *actor }
+
+func (d actorsDebt) Any() bool { return slices.ContainsFunc(slices.Collect(maps.Keys(d.held)), d.Has) }
+
+func (d actorsDebt) Has(id request.ID) bool {
+	entries, _ := d.find(id)
+	return d.held[id] && len(entries) == 0 && d.number != 4
+}
+
+func (d actorsDebt) Waited(more time.Duration) time.Duration {
+	d.lingered += more
+	return d.lingered
 }
 
 // upgraded starts operators some time after the close of batch 0, in which a request was held.
@@ -125,43 +133,77 @@ func TestADoorsWordGetsNoRequestIntoAnOverdueBatch(t *testing.T) {
 	}
 }
 
-func withoutItsLeaver(t *testing.T) *cast {
+func TestOnlyAHeldRequestsEntryRenewsTheWait(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		c, _ := upgraded(t, -maxLull-2*time.Second)
+		c.wait(maxLull / 2)
+		for range 3 {
+			r := c.request()
+			c.held[r.ID(c.founding)] = held
+			c.op(1).submit(r)
+			c.wait(2 * time.Second)
+		}
+		if c.runUntil(c.founding.Close(0).Add(3 * time.Second)); (c.op(1).summary().Batch == 0) != held {
+			t.Errorf("held %t: batch %d is open", held, c.op(1).summary().Batch)
+		}
+	}
+}
+
+// inLastBatch begins slices at the close of operator 3's last batch, with one operator down, and a held request at the other doors.
+func inLastBatch(t *testing.T, down int, passers ...int) *cast {
 	c := newHandover(t, 4, policytest.Evict(3))
 	c.runUntil(c.founding.Close(1).Add(-time.Second))
-	for _, a := range c.actors { // as if slices began with the leaver's last batch
-		a.core.Start, a.core.Owing = a.core.state, func() bool { return true }
+	r := c.request()
+	c.held = map[request.ID]bool{r.ID(c.founding): true}
+	c.op(down).crash()
+	for _, a := range c.actors {
+		if a.core != nil {
+			a.core.Start, a.core.Owing = a.core.state, actorsDebt{a}
+			a.submit(r, passers...)
+		}
 	}
-	c.op(3).crash()
 	return c
 }
 
 func TestTheFirstBatchWaitsForALeaverThatIsLate(t *testing.T) {
-	c := withoutItsLeaver(t)
-	if c.wait(maxLinger / 2); c.op(1).summary().Batch != 1 {
-		t.Error("batch 1 has closed without the leaver")
-	}
-	if c.wait(maxLinger); c.op(1).summary().Batch == 1 {
-		t.Error("batch 1 is still open")
+	for _, late := range []int{3, 2} { // The leaver's yes is of no use without the other passers'.
+		c := inLastBatch(t, late, 1, 2, 3, 4)
+		c.op(1).refuses, c.op(4).refuses = notYet("it is checking"), request.Verdict{Problem: request.Connection}
+		if c.wait(maxLinger / 2); c.op(1).summary().Batch != 1 {
+			t.Errorf("batch 1 has closed without operator %d", late)
+		}
+		if c.wait(maxLinger); c.op(1).summary().Batch == 1 {
+			t.Error("batch 1 is still open")
+		}
 	}
 }
 
-func TestKnownBugRestartsProlongTheWaitForALeaver(t *testing.T) {
-	c := withoutItsLeaver(t)
+func TestTheFirstBatchWaitsForNoLeaverWhoseYesIsOfNoUse(t *testing.T) {
+	for name, passers := range map[string][]int{"it has refused": {1, 2, 4}, "too few others have passed": {1, 3}, "too few others pass": {1, 2, 3, 4}} {
+		c := inLastBatch(t, 3, passers...)
+		c.op(2).refuses = request.Verdict{Problem: request.Connection}
+		c.op(4).refuses = c.op(2).refuses
+		if c.wait(maxLull + 5*time.Second); c.op(1).summary().Batch == 1 {
+			t.Errorf("%s, and batch 1 is still open", name)
+		}
+	}
+}
+
+func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
+	c := inLastBatch(t, 3, 1, 2, 3)
 	for c.clock.Before(c.founding.Close(1).Add(maxLinger + time.Minute)) {
 		for _, number := range []int{1, 2, 4} {
 			c.op(number).core.linger = linger{} // as after a restart
 		}
 		c.wait(time.Minute)
 	}
-	var failure error
 	if c.op(1).summary().Batch == 1 {
-		failure = errors.New("batch 1 is still open")
+		t.Error("batch 1 is still open")
 	}
-	knownbug.Shows(t, failure)
 }
 
 func TestKnownBugALeaverThatIsOverFiveMinutesLateMissesItsBatch(t *testing.T) {
-	c := withoutItsLeaver(t)
+	c := inLastBatch(t, 3, 1, 2, 3)
 	var failure error
 	if c.wait(maxLinger + time.Minute); c.op(1).summary().Batch != 1 {
 		failure = errors.New("batch 1 has closed without the leaver")
