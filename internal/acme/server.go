@@ -94,6 +94,8 @@ type Options struct {
 	Checked func(body, key []byte, names []string) (subject []byte)
 	// Proven, which may be nil, hears of requests that are known to pass [order.VerifyProof].
 	Proven func(*request.Request)
+	// Anteroom, which may be nil, has answered until now. Its nonces stay good.
+	Anteroom *Anteroom
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders
@@ -130,7 +132,10 @@ type Server struct {
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
 func NewServer(o Options) (*Server, error) {
-	nonces, err := nonce.Resume(o.Disk, noncePath(o.Dir))
+	if o.Anteroom == nil {
+		o.Anteroom = NewAnteroom(o)
+	}
+	nonces, err := o.Anteroom.nonces()
 	if err != nil {
 		return nil, err
 	}

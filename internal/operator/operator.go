@@ -72,10 +72,11 @@ type Operator struct {
 	counters  counters
 	monitor   *serve.Monitor
 
-	parts  Parts
-	keys   message.Keyring
-	link   Link
-	public http.Handler
+	parts    Parts
+	keys     message.Keyring
+	link     Link
+	public   http.Handler
+	anteroom *acme.Anteroom
 
 	// These are set before started is closed: see issue.
 	acme       *runner.Runner

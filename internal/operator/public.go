@@ -37,6 +37,7 @@ func (o *Operator) publicHandler() http.Handler {
 			mux.Handle(pattern, door)
 		}
 	}
+	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk, Log: o.store, Now: o.parts.Now})
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
@@ -93,6 +94,9 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 		}
 		if o.hasStarted() {
 			serve(w, r)
+			return
+		}
+		if o.anteroom.Answer(w, r) {
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/policy"
@@ -62,16 +61,4 @@ func TestADiskThatStaysSlowIsAProblem(t *testing.T) {
 			t.Errorf("with syncs of %v, the problems are %q", takes, problems)
 		}
 	}
-}
-
-func TestKnownBugAPollIsRefusedUntilSlicesBegin(t *testing.T) {
-	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
-	answer := httptest.NewRecorder()
-	var failure error
-	if o.public.ServeHTTP(answer, httptest.NewRequestWithContext(impatient, http.MethodPost, "/acme/order/"+strings.Repeat("0", 64), nil)); answer.Code == http.StatusServiceUnavailable {
-		failure = errors.New("it says 503, and has not looked for the order")
-	}
-	knownbug.Shows(t, failure)
 }

@@ -39,6 +39,7 @@ func (o *Operator) peerCalls() http.Handler {
 // issue finds slice 0, and then runs all that issues, until ctx ends. Before that nothing is
 // written that would keep an earlier release from the data directory.
 func (o *Operator) issue(ctx context.Context) error {
+	defer o.anteroom.Close()
 	start, err := o.upgrade.Start(ctx)
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // It was asked to stop.
@@ -51,6 +52,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	o.desk.CountIn(o.counters.day)
 	o.acmeServer.CountIn(o.counters.day)
 	close(o.started)
+	o.anteroom.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runCore(ctx, start) })
 	g.Go(func() error { return o.followCore(ctx) })

@@ -122,6 +122,11 @@ func (r *Runner) Damage() error { return errors.Join(r.Accounts.damaged(), r.Ord
 
 const ordersFolder = "orders"
 
+// EarlierOrders returns those that an earlier release has left in an operator's ACME folder.
+func EarlierOrders(dir string) *orderstore.Earlier {
+	return &orderstore.Earlier{Dir: filepath.Join(dir, ordersFolder)}
+}
+
 // Check reports damage in an operator's ACME folder, past or present. It changes
 // nothing, and works while the operator runs.
 func Check(dir string) error {

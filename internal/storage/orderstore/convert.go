@@ -32,8 +32,8 @@ const (
 
 // convert moves the orders of such a log into the map. After a crash it starts again, and writes the same keys.
 func (s *Store) convert() error {
-	files, err := wal.Dir(s.Dir).List()
-	if files = slices.DeleteFunc(files, func(name string) bool { return !strings.HasSuffix(name, ".wal") }); len(files) == 0 {
+	files, err := logFiles(s.Dir)
+	if len(files) == 0 {
 		return err
 	}
 	done, err := s.db.Load().Get([]byte(convertedKey))
@@ -44,6 +44,11 @@ func (s *Store) convert() error {
 		err = os.Remove(filepath.Join(s.Dir, files[i]))
 	}
 	return err
+}
+
+func logFiles(dir string) ([]string, error) {
+	files, err := wal.Dir(dir).List()
+	return slices.DeleteFunc(files, func(name string) bool { return !strings.HasSuffix(name, ".wal") }), err
 }
 
 func (s *Store) copyLog() error {

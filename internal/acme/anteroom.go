@@ -1,0 +1,91 @@
+package acme
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// An Anteroom answers the polls of acknowledged orders until an upgrade's slices begin. No [Server] can run
+// before that, since an earlier release could not read what it writes, and some clients exit at a 503.
+type Anteroom struct {
+	door   *Server // It has no accounts and no orders.
+	orders *orderstore.Earlier
+	// open is the first batch that was not published at the start. No earlier life has ended an order that was made since it opened.
+	open   uint64
+	nonces func() (*nonce.Source, error)
+}
+
+// NewAnteroom reads no file. Of the options it needs Policy, Self, Config, Dir, Disk, Log and Now.
+func NewAnteroom(o Options) *Anteroom {
+	door := &Server{Options: o, metrics: newMetrics()}
+	return &Anteroom{door: door, orders: runner.EarlierOrders(o.Dir), open: door.published(), nonces: sync.OnceValues(func() (_ *nonce.Source, err error) {
+		door.nonces, err = nonce.Resume(o.Disk, noncePath(o.Dir))
+		return door.nonces, err
+	})}
+}
+
+// Close makes it answer no more.
+func (a *Anteroom) Close() { a.orders.Close() }
+
+// Answer reports whether it could answer a call. If not, it has written nothing, and may have read the body.
+func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
+	id, polls := strings.CutPrefix(r.URL.Path, pathOrder)
+	if !polls && r.URL.Path != pathNewNonce || !a.orders.Exist() {
+		return false
+	}
+	if _, err := a.nonces(); err != nil {
+		return false
+	}
+	var (
+		out     response
+		refusal *problem
+	)
+	switch {
+	case polls && r.Method == http.MethodPost:
+		if out, refusal = a.poll(r, id); out.body == nil && refusal == nil {
+			return false
+		}
+	case !polls && r.Method == http.MethodGet:
+		out.status = http.StatusNoContent
+	case polls || r.Method != http.MethodHead:
+		return false
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Link", link(a.door.base()+PathDirectory, "index"))
+	a.door.answer(w, r.URL.Path, true, out, refusal)
+	return true
+}
+
+// poll returns nothing if only a Server can tell. As there, an order's own key does for an account that cannot be had.
+func (a *Anteroom) poll(r *http.Request, hexID string) (response, *problem) {
+	s, id := a.door, mtc.Hash{}
+	body, err := readBody(r.Body, jws.MaxSize)
+	if err != nil || id.UnmarshalText([]byte(hexID)) != nil {
+		return response{}, nil
+	}
+	o, err := a.orders.Order(id)
+	if err != nil || !o.IsFinalized() || o.Abandoned != "" || o.Batch < a.open {
+		return response{}, nil
+	}
+	m, err := jws.ParseUpTo(body, jws.MaxSize)
+	if err != nil || m.URL != s.base()+r.URL.RequestURI() {
+		return response{}, nil
+	}
+	if payload, err := m.Verify(o.Account); err != nil || len(payload) > 0 {
+		return response{}, nil
+	}
+	if !s.redeem(r, m) {
+		return response{}, badNonce()
+	}
+	p := s.newest()
+	expires := p.Close(max(o.Batch, p.OpenBatch(s.Now())) + p.Lifetime) // No pause ends it.
+	object := &orderObject{Order: o, base: s.base(), status: statusProcessing, expires: expires, replaces: s.replacedBy(o), request: o.RequestID(s.Policy)}
+	return response{location: m.URL, body: object, retryAfter: s.pause()}, nil
+}

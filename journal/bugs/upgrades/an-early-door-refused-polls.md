@@ -1,0 +1,13 @@
+# A door that upgraded early gave an acknowledged order's poll 503
+
+**Found by** a model-run test of stock clients. uacme waited for the close at an operator that was upgraded a minute before the rest. Its poll got 503 after 20 s, and it exited.
+
+**Cause.** No ACME server ran until slices began. Opening the orders converts them, which would bar the way back to the earlier release.
+
+**Fix.** `acme.Anteroom` reads the earlier release's orders where they lie. A poll that has waited its 20 s gets `processing`, if the order is finalized, its own key has signed, and its batch was unpublished when the process started. It also gives nonces, which the server then takes over.
+
+**Test.** `TestAPollIsAnsweredBeforeSlicesBegin` failed, and the finder's script passes.
+
+**Cost.** An index of those orders in memory, from the first such poll until slices begin.
+
+**Left.** An order from a batch that is published may have been called `valid`, and a changed account key cannot be looked up. Those polls still get 503 until slices begin, as certificates do.
