@@ -3,11 +3,13 @@ package operator
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -22,7 +24,7 @@ func (o *Operator) Logged(_ context.Context, id request.ID) (*api.Status, error)
 	}
 	describe := r.Describe
 	if o.upgrade.Owes(id) {
-		describe = r.DescribeHeld
+		describe = func(id request.ID) (*api.Status, error) { return r.DescribeHeld(id, o.upgrade.Held) }
 	}
 	status, err := describe(id)
 	if status == nil && err == nil {
@@ -49,6 +51,19 @@ func (o *Operator) enteredBefore(id request.ID, batch uint64) (bool, error) {
 		return false, slicehost.ErrCatchingUp()
 	}
 	return index.Entered(id, batch)
+}
+
+// heldEntries is for a request that any batch may have.
+func (o *Operator) heldEntries(id request.ID) (entries []slicer.Entry, _ error) {
+	index := o.origins.Load()
+	if index == nil {
+		return nil, slicehost.ErrCatchingUp()
+	}
+	found, err := index.FindThrough(id, math.MaxUint64)
+	for _, e := range found.Entries {
+		entries = append(entries, slicer.Entry(e))
+	}
+	return entries, err
 }
 
 // entered is [slicehost.Reading.Order].

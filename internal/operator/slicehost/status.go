@@ -45,6 +45,7 @@ type Reading struct {
 	latest  *window.Signed
 	view    *View
 	origins *origins.Origins
+	counts  bool // the request may get another entry, whatever its lifetime
 }
 
 // Read takes the log before the view, and the origins are read last. So they have all that the view shows.
@@ -59,7 +60,10 @@ func (r Reading) Describe(id request.ID) (*api.Status, error) {
 }
 
 // DescribeHeld is [Reading.Describe] for a request that an earlier release held, and so any batch may have.
-func (r Reading) DescribeHeld(id request.ID) (*api.Status, error) {
+// held gives its stamp in a batch.
+func (r Reading) DescribeHeld(id request.ID, held func(request.ID, uint64) (uint64, bool)) (*api.Status, error) {
+	stamp, ok := held(id, r.view.Batch)
+	r.counts = ok && r.view.Batch <= stamp+1
 	found, err := r.origins.FindThrough(id, math.MaxUint64)
 	return r.describe(id, found, err)
 }
@@ -158,7 +162,7 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	if err != nil {
 		return nil, indexError{err}
 	}
-	s.Names, s.LastChancePassed = record.Request.Names, r.view.Batch > max(id.Batch()+r.view.Policy.At(id.Batch()).Lifetime, entries[0].Batch+1)
+	s.Names, s.LastChancePassed = record.Request.Names, !r.counts && r.view.Batch > max(id.Batch()+r.view.Policy.At(id.Batch()).Lifetime, entries[0].Batch+1)
 	// A signature on another head makes an entry verify, but the public log then gives it no standalone form.
 	preferred := max(0, slices.IndexFunc(entries, func(e origins.Entry) bool {
 		return (e.Validators & r.store.WindowSigners(e.Batch)).Len() >= r.view.Policy.Quorum

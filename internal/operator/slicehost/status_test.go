@@ -283,3 +283,19 @@ func TestARevocationsStatusIsKept(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldRequestsLastChanceGoesByItsStamp(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		id, door := o.enterShort(o.policy.Members()&^policy.Set(0).With(6).With(7)).ID(o.policy), o.node(2)
+		o.await("its lifetime is over", func() bool {
+			s, err := door.status(id)
+			return err == nil && s.LastChancePassed
+		})
+		for _, age := range []uint64{1, 2} {
+			s, err := slicehost.Read(door.store, door.View, door.Origins()).DescribeHeld(id, func(_ request.ID, batch uint64) (uint64, bool) { return batch - age, true })
+			if spent := age == 2; err != nil || s.LastChancePassed != spent || strings.Contains(s.Detail, "new request") != spent {
+				t.Errorf("with a stamp that is %d batches old it says %+v, %v", age, s, err)
+			}
+		}
+	})
+}

@@ -192,7 +192,7 @@ func TestAnOutageAfterTheFirstEntryCostsNoReceipt(t *testing.T) {
 			w.closeSlices(time.Duration(4-late)*time.Hour + 2*time.Minute)
 		}
 		for _, entered := range [][]held{nil, {second}} {
-			if o := w.operators[0]; !o.counts(second) || !o.packs(second) || o.counts(first) {
+			if o := w.operators[0]; !o.counts(second) || !o.packs(second) || !o.counts(first) { // The first has had no batch for its mending.
 				t.Fatalf("in batch %d the second is %s; the first counts: %t", w.open(), o.says(second), o.counts(first))
 			}
 			w.closeSlices(0, entered...)
@@ -200,7 +200,7 @@ func TestAnOutageAfterTheFirstEntryCostsNoReceipt(t *testing.T) {
 		w.closeSlices(0) // The second's entry may be short until then.
 		w.start(w.operators[3])
 		for _, o := range w.operators {
-			if o.says(first) == "rejected" || o.says(second) == "rejected" || o.says(bad) != "rejected" || o.counts(bad) || o.counts(second) {
+			if o.says(first) == "rejected" || o.says(second) == "rejected" || o.says(bad) != "rejected" || o.counts(bad) || o.counts(first) || o.counts(second) {
 				t.Errorf("operator %d says %s, %s and %s", o.number, o.says(first), o.says(second), o.says(bad))
 			}
 		}

@@ -31,13 +31,13 @@ func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
 		return nil, granted, err
 	}
 	entries, granted, err := o.Origins.Find(id)
+	if err == nil && id.Batch() < o.Whole() && o.upgrade.Owes(id) { // Its stamp may have passed an entry.
+		if entries, err = o.upgrade.Entries(id); err != nil {
+			return nil, granted, slicedriver.ErrNotIndexed
+		}
+	}
 	if earlier != nil {
 		entries = append(earlier, entries...)
-	}
-	if whole := o.Whole(); err == nil && id.Batch() < whole && o.upgrade.Owes(id) { // Its stamp may have passed an entry.
-		if entered, unsure := o.upgrade.Entered(id, whole); entered || unsure != nil {
-			err = slicedriver.ErrNotIndexed
-		}
 	}
 	return entries, granted, err
 }

@@ -2,10 +2,12 @@ package upgrade
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -40,20 +42,40 @@ func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, held bool) {
 }
 
 // isSpent reports whether a request has been taken, and has had a later batch before this one for its mending.
-// After a pause the overdue batches close at once, so within its lifetime that must have opened and closed on time.
+// After a pause the overdue batches close at once, so that must have opened and closed on time.
 func (u *Upgrade) isSpent(h *hold, batch uint64) (bool, error) {
-	p := u.Log.Policy()
-	for n := batch - 1; ; n-- {
-		taken, err := u.isTaken(h, n)
-		if !taken || err != nil || h.Revocation != nil || batch >= h.Batch+p.At(h.Batch).Lifetime {
-			return taken, err
-		}
+	if taken, err := u.isTaken(h, batch-1); !taken || err != nil || h.Revocation != nil {
+		return taken, err
+	}
+	punctual, err := u.lastPunctual(batch)
+	if err != nil {
+		return false, err
+	}
+	return u.isTaken(h, punctual)
+}
+
+// lastPunctual returns the last batch before another that opened and closed on time, or else the first of format 3.
+func (u *Upgrade) lastPunctual(before uint64) (uint64, error) {
+	c, p, first := &u.history, u.Log.Policy(), u.begun.Load().Batch
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n, known := c.lastPunctual[before]; known {
+		return n, nil
+	}
+	n := before - 1
+	for ; n > first; n-- {
 		opened, unopened := u.Log.Window(n - 1)
 		closed, unclosed := u.Log.Window(n)
-		if err := cmp.Or(unopened, unclosed); err != nil || closedOnTime(p, opened.Window) && closedOnTime(p, closed.Window) {
-			return err == nil, err
+		if err := cmp.Or(unopened, unclosed); errors.Is(err, logstore.ErrPruned) { // Any entry from before it has expired.
+			break
+		} else if err != nil {
+			return 0, err
+		} else if closedOnTime(p, opened.Window) && closedOnTime(p, closed.Window) {
+			break
 		}
 	}
+	c.lastPunctual[before] = n
+	return n, nil
 }
 
 // isTaken reports whether a slice has taken a request before a batch. It fails while that cannot be told.
@@ -71,6 +93,8 @@ type history struct {
 	next     uint64             // the first window whose time has not
 	punctual int                // how many in a row before it closed on time
 	revoked  []*revocation.List // by each batch, together with those before it
+
+	lastPunctual map[uint64]uint64 // the answers so far
 }
 
 // revokedBy returns the batch by which slices had revoked all of a list, or else end.

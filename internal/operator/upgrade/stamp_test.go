@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -19,20 +18,21 @@ func (leapt) Whole() uint64 { return 1 }
 func TestAnOverdueBatchIsNotAShortEntrysLastChance(t *testing.T) {
 	const late = 4 * time.Hour
 	for name, c := range map[string]struct {
-		closes [3]time.Duration
-		stamps [3]uint64 // after each
+		closes []time.Duration
+		stamps []uint64 // after each
 	}{
-		"on time":             {[3]time.Duration{0, 0, 0}, [3]uint64{0, 0, 0}},
-		"opened late":         {[3]time.Duration{late, 0, 0}, [3]uint64{0, 1, 0}},
-		"closed late":         {[3]time.Duration{0, late, 0}, [3]uint64{0, 1, 0}},
-		"late for a lifetime": {[3]time.Duration{late, late, late}, [3]uint64{0, 1, 0}},
+		"on time":             {[]time.Duration{0, 0, 0}, []uint64{0, 0, 0}},
+		"opened late":         {[]time.Duration{late, 0, 0}, []uint64{0, 1, 0}},
+		"closed late":         {[]time.Duration{0, late, 0, 0}, []uint64{0, 1, 2, 0}},
+		"late for a lifetime": {[]time.Duration{late, late, late, late, late, 0, 0}, []uint64{0, 1, 2, 3, 4, 5, 0}},
+		"late once spent":     {[]time.Duration{0, 0, late, late}, []uint64{0, 0, 0, 0}},
 	} {
 		inWorld(t, func(w *world) {
 			h, o := w.hold("first", 1, 2, 3), w.operators[0]
 			w.leave(1, 2, 3)
 			w.start(w.operators[:3]...)
-			for i, entered := range [][]held{{h}, nil, nil} {
-				w.publishSlices(c.closes[i], entered...)
+			for i, late := range c.closes {
+				w.publishSlices(late, []held{h}[min(i, 1):]...)
 				for range 2 {
 					if stamp, held := o.Held(h.ID, w.open()); stamp != c.stamps[i] || !held || o.counts(h) != (stamp+1 == w.open()) {
 						t.Errorf("%s: in batch %d the stamp is %d, %t, and it counts: %t", name, w.open(), stamp, held, o.counts(h))
@@ -44,34 +44,22 @@ func TestAnOverdueBatchIsNotAShortEntrysLastChance(t *testing.T) {
 	}
 }
 
-func TestAnIndexThatBeginsAfterAHeldRequestsEntryCannotTell(t *testing.T) {
+func TestAnIndexThatBeginsAfterAHeldRequestsEntryFindsItOrCannotTell(t *testing.T) {
 	inWorld(t, func(w *world) {
 		first, second := w.hold("first", 1, 2, 3), w.hold("second", 1, 2, 3)
 		w.leave(1, 2, 3)
 		w.start(w.operators[:3]...)
 		w.closeSlices(5*time.Hour, first)
 		w.closeSlices(4 * time.Hour)
-		for id, want := range map[request.ID]error{first.ID: slicedriver.ErrNotIndexed, second.ID: nil} {
-			if _, _, err := w.operators[0].Origins(leapt{sliced{world: w}}).Find(id); !errors.Is(err, want) {
-				t.Errorf("got %v, want %v", err, want)
+		index := w.operators[0].Origins(leapt{sliced{world: w}})
+		for id, want := range map[request.ID]int{first.ID: 1, second.ID: 0} {
+			if entries, _, err := index.Find(id); err != nil || len(entries) != want {
+				t.Errorf("got %v and %v, want %d entries", entries, err, want)
 			}
 		}
-	})
-}
-
-func TestKnownBugAPauseOfALifetimeLeavesAHeldRequestOneChance(t *testing.T) {
-	var failure error
-	inWorld(t, func(w *world) {
-		h := w.hold("first", 1, 2, 3)
-		w.leave(1, 2, 3)
-		w.start(w.operators[:3]...)
-		w.closeSlices(5*time.Hour, h)
-		for range w.Policy.Lifetime {
-			w.closeSlices(time.Hour)
-		}
-		if !w.operators[0].counts(h) {
-			failure = errors.New("no batch could have mended its entry")
+		w.unindexed = errors.New("a gap")
+		if _, _, err := index.Find(first.ID); !errors.Is(err, slicedriver.ErrNotIndexed) {
+			t.Errorf("with a gap: %v", err)
 		}
 	})
-	knownbug.Shows(t, failure)
 }

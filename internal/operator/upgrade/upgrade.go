@@ -54,6 +54,8 @@ type Options struct {
 	Log *logstore.Store
 	// Entered reports whether a slice has entered a request before a batch. It fails while the index cannot tell.
 	Entered func(id request.ID, before uint64) (bool, error)
+	// Entries returns a request's entries of format 3, however old, and fails likewise.
+	Entries func(request.ID) ([]slicer.Entry, error)
 	// Mark durably makes earlier releases refuse the data directory.
 	Mark func() error
 	// Peer returns a client whose calls go to what that operator has given to [Upgrade.Register].
@@ -105,7 +107,7 @@ type Upgrade struct {
 
 // Open changes nothing that an earlier release reads.
 func Open(o Options) (u *Upgrade, err error) {
-	u = &Upgrade{Options: o}
+	u = &Upgrade{Options: o, history: history{lastPunctual: map[uint64]uint64{}}}
 	u.yeses = yeses{earlier: max(u.published(), o.Log.Policy().OpenBatch(time.Now())), of: map[request.ID]stance{}}
 	u.wait("reading the write-ahead log")
 	u.archive, err = archive.Open(archive.Options{

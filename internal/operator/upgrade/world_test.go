@@ -58,6 +58,8 @@ type world struct {
 	served  map[int]uint64 // the windows of those that still run it
 	entered sync.Map       // the request of each entry in format 3, and each request's first batch
 	forge   forgery
+
+	unindexed error // why old entries cannot be found
 }
 
 // A forgery changes what the earlier release decides.
@@ -312,6 +314,12 @@ func (o *operator) start() {
 		Entered: func(id request.ID, before uint64) (bool, error) {
 			batch, ok := w.entered.Load(id)
 			return ok && batch.(uint64) < before, nil
+		},
+		Entries: func(id request.ID) ([]slicer.Entry, error) {
+			if batch, ok := w.entered.Load(id); ok && w.unindexed == nil {
+				return []slicer.Entry{{Batch: batch.(uint64)}}, nil
+			}
+			return nil, w.unindexed
 		},
 	})
 	w.must(err)
