@@ -1,12 +1,15 @@
 package acme
 
 import (
+	"cmp"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/mtc"
@@ -49,7 +52,8 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 	)
 	switch {
 	case polls && r.Method == http.MethodPost:
-		if out, refusal = a.poll(r, id); out.body == nil && refusal == nil {
+		var err error
+		if out, err = a.poll(r, id); err != nil && !errors.As(err, &refusal) {
 			return false
 		}
 	case !polls && r.Method == http.MethodGet:
@@ -63,23 +67,23 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-// poll returns nothing if only a Server can tell. As there, an order's own key does for an account that cannot be had.
-func (a *Anteroom) poll(r *http.Request, hexID string) (response, *problem) {
+// poll fails with a *problem, unless only a Server can tell. As there, an order's own key does for an account that cannot be had.
+func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 	s, id := a.door, mtc.Hash{}
 	body, err := readBody(r.Body, jws.MaxSize)
-	if err != nil || id.UnmarshalText([]byte(hexID)) != nil {
-		return response{}, nil
+	if err := cmp.Or(err, id.UnmarshalText([]byte(hexID))); err != nil {
+		return response{}, err
 	}
 	o, err := a.orders.Order(id)
 	if err != nil || !o.IsFinalized() || o.Abandoned != "" || o.Batch < a.open {
-		return response{}, nil
+		return response{}, order.ErrUnsure
 	}
 	m, err := jws.ParseUpTo(body, jws.MaxSize)
 	if err != nil || m.URL != s.base()+r.URL.RequestURI() {
-		return response{}, nil
+		return response{}, order.ErrUnsure
 	}
 	if payload, err := m.Verify(o.Account); err != nil || len(payload) > 0 {
-		return response{}, nil
+		return response{}, order.ErrUnsure
 	}
 	if !s.redeem(r, m) {
 		return response{}, badNonce()

@@ -42,7 +42,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	defer o.anteroom.Close()
 	start, err := o.upgrade.Start(ctx)
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // It was asked to stop.
+		return nil
 	} else if err != nil {
 		return err
 	}
