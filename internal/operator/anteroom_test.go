@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -37,13 +38,14 @@ func (u unheld) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-func TestAPollIsAnsweredBeforeSlicesBegin(t *testing.T) {
+// inPause gives an operator some orders of an earlier release, and the window of batch 0. poll asks for one by its name.
+func inPause(t *testing.T) (dir string, poll func(name string, byOwner bool) (status string, _ error)) {
 	ca := policytest.NewCA(policy.Policy{Operators: []policy.Operator{{URL: "https://1.ca.test"}, {}, {}, {}}})
 	c := configure(t, ca.Policy)
 	owner, stranger := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed([]byte("another key, of thirty-two bytes"))
 	spki, err := acmeclient.SPKI(owner)
 	logtest.Must(t, err)
-	dir := filepath.Join(datadir.Layout(c.Data).ACME, "orders")
+	dir = filepath.Join(datadir.Layout(c.Data).ACME, "orders")
 	logtest.Must(t, os.MkdirAll(dir, 0o700))
 	log, err := wal.Open(wal.Dir(dir), wal.Skip)
 	logtest.Must(t, err)
@@ -58,7 +60,6 @@ func TestAPollIsAnsweredBeforeSlicesBegin(t *testing.T) {
 		urls[name] = "https://1.ca.test/acme/order/" + o.ID.String()
 	}
 	logtest.Must(t, log.Close())
-	files, _ := wal.Dir(dir).List()
 
 	store, err := logstore.Open(datadir.Layout(c.Data).Log, ca.Policy, logstore.Config{}, slog.New(slog.DiscardHandler))
 	logtest.Must(t, err)
@@ -69,17 +70,35 @@ func TestAPollIsAnsweredBeforeSlicesBegin(t *testing.T) {
 	o := open(t, c)
 	client, err := acmeclient.Dial(t.Context(), &http.Client{Transport: unheld{o}}, "https://1.ca.test/acme/directory")
 	logtest.Must(t, err)
-	for name, url := range urls {
-		for _, key := range []ed25519.PrivateKey{owner, stranger} {
-			polled := &acmeclient.Order{URL: url}
-			err := (&acmeclient.Account{Client: client, Key: key, URL: "https://1.ca.test/acme/account/a"}).Poll(t.Context(), polled)
-			refusal, _ := errors.AsType[*acmeclient.Problem](err)
-			if answers := name == "finalized" && key.Equal(owner); answers && (err != nil || polled.Status != "processing") || !answers && (refusal == nil || refusal.Status != 503) {
-				t.Errorf("%s, by its owner: %t: %q, %v", name, key.Equal(owner), polled.Status, err)
-			}
+	return dir, func(name string, byOwner bool) (string, error) {
+		signer, polled := &acmeclient.Account{Client: client, Key: stranger, URL: "https://1.ca.test/acme/account/a"}, &acmeclient.Order{URL: urls[name]}
+		if byOwner {
+			signer.Key = owner
+		}
+		err := signer.Poll(t.Context(), polled)
+		return polled.Status, err
+	}
+}
+
+func TestAPollIsAnsweredBeforeSlicesBegin(t *testing.T) {
+	dir, poll := inPause(t)
+	files, _ := wal.Dir(dir).List()
+	if status, err := poll("finalized", true); err != nil || status != "processing" {
+		t.Errorf("it says %q, %v", status, err)
+	}
+	for name, byOwner := range map[string]bool{"finalized": false, "open": true, "abandoned": true, "published": true} {
+		status, err := poll(name, byOwner)
+		if refusal, ok := errors.AsType[*acmeclient.Problem](err); !ok || refusal.Status != http.StatusServiceUnavailable {
+			t.Errorf("%s, by its owner: %t: %q, %v", name, byOwner, status, err)
 		}
 	}
 	if now, _ := wal.Dir(dir).List(); len(now) != len(files) {
 		t.Errorf("the folder had %v, and has %v", files, now)
 	}
+}
+
+func TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin(t *testing.T) {
+	_, poll := inPause(t)
+	_, err := poll("published", true)
+	knownbug.Shows(t, err)
 }

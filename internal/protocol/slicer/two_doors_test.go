@@ -21,7 +21,6 @@ func TestKnownBugOneDoorRejectsWhatAnotherIssues(t *testing.T) {
 	knownbug.Shows(t, errors.New("a request that was rejected has its certificate"))
 }
 
-// The simulator's bounds on progress do not allow for that, so a few seeds in ten thousand fail.
 func TestKnownBugAHopelessHeldRequestDelaysNewOnesAfterAnUpgrade(t *testing.T) {
 	c, _ := upgraded(t, time.Second)
 	id := c.op(1).submit(c.request())

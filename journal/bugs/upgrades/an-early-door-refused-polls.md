@@ -10,4 +10,4 @@
 
 **Cost.** An index of those orders in memory, from the first such poll until slices begin.
 
-**Left.** An order from a batch that is published may have been called `valid`, and a changed account key cannot be looked up. Those polls still get 503 until slices begin, as certificates do.
+**Left.** An order from a batch that is published may have been called `valid`, and a changed account key cannot be looked up. Those polls still get 503 until slices begin, as certificates do: `TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin`.
