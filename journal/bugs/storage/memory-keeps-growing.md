@@ -19,7 +19,7 @@ The name index has 4 bytes for each name of one batch, and the requests' index a
 
 **Cause of the miss.** Go's limit was 880 MiB. Beside that, an operator in `seconds-two-dead` had 37 MiB of program, 95 of accounts, and 97 outside Go's arena. Pebble's cache and memtables are 96, and come from C if cgo is on.
 
-**Fix.** The collector aims at 768 MiB. **That is not measured:** the one rerun of `acme-hour` met a full machine, and was stopped after seven minutes. It had taken 1,155 MiB, with up to 260 of stacks. The aim gives way in an overload.
+**Fix.** The collector aims at 768 MiB. [A whole run](../../decisions/reissue-figures.md#whole-runs-on-one-machine) of `acme-hour` then took 1,021 MiB. An earlier one met a full machine, and was stopped after seven minutes. It had taken 1,155 MiB, with up to 260 of stacks. The aim gives way in an overload.
 
 **What failed.** We [unmapped the accounts' pages](../../experiments/shedding-the-accounts-pages.patch) after each 512 look-ups. With 400,000 accounts, 95 MiB were resident in place of 402.
 But an uncached read took 39 µs of CPU in place of 7.5, and the scrub 41 for each account in place of 6. That frees nothing which the kernel could not take, so it was not kept.
