@@ -1,7 +1,6 @@
 package acme
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -54,7 +53,7 @@ func TestAnOrderWithTwoKeysHasOneEnd(t *testing.T) {
 }
 
 // A door with two disks stands in for a liar. It shows operator 7 one stamp, and has the order entered with a later one.
-func TestKnownBugALyingDoorHasItsOrderCalledInvalidAndThenValid(t *testing.T) {
+func TestALyingDoorCannotHaveItsOrderCalledInvalidAndThenValid(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a, key, shown, acted := w.owner(), newKey(), w.dirs[1], t.TempDir()
 		o := w.ready(a, "a.test")
@@ -74,15 +73,32 @@ func TestKnownBugALyingDoorHasItsOrderCalledInvalidAndThenValid(t *testing.T) {
 		w.locked(func() { w.withholding = 0 })
 		w.restartFrom(1, acted)
 		time.Sleep(time.Minute)
-		if after := must(w.pollAt(7, a, o)); after != statusValid {
-			t.Fatalf("it ends as %s", after)
+		if after := must(w.pollAt(7, a, o)); before != statusProcessing || after != statusValid {
+			t.Errorf("it is %s at operator 7, and then %s", before, after)
 		}
-		var failure error
-		if before == statusInvalid {
-			failure = errors.New("operator 7 has called it invalid, and then valid")
-		}
-		knownbug.Shows(w.t, failure)
 	})
+}
+
+// If the door and one more lie, four that have a stamp leave a quorum for another.
+func TestAnOrderEndsByItsStampOnlyIfThreePeersBesideItsDoorHaveThat(t *testing.T) {
+	for want, stamped := range map[string][]int{statusProcessing: {1, 5, 6, 7}, statusInvalid: {4, 5, 6, 7}} {
+		t.Run(want, func(t *testing.T) {
+			inInstantWorld(t, func(w *world) {
+				a, key := w.owner(), newKey()
+				o := w.ready(a, "a.test")
+				r := must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(key), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(key, "a.test")))))
+				for _, n := range stamped {
+					w.verdictOf(n, r)
+				}
+				for _, want := range []string{statusProcessing, want, statusInvalid} {
+					w.nextBatch()
+					if status := must(w.pollAt(7, a, o)); status != want {
+						t.Errorf("it is %s, and not %s", status, want)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {

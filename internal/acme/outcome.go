@@ -68,7 +68,7 @@ func (s *Server) hasOneStamp(p *policy.Policy, o *order.Order, next uint64) bool
 		return true
 	}
 	found, _ := s.survey(o, doubtStamp) // With an error it finds nothing.
-	return found.PeersShareStamp || found.DoorSharesStamp && expired
+	return found.PeersShareStamp
 }
 
 // outcomeIfRevoked goes by a quorum's word on whether the revocation came before the certificate.

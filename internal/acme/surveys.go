@@ -25,7 +25,7 @@ const (
 func (d doubt) outlasts(f order.Findings) bool {
 	switch d {
 	case doubtStamp:
-		return !f.PeersShareStamp && !f.DoorSharesStamp
+		return !f.PeersShareStamp
 	case doubtShort: // Those that are not barred may yet be.
 		return f.End != order.VoteInvalid
 	case doubtBar:

@@ -58,8 +58,7 @@ const mostSurveysFor = 32
 // Findings are what a [Machine.Survey] has learnt of an order.
 type Findings struct {
 	// PeersShareStamp says that so many have this operator's stamp that no quorum can endorse another.
-	// DoorSharesStamp says that the front door has it, which alone could pack the order with another.
-	PeersShareStamp, DoorSharesStamp bool
+	PeersShareStamp bool
 	// Barred have found its entry revoked while short.
 	Barred policy.Set
 	// End is how it ends if it is revoked, or zero if that is open. It is valid only if the survey began with the certificate there.
@@ -204,8 +203,8 @@ func (u *survey) isUnbarred(p *policy.Policy, heard policy.Set) bool {
 func (m *Machine) findings(s *seek, heard policy.Set) Findings {
 	u, o := s.survey, s.survey.order
 	// A door with two stamps is one of the faulty, so f+1 other peers and this operator are f+1 honest ones.
-	sharing := s.saying(func(b Binding) bool { return b == Binding{o.KeyHash, o.Stamp, true} })
-	found := Findings{PeersShareStamp: sharing.Len() > m.Policy.Faults(), DoorSharesStamp: sharing.Has(o.door()), Barred: heard & u.barred}
+	sharing := s.saying(func(b Binding) bool { return b == Binding{o.KeyHash, o.Stamp, true} }) &^ policy.Set(0).With(o.door())
+	found := Findings{PeersShareStamp: sharing.Len() > m.Policy.Faults(), Barred: heard & u.barred}
 	switch {
 	case (heard & u.votes[VoteInvalid]).Len() >= m.Policy.Quorum:
 		found.End = VoteInvalid
