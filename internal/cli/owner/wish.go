@@ -2,6 +2,7 @@ package owner
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -16,7 +17,10 @@ func (s *site) noteWish(newKey bool) error {
 	if newKey {
 		unwanted = s.ownKeyName()
 	}
-	return s.write(wishFile, []byte(unwanted))
+	if err := s.write(wishFile, []byte(unwanted)); err != nil {
+		return fmt.Errorf("later runs will not know of --force or --new-key, so give them again: %w", err)
+	}
+	return nil
 }
 
 // keepWish is for a forced renewal that has failed before its order.

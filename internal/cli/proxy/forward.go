@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ var proxysHeader = regexp.MustCompile(`(?i)^x[\W_](real[\W_]ip$|forwarded[\W_])`
 var parentSegment = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
 
 // newForwarder passes calls on with the visitor's Host, and X-Forwarded headers of its own.
-func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
+func newForwarder(target *url.URL, from source, isSite func(host string) bool, log *slog.Logger) http.Handler {
 	complaints := &rate.Sometimes{Interval: 10 * time.Second}
 	forwarder := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -40,7 +41,7 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
-			relocate(answer, target)
+			relocate(answer, target, isSite)
 			return nil
 		},
 		Transport: &http.Transport{
@@ -71,14 +72,24 @@ func newForwarder(target *url.URL, from source, log *slog.Logger) http.Handler {
 }
 
 // relocate mends a redirect that the web server has made from its own scheme and port, which no visitor can reach.
-func relocate(answer *http.Response, target *url.URL) {
+func relocate(answer *http.Response, target *url.URL, isSite func(host string) bool) {
 	call, location := answer.Request, answer.Header.Get("Location")
+	to, err := url.Parse(location)
+	if err == nil && to.Host != "" && to.Path == "" {
+		to.Path = "/"
+		location = to.String()
+	}
 	if call.TLS == nil {
 		return
 	}
-	for _, host := range []string{target.Host, call.Host, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")} {
+	site := call.Host
+	private := []string{target.Host, site, strings.TrimSuffix(net.JoinHostPort(hostOf(call), target.Port()), ":")}
+	if err == nil && !slices.Contains(private, to.Host) && to.Port() != "" && to.Port() == target.Port() && isSite(to.Hostname()) {
+		site, private = to.Hostname()+strings.TrimPrefix(site, hostOf(call)), []string{to.Host} // with the proxy's port
+	}
+	for _, host := range private {
 		if rest, ok := strings.CutPrefix(location, target.Scheme+"://"+host+strings.TrimSuffix(target.EscapedPath(), "/")+"/"); ok {
-			answer.Header.Set("Location", "https://"+call.Host+"/"+rest)
+			answer.Header.Set("Location", "https://"+site+"/"+rest)
 		}
 	}
 }

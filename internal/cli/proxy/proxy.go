@@ -76,7 +76,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	registry := prometheus.NewRegistry()
 	m := newMetrics(registry, sites)
-	web := newForwarder(target, from, log)
+	web := newForwarder(target, from, sites.Has, log)
 	log.Info("proxy is serving", "address", secure.Addr().String(), "to", target.String())
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -313,6 +313,18 @@ func TestARedirectToTheWebServersOwnPortLeadsToTheProxy(t *testing.T) {
 	}
 }
 
+func TestARedirectToAnotherSiteAtThatPortLeadsToTheProxyToo(t *testing.T) {
+	w := newWorld(t)
+	sitetest.Write(t, filepath.Join(w.Sites[0], "b/ordinary.pem"), w.ca.Issue(t, "b.test"))
+	logtest.Eventually(t, "the site is served", func() bool { return strings.Contains(w.get("https://b.test/", ""), "200 web") })
+	for location, want := range map[string]string{
+		"http://b.test:PORT/docs/": "https://b.test/docs/", "http://a.test:PORT?q": "https://a.test/?q",
+		"http://b.test:1/": "http://b.test:1/", "http://b.test/": "http://b.test/", "http://c.test:PORT/": "http://c.test:",
+	} {
+		w.expect("https://a.test/move?"+location, "301 "+want)
+	}
+}
+
 // It has the same bytes as a web server's redirect to itself.
 func TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten(t *testing.T) {
 	var failure error
