@@ -151,7 +151,7 @@ func (s *Server) asProblem(ctx context.Context, pattern string, err error) *prob
 	case errors.Is(err, order.ErrNotReady), errors.Is(err, order.ErrOtherKey):
 		return newProblem(http.StatusForbidden, typeOrderNotReady, "%v", err)
 	case errors.Is(err, order.ErrUnknown):
-		return forgotten("there is no such order: it is too old, or was made at another operator and is not finalized")
+		return forgotten("there is no such order: it is too old, was made at another operator and is not finalized, or has no entry in the log and was lost with a disk")
 	case errors.Is(err, runner.ErrFailing):
 		return tryLater(s.pause(), err.Error())
 	case isPassing(err), errors.Is(err, order.ErrUnsure), errors.Is(err, serve.ErrBusy):

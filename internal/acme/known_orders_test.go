@@ -109,7 +109,11 @@ func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
 			w.restartFrom(n, t.TempDir())
 			time.Sleep(time.Minute)
 		}
-		knownbug.Shows(w.t, errorOf(w.pollAt(1, a, o)))
+		_, err := w.pollAt(1, a, o)
+		if err != nil {
+			w.refused(err, 404, typeUnauthorized, "lost with a disk")
+		}
+		knownbug.Shows(w.t, err)
 	})
 }
 

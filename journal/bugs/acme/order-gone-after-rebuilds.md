@@ -33,3 +33,6 @@ It works: in the story of `TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAr
 
 It was not kept. It asked once, missed an old disk, and let a liar have any number of scans and searches made. It needs a new message with pages, repeats and a budget, as the accounts' copy has.
 Meanwhile, the order was promised nothing, and either answer ends its client.
+
+**Looked at again.** That trial's code was not kept, and it was not written again. A push is no smaller: the reminders of deactivations carry 4 kB a second, so the 100,000 orders that an overload can leave without an entry would take over an hour a round, and need a new mark in the store.
+What was false in the 404 was its reason, which said that the order was too old or not finalized. It now names a lost disk too. The status remains.
