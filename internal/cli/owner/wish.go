@@ -18,7 +18,7 @@ func (s *site) noteWish(newKey bool) error {
 		unwanted = s.ownKeyName()
 	}
 	if err := s.write(wishFile, []byte(unwanted)); err != nil {
-		return fmt.Errorf("later runs will not know of --force or --new-key, so give them again: %w", err)
+		return fmt.Errorf("later runs will not know of --force or --new-key, so give it again: %w", err)
 	}
 	return nil
 }
