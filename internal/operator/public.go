@@ -52,7 +52,7 @@ func (o *Operator) publicHandler() http.Handler {
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
 	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.whenCaughtUp(o.names))
-	mux.HandleFunc(api.PathNotice, o.board.ServePublic)
+	mux.HandleFunc(api.PathNotice, o.board.ServePublic(clerk{o}.Current))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.Handle("/", o.whenCaughtUp(reads))

@@ -49,6 +49,17 @@ func TestThePolicyIsServedInAnOutageAndSaysThatItMayBeOld(t *testing.T) {
 	}
 }
 
+func TestAnOperatorThatWasJustCutOffDeniesNoNotice(t *testing.T) {
+	o := cutOffOperator(t)
+	hearOfNoNotice(t, o)
+	impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	answer := httptest.NewRecorder()
+	if o.public.ServeHTTP(answer, httptest.NewRequestWithContext(impatient, http.MethodGet, api.PathNotice, nil)); answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it says %d %s", answer.Code, answer.Body)
+	}
+}
+
 func TestADiskThatStaysSlowIsAProblem(t *testing.T) {
 	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
 	for _, takes := range []time.Duration{4 * time.Second, time.Second} {

@@ -148,10 +148,19 @@ func refuseNotice(err error) error {
 }
 
 // ServeHTTP serves api.PathNotice to peers, who become sure by asking each other.
-func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) { b.serve(w, r, false) }
+func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) { b.serve(w, r, nil) }
 
 // ServePublic serves it to owners. A board that may have missed a notice still gives and takes one, and says that it is unsure.
-func (b *Board) ServePublic(w http.ResponseWriter, r *http.Request) { b.serve(w, r, true) }
+// gate fails if the operator is out of touch now, which its last poll does not show.
+func (b *Board) ServePublic(gate func(context.Context) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		doubt := gate(r.Context())
+		if doubt == nil {
+			doubt = b.lastingDoubt(r.Context())
+		}
+		b.serve(w, r, doubt)
+	}
+}
 
 // lastingDoubt is doubt, once the next poll has had time to end it.
 func (b *Board) lastingDoubt(ctx context.Context) error {
@@ -165,11 +174,8 @@ func (b *Board) lastingDoubt(ctx context.Context) error {
 	return nil
 }
 
-func (b *Board) serve(w http.ResponseWriter, r *http.Request, public bool) {
-	var err, doubt error
-	if public {
-		doubt = b.lastingDoubt(r.Context())
-	}
+func (b *Board) serve(w http.ResponseWriter, r *http.Request, doubt error) {
+	var err error
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	answer := []byte("{}")

@@ -29,7 +29,7 @@ func TestABoardThatMayHaveMissedANoticeSaysSo(t *testing.T) {
 	for _, unsure := range []bool{true, false} {
 		call := func(method, path string) (code int, got api.Notice) {
 			answer, body := httptest.NewRecorder(), bytes.NewReader(must(json.Marshal(api.Notice{Decision: d.Marshal()})))
-			b.ServePublic(answer, httptest.NewRequestWithContext(impatient, method, path, body))
+			b.ServePublic(func(context.Context) error { return nil })(answer, httptest.NewRequestWithContext(impatient, method, path, body))
 			logtest.Must(t, json.Unmarshal(answer.Body.Bytes(), &got))
 			return answer.Code, got
 		}
