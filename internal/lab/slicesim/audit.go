@@ -261,7 +261,7 @@ func (r *run) auditStatement(l *life, m *message.Message) {
 		r.auditSeal(l, b)
 	case *agree.Proposal:
 		r.auditOnce(l, m, statement{m.Kind, b.Slice, l.number, b.Round, 0})
-		if members := slices.Collect(r.newest.At(b.Batch).Members().All()); members[(b.Slice+uint64(b.Round))%uint64(len(members))] != l.number {
+		if r.leader(b.Batch, b.Slice, b.Round) != l.number {
 			r.violate("leader", "operator %d proposes in round %d of slice %d", l.number, b.Round, b.Slice)
 		}
 		if b.ValidRound >= 0 {

@@ -11,8 +11,18 @@ import (
 // staleProposal is the age at which a fresh proposal is refused.
 const staleProposal = 5 * time.Minute
 
+func (r *run) leader(batch, slice uint64, round int) int {
+	members := slices.Collect(r.newest.At(batch).Members().All())
+	return members[(slice+uint64(round))%uint64(len(members))]
+}
+
 // auditVote checks a vote for a value.
 func (r *run) auditVote(l *life, v *agree.Vote) {
+	if r.proposals[v.Value.Cut] == nil && r.leader(v.Batch, v.Slice, v.Round) == l.number {
+		if body, err := l.wal.Read(v.Value.Cut); err == nil { // It synced its proposal, and crashed before that left.
+			r.overhear(body)
+		}
+	}
 	c := r.proposals[v.Value.Cut]
 	if before := r.slice(v.Slice - 1); c == nil || v.Slice > 1 && (before == nil || !r.mayBePublished(before)) {
 		r.violate("no gaps", "operator %d votes in slice %d, for no proposal or before the last is published", l.number, v.Slice)
