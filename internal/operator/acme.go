@@ -54,11 +54,11 @@ func (o *Operator) openACME() (err error) {
 // Closed is as at the native door, so that no order is begun which could not be sealed.
 func (c clerk) Closed() error { return nativeDoor(c).Closed() }
 
-// Healthy goes by the operator's health, and by its share of the disks.
+// Healthy goes by the operator's health, and by its shares of the batch and the disks.
 func (c clerk) Healthy() policy.Set {
 	h := c.Health()
 	stopped := slices.ContainsFunc(h.Faults, func(f api.Fault) bool { return f.Kind != api.Impaired })
-	if stopped || c.Closed() != nil || c.view().DiskLeft(c.rations.Left(c.number)) <= 0 {
+	if stopped || c.Closed() != nil || c.desk.IsSpent() || c.view().DiskLeft(c.rations.Left(c.number)) <= 0 {
 		return h.Active() &^ policy.Set(0).With(c.number)
 	}
 	return h.Active()

@@ -132,3 +132,17 @@ func TestPeersAreToldOfAResolverThatFails(t *testing.T) {
 		t.Error("its peers count on it")
 	}
 }
+
+func TestADoorWithNoEntryLeftIsNotNamedForNewOrders(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{Start: time.Now().Truncate(time.Second), Period: time.Hour}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	s := slicer.Summary{Policy: p, Up: p.Members(), Serves: true, Peers: make([]slicer.Peer, 3)}
+	o.standing.Store(&slicehost.View{Summary: s})
+	o.rations.Turn(p, 0, 1<<40)
+	o.health.taken, o.health.health = time.Now().Add(time.Hour), api.Health{Operator: 1}
+	for _, s.Entries = range []uint64{p.Capacity - 1, p.Capacity} {
+		if o.desk.Update(s); (clerk{o}).Healthy().Has(1) != (s.Entries < p.Capacity) {
+			t.Errorf("with %d entries it names %v", s.Entries, clerk{o}.Healthy())
+		}
+	}
+}

@@ -15,7 +15,11 @@ import (
 func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err := d.checkAllowance(c); err != nil {
+	err := d.checkAllowance(c)
+	if wait := d.untilRoom(); err == nil && c.Issues && !c.Owed && wait > 0 {
+		err = &api.RetryError{Reason: "this front door can have no more certificates in this batch; try another operator", After: wait}
+	}
+	if err != nil {
 		d.with.Refused(1)
 		return nil, err
 	}
@@ -25,6 +29,18 @@ func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 		defer d.mu.Unlock()
 		undo()
 	}, nil
+}
+
+// IsSpent reports whether it takes no new ACME order, since its part of the batch, or the whole, is full.
+func (d *Desk) IsSpent() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.untilRoom() > 0
+}
+
+// untilRoom returns how long it is until an order could wait in line for the next batch. It needs mu.
+func (d *Desk) untilRoom() time.Duration {
+	return d.spentUntil.Sub(d.with.Now().Add(line.Patience))
 }
 
 // claimOf returns what a native request asks of its source's allowance. It needs no registered
