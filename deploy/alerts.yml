@@ -81,6 +81,15 @@ groups:
           summary: "{{ $value }} requests await this operator's verdict."
           runbook: Validation is behind
 
+      # A door gives turns only as the validators have room, so owners wait here, and not in the backlog.
+      - alert: LanternLongLine
+        expr: lantern_line_length > 1000
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} requests and orders wait for a turn at this front door."
+          runbook: Validation is behind
+
       - alert: LanternUnhealthy
         expr: lantern_unhealthy == 1
         for: 5m

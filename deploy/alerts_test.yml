@@ -67,6 +67,16 @@ tests:
             exp_annotations: {summary: "60000 requests await this operator's verdict.", runbook: Validation is behind}
   - interval: 1m
     input_series:
+      - {series: 'lantern_line_length', values: '16000x5 0x4 5000x20'}
+    alert_rule_test:
+      - {alertname: LanternLongLine, eval_time: 12m}
+      - alertname: LanternLongLine
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "5000 requests and orders wait for a turn at this front door.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
       - {series: 'lantern_unhealthy{instance="a",fault="failing"}', values: '0x9 1x9'}
       - {series: 'lantern_unhealthy{instance="a",fault="recovering"}', values: '0x9 1x2 0x9'}
     alert_rule_test:

@@ -6,11 +6,13 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -130,8 +132,11 @@ func (s *Server) awaitCertificate(c *call, o *order.Order) (forms, error) {
 		case known.failure != nil:
 			return forms{}, notFound("the order has no certificate: %s", known.failure.Detail)
 		case known.issued != nil:
-			return s.formsOf(known.issued)
-		case !c.pause():
+			if f, err := s.formsOf(known.issued); !errors.Is(err, logstore.ErrNotYet) { // Damage is being fetched again.
+				return f, err
+			}
+		}
+		if !c.pause() {
 			return forms{}, tryLater(time.Second, "this operator does not have the certificate yet")
 		}
 	}

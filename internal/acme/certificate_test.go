@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/pem"
 	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 )
 
 func TestPEMIsTheStandardLibrarys(t *testing.T) {
@@ -26,5 +29,17 @@ func BenchmarkPEM(b *testing.B) {
 		for b.Loop() {
 			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 		}
+	})
+}
+
+func TestADownloadWaitsWhileDamageIsFetchedAgain(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		must(a.Collect(w.ctx, o))
+		w.unproved.Store(&logstore.ErrNotYet)
+		time.AfterFunc(2*time.Second+time.Millisecond, func() { w.unproved.Store(nil) })
+		w.download(a, o.Certificate)
 	})
 }

@@ -63,6 +63,7 @@ type world struct {
 
 	unreadable                        atomic.Pointer[error] // if it is set, every status is that
 	unindexed                         atomic.Pointer[error] // and every look-up by order
+	unproved                          atomic.Pointer[error] // and every path in the log
 	full                              atomic.Bool           // every disk, for orders
 	evidenceTime, sealTime, sliceTime atomic.Int64
 	// sealGap is the least time from one seal to the next.
@@ -327,6 +328,9 @@ func (w *world) Entry(index uint64) (*mtc.Entry, error) {
 }
 
 func (w *world) ProveIn(index, size uint64) ([]byte, []mtc.Hash, error) {
+	if err := w.unproved.Load(); err != nil {
+		return nil, nil, *err
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	path, err := w.ca.Nodes().Path(index, 0, size)
