@@ -8,6 +8,8 @@
 
 **Tests.** `TestARevokedOrderEndsWithAllUpHoweverTheySplit`, `TestARevokedOrderEndsWithTwoDownIfFourAgree`. The rule that none is for an order unless five still can be now shows only with two lost disks: `TestAFailedOrderStaysInvalidIfOneThatKnowsIsDownAndTwoHaveLostTheirDisks`.
 
+On real operators, 84 orders then raced so, with all doors polled and one paused at a time: 74 ended `valid` everywhere and 10 `invalid`. That is too few to have met the old fault.
+
 **Cost.** Two more values of the stored and sent vote. Such an order takes a second write and up to a second survey at each operator. With an operator down, its first poll takes about a second more.
 
 **Not chosen.** To end it by a majority of the votes needs no second step, but one liar could then show each side its own majority.

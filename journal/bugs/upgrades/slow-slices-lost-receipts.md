@@ -34,3 +34,13 @@ On one core, also beside ten busy loops, all 420 got certificates. So they did w
 | 60 | 1,200 | 1,200 | 1,200 | `expired` for 125, and none within 15 s for the rest |
 
 None of those had been acknowledged, and none stayed `pending`. So the 430 were probably requests that [lapse on starved operators](../testing/lapses-had-no-bound.md), or that the run did not wait for. No run without the upgrade was compared.
+
+**Two attempts at those.** The same story with 22 loops, one run each, on a later build.
+
+| Change | Expired, of 1,200 |
+|---|---|
+| None | 627 |
+| The door holds back no turns for fear of lapses: `Desk.hasEnough` is always false | 608 |
+| The lifetime that `lantern policy` gives by default, and not the lab's 18 s | 0. All had certificates 30 s after the load |
+
+The first was not kept, since the door's line is not the limit: the seven cannot check that many within 18 s. `TestKnownBugARequestLapsesWhileItsFifthValidatorIsStarved` stands for it.
