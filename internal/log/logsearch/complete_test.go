@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,32 @@ func TestABatchThatClosesDuringAWatchIsSearched(t *testing.T) {
 		if found, err := sightings(t, log, Watch{Domains: []string{"test"}, ReportOpen: collect(new([]Sighting))}); err != nil || len(found) != 8 {
 			t.Errorf("it found %d of 8: %v", len(found), err)
 		}
+	}
+}
+
+func TestAnOldFirstViewHidesNoOpenBatch(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-2*time.Hour - time.Second).Truncate(time.Second), Instant: true}, 3)
+	behind := l.Fork()
+	l.Append(3, logtest.Everyone)
+	l.Grow(5, logtest.Everyone)
+	catchingUp := func() *Log {
+		var caughtUp atomic.Bool
+		return through(t, l, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathSlice || caughtUp.Load() {
+				caughtUp.Store(true)
+				l.Handler.ServeHTTP(w, r)
+			} else {
+				behind.Handler.ServeHTTP(w, r)
+			}
+		})
+	}
+	var open []Sighting
+	w := Watch{Domains: []string{"test"}, ReportOpen: collect(&open), Report: func(uint64, uint64, []Sighting) error { return nil }, Warn: func(error) {}}
+	if err := catchingUp().Watch(t.Context(), w); err != nil || len(open) != 5 {
+		t.Errorf("a watch found %d of 5: %v", len(open), err)
+	}
+	if found, err := catchingUp().Newest(t.Context(), [][]byte{l.Author.Site(2, 4).Key}); err != nil || found[0] == nil {
+		t.Errorf("a key has no certificate: %v", err)
 	}
 }
 

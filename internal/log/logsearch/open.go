@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -127,7 +128,19 @@ func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Sig
 	if !l.hasOpen(before) {
 		return before, nil, stale
 	}
-	return l.since(ctx, before, search(before))
+	for began := time.Now(); ; {
+		latest, unread, stale := l.since(ctx, before, search(before))
+		if !l.wasBehind(before, latest, began) || errors.As(stale, new(*verify.ConflictError)) {
+			return latest, unread, stale
+		}
+		before = latest
+	}
+}
+
+// wasBehind reports whether a search began with an old window, so that the batch which is open now may have had entries even then.
+func (l *Log) wasBehind(before, latest *window.Signed, began time.Time) bool {
+	searched, _ := logclient.Before(before)
+	return latest != nil && latest.Number >= searched && l.policy.Close(latest.Number).Before(began)
 }
 
 // since is the part of openThenLatest that follows the search of the batch after a window.

@@ -117,7 +117,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		expired := false
 		if latest != nil || founded {
 			fresh := err == nil || founded
-			err := l.round(ctx, &w, latest, waited)
+			err := l.round(ctx, &w, latest, waited, time.Now())
 			if err == nil {
 				err = w.move(fresh)
 			}
@@ -151,7 +151,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 }
 
 // round searches all that is new as of a window, which is nil before the first.
-func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait) error {
+func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait, began time.Time) error {
 	if latest == nil {
 		w.From = new(uint64)
 	} else if err := l.catchUp(ctx, w, latest, waited); err != nil {
@@ -172,6 +172,9 @@ func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited
 	}
 	if err != nil || newer == nil {
 		return err
+	}
+	if l.wasBehind(latest, newer, began) {
+		return l.round(ctx, w, newer, waited, began)
 	}
 	return l.catchUp(ctx, w, newer, waited)
 }
