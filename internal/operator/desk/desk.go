@@ -134,6 +134,7 @@ func New(o Operator, with Options) *Desk {
 		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}),
 	}
 	d.allowance.PerSource = with.PerSource
+	d.allowance.Resume(with.Rations, with.Self)
 	d.line, d.machine.Rations = line.New[waiter](maxPlaces, d.record, with.Weigh), with.Rations
 	return d
 }

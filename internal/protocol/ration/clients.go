@@ -65,6 +65,17 @@ func NewClients(domain func(name string) string) *Clients {
 	return &Clients{domain: domain, given: nothingIn(0), reserved: map[string]reserved{}}
 }
 
+// Resume takes what a door owes for keys from its own ledger, which has outlasted a restart.
+func (a *Clients) Resume(l *Ledger, door int) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	a.batch, a.openKeys = l.book.Open, min(l.book.Keys[door], KeyRoom/2+KeyBurst)
+	a.reservedKeys = l.book.Keys[door] - a.openKeys
+}
+
 // HasRevoked reports whether a payer has, in this batch.
 func (a *Clients) HasRevoked(payer string) bool { return a.bytes[purse{payer: payer}] != 0 }
 
