@@ -115,7 +115,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 		return malformed("%.300v", err.Error())
 	}
 	verdict := s.Revoker.Screen(r)
-	if verdict.Problem == request.Unauthorized && !r.ByKey() {
+	byControl := verdict.Problem == request.Unauthorized && !r.ByKey()
+	if byControl {
 		if err := s.showControl(c, r, cert.Index); err != nil {
 			return err
 		}
@@ -157,6 +158,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	if err != nil {
 		paid.refund() // It has not left.
+	} else if byControl {
+		s.limits.found(c.Request)
 	}
 	return err
 }
