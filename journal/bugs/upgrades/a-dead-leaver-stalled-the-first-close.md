@@ -8,6 +8,7 @@
 That also cures a sibling: a request that needed the leaver's yes was lost if the leaver was up and another passer was late.
 
 **Tests.** `TestRestartsDoNotProlongTheWaitForALeaver`, `TestTheFirstBatchsWaitOutlastsARestart`, `TestTheFirstBatchWaitsForNoLeaverWhoseYesIsOfNoUse`, and the second case of `TestTheFirstBatchWaitsForALeaverThatIsLate`. Each failed without its part.
+On real operators the rolling restarts now cost 304 s. A dead leaver that had refused the request cost 12 s, where the run was stopped at 45 s before. With a passer 15 s late, a request and an order were rejected, and are now issued.
 
 **Cost.** `wal/held` has a new kind of entry, which earlier releases pass over. A request that a dead leaver could complete still makes the batch wait five minutes, since a dead one looks like a late one. So does one that needs a live leaver and a dead passer.
 

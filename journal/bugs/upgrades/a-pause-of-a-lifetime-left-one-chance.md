@@ -8,6 +8,7 @@
 
 **Tests.** The case "late for a lifetime" of `TestAnOverdueBatchIsNotAShortEntrysLastChance`, `TestAnIndexThatBeginsAfterAHeldRequestsEntryFindsItOrCannotTell` and `TestAHeldRequestsLastChanceGoesByItsStamp`.
 `TestAnOutageAfterTheFirstEntryCostsNoReceipt` wanted the first request to count no longer after five overdue closes, which was this bug. It now wants that after the punctual one.
+On real operators, the request and the order now get certificates, with a crash and with a liar. A revocation must name both the old entry and the new ones.
 
 **Cost.** Signatures on old slices are not kept, so a complete entry can look short if a validator has gone since, and is then made again. `apply` is unchanged.
 An ACME order cannot be checked again, so one whose checks are over 7¾ hours old is still not mended.

@@ -6,7 +6,7 @@
 
 **Fix.** `acme.Anteroom` reads the earlier release's orders where they lie. A poll that has waited its 20 s gets `processing`, if the order is finalized, its own key has signed, and its batch was unpublished when the process started. It also gives nonces, which the server then takes over.
 
-**Test.** `TestAPollIsAnsweredBeforeSlicesBegin` failed, and the finder's script passes.
+**Test.** `TestAPollIsAnsweredBeforeSlicesBegin` failed, and the finder's script passes. Polls were also answered on the data of all four earlier releases, and two of them were then gone back to.
 
 **Cost.** An index of those orders in memory, from the first such poll until slices begin.
 
