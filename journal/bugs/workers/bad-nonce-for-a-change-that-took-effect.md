@@ -1,0 +1,17 @@
+# A key change that took effect got `badNonce` after its core's crash (open)
+
+**Found by** a model-run test of the core, with workers behind HAProxy: 10 of 10 calls whose core was killed while they waited. Only the new key then worked. No stock client was tried.
+
+**Cause.** The worker offers its unanswered calls to the next core, which does not know their nonces.
+
+**No fix was coded.** A client that signs the call again, as `badNonce` asks, gets 200.
+
+| Option | Fault |
+|---|---|
+| The worker says 503 | It ends the stock clients that now sign again and succeed |
+| The core answers a repeated change whatever its nonce | It cannot tell that from a replay, which RFC 8555, section 6.5, says to refuse |
+| The worker tells the core that an earlier one had the call | Left to try. It needs a new field on their link |
+
+**Test.** `TestKnownBugAKeyChangeThatTookEffectGetsBadNonceFromTheNextCore`.
+
+**Cost.** None.
