@@ -3,13 +3,30 @@
 package drill
 
 import (
+	"crypto/tls"
 	"errors"
+	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 )
+
+// awaitRouters waits until the site's page is served, with any certificate. Traefik adds all its routers at once.
+func (s *server) awaitRouters() {
+	transport := &http.Transport{TLSClientConfig: &tls.Config{ServerName: s.name, InsecureSkipVerify: true}, DisableKeepAlives: true}
+	s.eventually(func() error {
+		req := must(http.NewRequest(http.MethodHead, "https://"+s.https+"/", nil))
+		req.Host = s.name
+		resp, err := transport.RoundTrip(req)
+		if err == nil && resp.Body.Close() == nil && resp.StatusCode != http.StatusOK {
+			return errors.New(resp.Status)
+		}
+		return err
+	})
+}
 
 // TestTraefikOrdersAndServesTheWorkingCertificate follows Traefik's recipe in docs/owners/acme.md.
 func TestTraefikOrdersAndServesTheWorkingCertificate(t *testing.T) {
@@ -46,7 +63,13 @@ func TestTraefikOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	s.run("sed", "-i", `s/"Store": "default"/"Store": "unserved"/`, "lantern.json")
 	s.configure(true)
 
-	start("= 720", "= 2160") // so that it renews at once
+	// It renews at once, and on a busy machine before its routers can answer the challenge. Its next try is a day later.
+	door := lab.Operator(1).PID()
+	check(t, syscall.Kill(door, syscall.SIGSTOP))
+	defer syscall.Kill(door, syscall.SIGCONT) //nolint:errcheck // in case the test fails first
+	start("= 720", "= 2160")
+	s.awaitRouters()
+	check(t, syscall.Kill(door, syscall.SIGCONT))
 	s.awaitWindow(lab.Policy.OpenBatch(time.Now()))
 	s.eventually(func() error {
 		if err := lantern("renew", "site"); err != nil || s.verify(s.path("site/cert.pem")).Index != first.Index {
