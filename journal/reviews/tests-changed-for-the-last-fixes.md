@@ -26,6 +26,8 @@ A model that wrote none of it read every change up to c1c5f990 to the simulator'
 | e0c84c81: renewals at once must share one URL, where only one could succeed | Yes. It is still one order |
 | e0c84c81: `TestRenewalInformation` wants its 409 for other names | The same names have their own test. **One case was lost:** the same names after the first order has failed. It is back as `TestARenewalThatHasFailedIsNotOfferedAgain` |
 | f0a05574: the planted bug `vote-for-an-order-that-may-have-failed` has another test | Yes. It removes the same guard, and the old test stays |
+| 9b97ed3a: a leader may vote for a proposal that it synced and never sent | Yes. Only the round's leader is excused, only with the body on its disk, and the vote is then audited like any other |
+| 03883e18, cd8af91b: the upgrade's tests of lingering and of stamps | Yes. Two known bugs became plain tests, and a held request is owed more batches. The planted bug `index-misses-a-held-requests-entry` follows its guard |
 
 ## What stays eased
 
