@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -12,9 +13,11 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -136,13 +139,14 @@ func TestPeersAreToldOfAResolverThatFails(t *testing.T) {
 func TestADoorWithNoEntryLeftIsNotNamedForNewOrders(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{Start: time.Now().Truncate(time.Second), Period: time.Hour}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
-	s := slicer.Summary{Policy: p, Up: p.Members(), Serves: true, Peers: make([]slicer.Peer, 3)}
-	o.standing.Store(&slicehost.View{Summary: s})
-	o.rations.Turn(p, 0, 1<<40)
+	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Up: p.Members(), Serves: true, Peers: make([]slicer.Peer, 3)}})
 	o.health.taken, o.health.health = time.Now().Add(time.Hour), api.Health{Operator: 1}
-	for _, s.Entries = range []uint64{p.Capacity - 1, p.Capacity} {
-		if o.desk.Update(s); (clerk{o}).Healthy().Has(1) != (s.Entries < p.Capacity) {
-			t.Errorf("with %d entries it names %v", s.Entries, clerk{o}.Healthy())
+	for left := range 2 {
+		o.rations = ration.Open(fmt.Appendf(nil, `{"Bursts":{},"Certificates":[0,%d]}`, int(p.Capacity)/ration.QuotaParts(p)-left))
+		o.rations.Turn(p, 0, 1<<40)
+		o.desk = desk.New(nativeDoor{o}, desk.Options{Self: 1, Validator: o.validator, Rations: o.rations, Now: time.Now})
+		if named := (clerk{o}).Healthy(); named.Has(1) != (left > 0) {
+			t.Errorf("with %d entries left it names %v", left, named)
 		}
 	}
 }

@@ -31,16 +31,17 @@ func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 	}, nil
 }
 
-// IsSpent reports whether it takes no new ACME order, since its part of the batch, or the whole, is full.
-func (d *Desk) IsSpent() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.untilRoom() > 0
-}
+// IsSpent reports whether it takes no new ACME order, since it has had its part of the batch. A full batch
+// does not count: no other door would do, and a revocation by control of names needs an order.
+func (d *Desk) IsSpent() bool { return d.untilRoom() > 0 }
 
-// untilRoom returns how long it is until an order could wait in line for the next batch. It needs mu.
+// untilRoom returns how long it is until an order could wait in line for the next batch.
 func (d *Desk) untilRoom() time.Duration {
-	return d.spentUntil.Sub(d.with.Now().Add(line.Patience))
+	batch, spent := d.with.Rations.HasHadQuota(d.with.Self)
+	if !spent {
+		return 0
+	}
+	return d.operator.Newest().Close(batch).Sub(d.with.Now()) - line.Patience
 }
 
 // claimOf returns what a native request asks of its source's allowance. It needs no registered

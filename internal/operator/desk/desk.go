@@ -114,7 +114,6 @@ type Desk struct {
 	turned, rescued    line.Recent // names
 	checks             checks
 	allowance          *ration.Clients
-	spentUntil         time.Time // the open batch's close, if this door can have no more entries in it
 
 	machine *native.Machine
 	cases   map[request.ID]*admitted
@@ -163,9 +162,6 @@ func (d *Desk) Update(s slicer.Summary) {
 	r, self := d.with.Rations, d.with.Self
 	requests := min(int(s.Policy.At(s.Batch).Capacity)-int(s.Entries), r.RequestsLeft(self)*ration.QuotaParts(s.Policy))
 	d.allowance.Left = ration.Left{Requests: requests, Bytes: s.DiskLeft(r.Left(self)), Spent: r.Spent(self)}
-	if d.spentUntil = (time.Time{}); requests <= 0 {
-		d.spentUntil = s.Policy.Close(s.Batch)
-	}
 	if d.line.Len() > 0 {
 		pace.Wake(d.turnsDue)
 	}

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,8 +16,13 @@ func (o *office) takesOrder(owed bool) bool {
 	return err == nil
 }
 
-func (o *office) leaveEntries(n uint64) {
-	o.entered = o.policy.Capacity - n
+// leaveEntries has the door spend all but n of its quota in the first batch.
+func (o *office) leaveEntries(n int) {
+	ledger := ration.Open(fmt.Appendf(nil, `{"Bursts":{},"Certificates":[0,%d]}`, int(o.policy.Capacity)/ration.QuotaParts(o.policy)-n))
+	ledger.Turn(o.policy, 0, 1<<40)
+	o.mu.Lock()
+	o.with.Rations = ledger
+	o.mu.Unlock()
 	o.allow(0)
 }
 
@@ -30,6 +36,20 @@ func TestADoorWithNoEntryLeftTakesNoOrderUntilTheCloseIsNear(t *testing.T) {
 		}
 		if time.Sleep(o.policy.Period - line.Patience); !o.takesOrder(false) {
 			t.Error("it refuses an order that can wait for the close")
+		}
+		time.Sleep(line.Patience)
+		if o.allow(0); !o.takesOrder(false) {
+			t.Error("it refuses an order after the close, while its ledger has yet to turn")
+		}
+	})
+}
+
+// A revocation by control of names needs one, and no other door would do.
+func TestAFullBatchRefusesNoNewOrder(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.entered = o.policy.Capacity
+		if o.allow(0); !o.takesOrder(false) {
+			t.Error("it is refused")
 		}
 	})
 }

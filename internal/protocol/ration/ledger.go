@@ -159,6 +159,16 @@ func (l *Ledger) RequestsLeft(door int) int {
 	return l.quota - l.book.Certificates[door]
 }
 
+// HasHadQuota reports whether a door may have no more entries, and in which batch. That can have just closed.
+func (l *Ledger) HasHadQuota(door int) (batch uint64, _ bool) {
+	if l == nil {
+		return 0, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.book.Open, l.quota > 0 && l.book.Certificates[door] >= l.quota
+}
+
 // Spent returns the bytes that a door has had in the open batch.
 func (l *Ledger) Spent(door int) int {
 	if l == nil {
