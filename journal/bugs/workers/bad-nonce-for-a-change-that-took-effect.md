@@ -4,12 +4,12 @@
 
 **Cause.** The worker offers its unanswered calls to the next core, which does not know their nonces.
 
-**No fix was coded.** A client that signs the call again, as `badNonce` asks, gets 200.
+**One fix was coded, and not kept.** A client that signs the call again, as `badNonce` asks, gets 200.
 
 | Option | Fault |
 |---|---|
 | The worker says 503 | It ends the stock clients that now sign again and succeed |
-| The core answers a repeated change whatever its nonce | It cannot tell that from a replay, which RFC 8555, section 6.5, says to refuse |
+| The core answers a repeated change whatever its nonce | Built. The call gets 200, but so does a replay: in a test, another client sent the same bytes a batch later, and read the account's contacts. Every operator keeps those bytes, and they are in the proofs of some orders |
 | The worker tells the core that an earlier one had the call | Left to try. It needs a new field on their link |
 
 **Test.** `TestKnownBugAKeyChangeThatTookEffectGetsBadNonceFromTheNextCore`.
