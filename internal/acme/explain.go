@@ -55,9 +55,17 @@ func failureOf(p *policy.Policy, o *order.Order, name int) any {
 	case len(authz.Problem) > 0:
 		return json.RawMessage(authz.Problem)
 	case authz.IsRecalled():
-		findings, _, _ := findingsOf(blameForLoss(p, verdictsOf(authz.Results, nil)))
+		var verdicts []api.Verdict // of all names, since their noes may fail the order only together
+		for i := range o.Authzs {
+			for _, v := range verdictsOf(o.Authzs[i].Results, nil) {
+				if v.Name = o.Names[i]; o.Authzs[i].IsRecalled() {
+					verdicts = append(verdicts, v)
+				}
+			}
+		}
+		findings, _, _ := findingsOf(blameForLoss(p, verdicts))
 		kind, _ := diagnose(p, findings, 0)
-		detail := o.Names[name] + ": a challenge failed, and this operator has since lost the rest of its outcome"
+		detail := "the order has failed, and this operator has since lost all of its outcome but these noes"
 		for _, f := range findings {
 			detail += ". " + f.describe(p)
 		}

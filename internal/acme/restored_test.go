@@ -164,6 +164,22 @@ func TestARestoredDoorCallsNoFailedOrderPending(t *testing.T) {
 	}
 }
 
+func TestARestoredDoorAddsUpTheNoesOfAnOrdersNames(t *testing.T) {
+	onFakeTime(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
+		backup := w.backUp(1)
+		w.sitesShow(operators(2, 3), timedOut, time.Second)
+		w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: o.Authorizations[:1]}, request.HTTP01))
+		w.sitesShow(operators(4), timedOut, time.Second)
+		w.refused(a.Validate(w.ctx, &acmeclient.Order{Authorizations: o.Authorizations[1:]}, request.HTTP01), 400, "connection")
+		w.restartFrom(1, backup)
+		if status, body := w.statusAt(a, o.URL); status != statusInvalid || !strings.Contains(body, "acme:error:connection") || !strings.Contains(body, "b.test: ") {
+			w.t.Errorf("it says %s", body)
+		}
+	})
+}
+
 func TestTwoLiarsFailNoUntriedOrderAtARestartedDoor(t *testing.T) {
 	onFakeTime(t, Config{}, func(w *world) {
 		const forOrders = 1

@@ -3,10 +3,12 @@ package order
 import (
 	"maps"
 	"slices"
+
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // A front door's disk may be replaced by one from before a challenge failed. Its peers' noes stand, so
-// they repeat them when it asks about the order. More than may lie show that the challenge was tried, and cannot pass.
+// they repeat them when it asks about the order. More than may lie show that the order was tried, and cannot pass.
 
 // remindOfFailures tells a front door that doubts its order of this operator's noes.
 func (m *Machine) remindOfFailures(door int, o *Order) {
@@ -37,10 +39,17 @@ func (m *Machine) hearFailure(from int, a Answer) {
 }
 
 // recallFailures ends the authorizations that a search has shown to have failed. Nobody has kept which challenge that was.
+// The same quorum must pass all names, so their noes add up.
 func (m *Machine) recallFailures(s *seek) {
+	var failing policy.Set
+	for _, noes := range s.noes {
+		for _, no := range noes {
+			failing = failing.With(no.Operator)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.noes)) {
 		o, err := m.ownOrder(s.order)
-		if err == nil && len(s.noes[name]) > m.Policy.Faults() && len(s.claims) == 0 && o.IsDoubtful(m.Life) && o.Authzs[name].State == Pending {
+		if err == nil && failing.Len() > m.Policy.Faults() && len(s.claims) == 0 && o.IsDoubtful(m.Life) && o.Authzs[name].State == Pending {
 			m.setAuthz(o, name, Authz{State: Invalid, At: m.clock.Unix(), Results: s.noes[name]})
 		}
 	}
