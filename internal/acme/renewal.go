@@ -103,7 +103,7 @@ func noSuchSerial() *problem { return notFound("this CA has no certificate with 
 // checkReplaces applies RFC 9773, section 5. The log does not say which account
 // ordered a certificate, so each account's claims are kept apart: a claim gains it
 // nothing, and hinders no other. If the account's claim is this very order, and still
-// open, it returns that: the client may never have had the answer.
+// pending, it returns that: the client may never have had the answer. One that is ready may have been refused at finalize.
 func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (same *order.Order, _ error) {
 	id := wishes.Replaces
 	// An owner who moves to this CA renews another's certificate.
@@ -138,7 +138,7 @@ func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (sa
 	switch status := s.statusBeforeOutcome(earlier); {
 	case status == statusInvalid, s.outcome(c.Context(), earlier).failure != nil:
 		return nil, nil //nolint:nilerr // it is invalid
-	case status != statusProcessing && slices.Equal(earlier.Names, names) && earlier.Wishes() == wishes:
+	case status == statusPending && slices.Equal(earlier.Names, names) && earlier.Wishes() == wishes:
 		return earlier, nil
 	}
 	return nil, newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())

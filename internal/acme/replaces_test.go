@@ -69,6 +69,7 @@ func TestARenewalWhoseAnswerWasLostGetsTheSameOrder(t *testing.T) {
 		w.refused(errorOf(renew("", "a.test", "b.test")), 409, typeAlreadyReplaced)
 		w.refused(errorOf(renew(compactProfile, "a.test")), 409, typeAlreadyReplaced)
 		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.refused(errorOf(renew("", "a.test")), 409, typeAlreadyReplaced) // Its finalize may have said to make a new one.
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.refused(errorOf(renew("", "a.test")), 409, typeAlreadyReplaced)
 	})

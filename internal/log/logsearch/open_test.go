@@ -135,6 +135,14 @@ func TestRebuildGivesNoOlderCertificateWhileAValidatorLags(t *testing.T) {
 	if _, err := log.Rebuild(t.Context(), Query{Key: site.Key}); err == nil || !strings.Contains(err.Error(), "after the close") {
 		t.Errorf("it ends with %v", err)
 	}
+	all := site
+	all.Validators = l.Policy().Members()
+	twice := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Truncate(time.Second), Instant: true})
+	twice.Author.Sites = func(_ uint64, i int) (history.Site, bool) { return []history.Site{all, site}[i%2], i < 2 }
+	twice.Grow(3, logtest.Everyone&^0b10)
+	if _, err := open(t, twice).Rebuild(t.Context(), Query{Key: site.Key}); err == nil || !strings.Contains(err.Error(), "after the close") {
+		t.Errorf("beside an older one of the open batch, it ends with %v", err)
+	}
 	for _, q := range []Query{{Key: site.Key, Name: "other.test"}, {Key: site.Key, Batch: new(uint64(0))}} {
 		if _, err := log.Rebuild(t.Context(), q); err != nil {
 			t.Errorf("an entry that was not asked for is in the way: %v", err)

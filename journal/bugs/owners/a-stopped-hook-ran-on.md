@@ -10,4 +10,4 @@
 
 **Test.** `TestAStoppedHookLeavesNoChild`.
 
-**Cost.** A few reads of `/proc` at each such stop. A child that runs as another user, as under `sudo`, still runs on.
+**Cost.** A few reads of `/proc` at each such stop. A child that runs as another user, as under `sudo`, still runs on. So does one that a shell has put in the background, if Ctrl-C ends that shell first.

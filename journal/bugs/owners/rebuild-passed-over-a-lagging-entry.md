@@ -6,6 +6,8 @@
 
 **Fix.** For such an entry the sources are asked for its request's status, and the certificate in that is verified. Failing that, the open batch counts as unread. The search tries three times, and then fails, unless the batch has closed. An entry for other names than `--name` is still passed over.
 
+At first it still took an older entry of the open batch, which a model-run test of the fix found.
+
 **Tests.** `TestRebuildGivesNoOlderCertificateWhileAValidatorLags`, `TestRebuildTakesFromAnOperatorWhatTheNewestSliceCannotProve`.
 
 **Cost.** Mirrors have no statuses. With only those as sources, or an entry that its validators have yet to sign, `rebuild` fails after 3 s until the close, unless `--batch` names an earlier batch.
