@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // leapt is an index that has no slice of batch 0.
@@ -60,6 +61,27 @@ func TestAnIndexThatBeginsAfterAHeldRequestsEntryFindsItOrCannotTell(t *testing.
 		w.unindexed = errors.New("a gap")
 		if _, _, err := index.Find(first.ID); !errors.Is(err, slicedriver.ErrNotIndexed) {
 			t.Errorf("with a gap: %v", err)
+		}
+	})
+}
+
+// The index forgets revocations from before it begins, and the log those of expired entries.
+func TestAHeldRequestsOldEntryIsNotTakenForUnrevoked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := w.hold("first", 1, 2, 3)
+		w.leave(1, 2, 3)
+		w.start(w.operators[:3]...)
+		w.revoking = revocation.New([]revocation.Range{revocation.One(0)}, nil)
+		w.closeSlices(5*time.Hour, h)
+		index := w.operators[0].Origins(leapt{sliced{world: w}})
+		if entries, _, err := index.Find(h.ID); err != nil || len(entries) != 1 || !entries[0].Revoked {
+			t.Errorf("while it is live: %+v, %v", entries, err)
+		}
+		for range w.Policy.WindowLength {
+			w.publishSlices(5 * time.Hour)
+		}
+		if entries, _, err := index.Find(h.ID); !errors.Is(err, slicedriver.ErrNotIndexed) {
+			t.Errorf("once it has expired: %+v, %v", entries, err)
 		}
 	})
 }

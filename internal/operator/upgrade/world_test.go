@@ -59,7 +59,8 @@ type world struct {
 	entered sync.Map       // the request of each entry in format 3, and each request's first batch
 	forge   forgery
 
-	unindexed error // why old entries cannot be found
+	unindexed error            // why old entries cannot be found
+	revoking  *revocation.List // in the next batch of format 3
 }
 
 // A forgery changes what the earlier release decides.
@@ -271,11 +272,17 @@ func (w *world) publishSlices(late time.Duration, entered ...held) {
 	outline, closing := bundle.OutlineOf(bundles), w.Policy.Close(w.open())
 	f := w.edge.Open().AppendBundles(outline.Full...).Append(outline.Last...)
 	last := window.NextSlice(w.Policy, w.Window, nil, f, window.Contents{Time: closing.UnixMilli() - 1})
-	w.Window = window.Close(w.Policy, w.Window, last, f, window.Contents{Time: closing.Add(late).UnixMilli()}, nil)
+	w.Window = window.Close(w.Policy, w.Window, last, f, window.Contents{Time: closing.Add(late).UnixMilli()}, w.revoking)
 	w.Before, w.edge = w.edge, f.Edge()
 	for i, h := range entered {
 		w.entered.Store(w.Window.Head().Start+uint64(i), h.ID)
 		w.entered.LoadOrStore(h.ID, w.Window.Number)
+	}
+	if w.revoking != nil {
+		for _, o := range w.operators {
+			w.must(o.log.StageRevocations(w.Window.Number, w.revoking))
+		}
+		w.revoking = nil
 	}
 	w.stage(bundles)
 	w.publish(1, 2, 3)

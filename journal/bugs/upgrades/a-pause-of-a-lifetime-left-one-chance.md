@@ -10,5 +10,8 @@
 `TestAnOutageAfterTheFirstEntryCostsNoReceipt` wanted the first request to count no longer after five overdue closes, which was this bug. It now wants that after the punctual one.
 On real operators, the request and the order now get certificates, with a crash and with a liar. A revocation must name both the old entry and the new ones.
 
+**A mistake in the fix.** The index also forgets old revocations. A model-run test revoked a held request's certificate, and after nine closes without a quorum the request got new entries.
+An old entry is now looked up in the newest window's lists, and one that has expired is never mended: `TestAHeldRequestsOldEntryIsNotTakenForUnrevoked`.
+
 **Cost.** Signatures on old slices are not kept, so a complete entry can look short if a validator has gone since, and is then made again. `apply` is unchanged.
 An ACME order cannot be checked again, so one whose checks are over 7¾ hours old is still not mended.
