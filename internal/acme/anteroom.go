@@ -20,7 +20,7 @@ import (
 type Anteroom struct {
 	door   *Server // It has no accounts and no orders.
 	orders *orderstore.Earlier
-	// open is the first batch that was not published at the start. No earlier life has ended an order that was made since it opened.
+	// open is the first batch that was not published at the start. Unless the disk is an old copy, no order made since it opened has ended.
 	open   uint64
 	nonces func() (*nonce.Source, error)
 }

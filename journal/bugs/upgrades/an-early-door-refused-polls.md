@@ -8,6 +8,6 @@
 
 **Test.** `TestAPollIsAnsweredBeforeSlicesBegin` failed, and the finder's script passes. Polls were also answered on the data of all four earlier releases, and two of them were then gone back to.
 
-**Cost.** An index of those orders in memory, from the first such poll until slices begin.
+**Cost.** An index of those orders in memory, from the first such poll until slices begin. As at a door that is cut off, the order's own key can read it after the account has replaced that key, and an old disk says `processing` of an order that has ended.
 
 **Left.** An order from a batch that is published may have been called `valid`, and a changed account key cannot be looked up. Those polls still get 503 until slices begin, as certificates do: `TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin`.
