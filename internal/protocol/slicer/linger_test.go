@@ -189,6 +189,16 @@ func TestTheFirstBatchWaitsForNoLeaverWhoseYesIsOfNoUse(t *testing.T) {
 	}
 }
 
+func TestTheFirstBatchWaitsOnlyForAPasserThatIsAwayBesideALeaver(t *testing.T) {
+	for name, passers := range map[string][]int{"the leaver is no passer": {1, 2, 4}, "no passer is away": {1, 2, 3}} {
+		c := inLastBatch(t, 4, passers...)
+		c.op(2).refuses = notYet("it is checking")
+		if c.wait(maxLull + 5*time.Second); c.op(1).summary().Batch == 1 {
+			t.Errorf("%s, and batch 1 is still open", name)
+		}
+	}
+}
+
 func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
 	c := inLastBatch(t, 3, 1, 2, 3)
 	for c.clock.Before(c.founding.Close(1).Add(maxLinger + time.Minute)) {
