@@ -138,8 +138,8 @@ func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logse
 
 // rewound returns the place from which to search again. No batch that was still to be searched is left out.
 func (s *state) rewound(from *uint64) logsearch.Place {
-	place := logsearch.Place{From: from, Skipped: s.Skipped}
-	if from != nil {
+	place := logsearch.Place{Skipped: s.Skipped}
+	if from != nil && *from <= s.open { // A later one is a mistake, and would have nothing searched again.
 		place.From = new(min(*from, *s.From))
 	} else if *s.From+s.live <= s.open {
 		place.From = s.From

@@ -353,3 +353,11 @@ func TestADamagedFileOfASiteStopsNoWatch(t *testing.T) {
 	w.Sites = []string{filepath.Join(site, "mistyped")}
 	w.wantError("mistyped")
 }
+
+func TestAFirstBatchThatDoesNotExistPassesNoNewDomainOffAsSearched(t *testing.T) {
+	w := newWorld(t)
+	w.log.Append(2, logtest.Everyone)
+	w.want("batch 0")
+	w.From, w.Domains = new(uint64(2049)), append(w.Domains, "b.test")
+	w.want("www.b.test")
+}
