@@ -272,6 +272,7 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [tests-changed-at-the-end](reviews/tests-changed-at-the-end.md) | Are the tests as strict as at aa407d50? | Current |
 | [tests-changed-for-the-last-fixes](reviews/tests-changed-for-the-last-fixes.md) | Are the tests as strict as at 3ac91a1a? | Current |
 | [limits-tried-again](reviews/limits-tried-again.md) | The documented limits, looked at again | Current |
+| [leads-left](reviews/leads-left.md) | Suspicions that are not traced, and what is not tried | Current |
 | [review-of-the-stores-fixes](reviews/review-of-the-stores-fixes.md) | A second reading of the stores' fixes | Current |
 
 ## Speed

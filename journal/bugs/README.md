@@ -6,15 +6,19 @@
 - [A burst waited at finalize](acme/a-burst-waited-at-finalize.md)
 - [During an upgrade, key changes held up every other account at their door](acme/a-claim-holds-up-other-accounts.md)
 - [A deactivated account's short entry said only that it was waiting](acme/a-closed-accounts-short-entry-only-waited.md)
+- [A damaged window gave a valid order's download 500](acme/a-damaged-window-gave-a-download-500.md)
 - [A door that had left held new owners](acme/a-door-that-had-left-held-new-owners.md)
 - [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
+- [A download at a door that was catching up got 503](acme/a-download-at-another-door-was-not-repeated.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
 - [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
+- [A liar stopped the others repeating a deactivation](acme/a-liar-crowded-out-reminders.md)
 - [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
 - [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
+- [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
 - [An order that finalize had called `processing` was lost in an outage, or with its door's disk](acme/a-seal-acknowledged-an-order.md)
 - [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
 - [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
@@ -22,6 +26,7 @@
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
 - [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
 - [An ACME revocation got 200 and was never carried out](acme/acme-revocation-dropped.md)
+- [Calls that got 503 in an outage spent an address's limits](acme/an-outage-spent-the-limits.md)
 - [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
 - [A door's backup revived a deactivated authorization, and its order was issued](acme/backup-revived-a-deactivated-authorization.md)
 - [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
@@ -68,6 +73,7 @@
 - [Orders' later names filled a door's challenges in flight](acme/later-names-fill-a-door.md)
 - [A liar could strip the pass that an operator with a lost disk needs](acme/liar-strips-passes.md)
 - [Long orders miss the close while one operator is down and one is slow (open)](acme/long-orders-miss-the-close.md)
+- [A lost answer to new-order stopped mod_md's renewal for hours](acme/lost-new-order-blocked-a-renewal.md)
 - [The loss of a worker's machine ends the clients that wait through it (open)](acme/lost-worker-machine-ends-waiting-clients.md)
 - [A lying door can close a stock client's account](acme/lying-door-closes-accounts.md)
 - [A lying door hands a stock client a certificate that does not verify (a limit)](acme/lying-door-hands-out-bad-certificate.md)
@@ -122,6 +128,7 @@
 - [A door's 28 s without a quorum ended stock clients at newOrder](acme/short-cut-ends-stock-clients.md)
 - [With `instant = false`, an order finalized just before a close was lost if one validator stopped](acme/short-entry-in-the-last-batch.md)
 - [Waiting for a sixth pass let an order expire](acme/sixth-pass-uses-up-an-order.md)
+- [A revoked order stayed `processing` with all seven healthy](acme/split-votes-left-an-order-processing.md)
 - [For up to a minute after a short cut, a door obeyed ended keys](acme/stale-door-obeys-ended-keys.md)
 - [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
 - [Orders that cannot be sealed hold up a door's good owners](acme/stuck-orders-stall-a-door.md)
@@ -131,6 +138,7 @@
 - [Two key changes that had both failed closed the account](acme/two-failed-key-changes-closed-the-account.md)
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
 - [A restart beside two liars got acknowledged orders rejected](acme/two-liars-and-a-restart.md)
+- [Two liars chose the advice for a failed challenge](acme/two-liars-chose-the-advice.md)
 - [An order was `invalid` at one operator, and then `valid`](acme/two-stamps-two-ends.md)
 - [Orders that could not be sealed stopped their door's line](acme/unsealed-orders-kept-the-lines-room.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
@@ -146,6 +154,7 @@
 - [A nearly full door took new certificates](doors/a-nearly-full-door-took-certificates.md)
 - [A rejection in a handover showed five yeses](doors/a-rejection-with-five-yeses.md)
 - [A lying door could write evidence past its ration](doors/a-repacked-order-wrote-for-free.md)
+- [A door that had had its part of the batch took ACME orders that it could not finish](doors/a-spent-door-took-orders.md)
 - [Absent owners held up new orders](doors/absent-owners-held-up-new-orders.md)
 - [After its clock had been ahead, a door never renewed its allowances](doors/allowance-stays-in-the-future.md)
 - [An address's part grew with the capacity](doors/an-addresss-part-grew-with-the-capacity.md)
@@ -165,6 +174,7 @@
 - [Native calls that waited for verdicts took the room of ACME's polls](doors/native-calls-crowd-out-polls.md)
 - [Newcomers wait behind providers](doors/newcomers-wait-behind-providers.md)
 - [With a seat empty, a request that every operator refused was never rejected](doors/no-rejection-with-a-seat-empty.md)
+- [Noes to a request that the log has were counted as a rejection](doors/noes-to-a-request-that-the-log-has.md)
 - [A notice that ended between two batches missed later entries](doors/notice-ends-in-padding.md)
 - [A door said `pending` of a request that it had called included](doors/pending-after-included-at-a-submission.md)
 - [A door that was cut off said `pending` of a request that had its certificate](doors/pending-at-a-cut-off-door.md)
@@ -264,7 +274,9 @@
 - [A leaver never signed the windows that it missed](operating/a-leaver-never-signs-what-it-missed.md)
 - [A repeated rotation overwrote keys in use](operating/a-repeated-rotation-overwrites-keys.md)
 - [`export --out s3://bucket/x` claimed success](operating/a-url-is-taken-for-a-path.md)
+- [A worker that was left on an earlier release checked nothing, and was `ok`](operating/a-worker-of-another-release-was-ok.md)
 - [An order that had ended with no entry became `processing` again](operating/an-invalid-order-was-processing-again.md)
+- [An outage withheld the notice and the policy file](operating/an-outage-withheld-signed-things.md)
 - [An overtaken rotation had no way on](operating/an-overtaken-rotation-had-no-way-on.md)
 - [An operator whose packets sites dropped showed `DISAGREES` 0.0%](operating/blocked-operator-never-disagrees.md)
 - [A table spelt `[[Refuse]]` dropped the refusals before it](operating/capital-table-drops-refusals.md)
@@ -302,6 +314,8 @@
 - ["Move an operator" shut the mover's door for a period, and then cut it off](operating/move-waits-a-period-too-long.md)
 - [An operator that moved was not dialled at its new address](operating/mover-not-dialled.md)
 - [An operator that no peer could hear said that it was healthy](operating/mute-operator-was-healthy.md)
+- [No alert saw 40,000 owners waiting in line](operating/no-alert-saw-a-long-line.md)
+- [An operator that lacked the notice was no longer forgetful](operating/not-forgetful-without-the-notice.md)
 - [`lantern observations` printed a lying door's name as it came](operating/observations-print-a-liars-name.md)
 - [With an old policy file, merging keeps an operator's retired approval and drops its good one](operating/old-policy-keeps-a-retired-approval.md)
 - [An operator without its new keys was counted as taking part](operating/operator-without-its-keys-takes-part.md)
@@ -312,6 +326,7 @@
 - [A leaver that lost its disk never signed its last window](operating/rebuilt-leaver-never-signs.md)
 - ["Rotate a key" destroyed keys that the log still needed](operating/rotation-destroys-needed-keys.md)
 - [An operator locked itself out by deciding its own rotation first](operating/rotation-locks-out-by-deciding-first.md)
+- [Some runbooks worked only once on a machine](operating/runbooks-worked-only-once.md)
 - [Slow disks stopped issuance, and raised no alert](operating/slow-disks-raised-no-alert.md)
 - [`lantern_spare_operators` counted peers that heard nobody](operating/spares-that-were-not-there.md)
 - [The page and `lantern status` counted spares across broken links](operating/spares-were-counted-across-broken-links.md)
@@ -331,11 +346,13 @@
 - [On a full disk, `renew` dropped an interrupted request](owners/a-full-disk-drops-a-request.md)
 - [`watch` raised the alarm for a site's own new key](owners/a-key-made-during-a-watch.md)
 - [A replacement waited at the door that had held up its request](owners/a-replacement-waited-at-the-same-door.md)
+- [A stopped DNS hook's children ran on](owners/a-stopped-hook-ran-on.md)
 - [`watch --follow` stopped looking for minutes](owners/a-watch-stopped-looking.md)
 - [An ACL on `key.pem` opened the key to its group, and locked the server out](owners/acl-opens-a-key.md)
 - [An added name that failed its check kept `server.pem` on an old certificate](owners/added-name-freezes-server-pem.md)
 - [A site with no renewal.toml lost --reload](owners/adopted-site-loses-reload.md)
 - [`watch --state` hid another customer's key for a domain that was added](owners/an-added-domain-hid-a-surprise.md)
+- [`watch` skipped the open batch, and exited with 0](owners/an-old-first-view-hid-the-open-batch.md)
 - [After an amendment to draft 9, Caddy could not start](owners/caddy-cannot-load-draft-9.md)
 - [A native client called seven times a second in an outage](owners/client-hammers-in-an-outage.md)
 - [One run with the clock ahead stopped a site's renewals](owners/clock-ahead-stops-renewals.md)
@@ -358,6 +375,7 @@
 - [One file in `sites/certs/` dropped every site](owners/folder-named-certs-hid-all-sites.md)
 - [`renew --force --new-key` did nothing, and exited with 0](owners/force-dropped-when-busy.md)
 - [A forced renewal that failed early was forgotten](owners/forced-renewal-is-forgotten.md)
+- [On a full disk, a forced change of key was forgotten without a word](owners/full-disk-forgot-a-forced-renewal.md)
 - [A Go server went on serving a revoked certificate](owners/go-server-serves-revoked.md)
 - [A Go server kept a certificate that was about to be revoked](owners/go-server-stays-for-a-planned-revocation.md)
 - [A DNS hook ran beside another's long call](owners/hook-beside-a-long-call.md)
@@ -415,6 +433,7 @@
 - [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
 - [Under `ip_nonlocal_bind`, the proxy could not reach a web server on another machine](owners/proxy-takes-any-address-for-its-own.md)
 - [`rebuild` gave an older certificate](owners/rebuild-gave-an-older-certificate.md)
+- [`lantern rebuild` gave an older certificate while a validator lagged](owners/rebuild-passed-over-a-lagging-entry.md)
 - [A kill in a change of key made a relative link absolute](owners/relative-key-link-made-absolute.md)
 - [A relative webroot or dns_hook started from the working directory](owners/relative-paths.md)
 - [A reload that had never worked raised no alarm](owners/reload-never-worked.md)
@@ -472,6 +491,7 @@
 - [The manual's `watch` called the owner's own key unknown](owners/the-manuals-watch-called-an-own-key-unknown.md)
 - [The steps for a stolen key missed old keys](owners/the-stolen-key-steps-missed-old-keys.md)
 - [Three sources could hide a stolen key's certificate](owners/three-sources-hide-a-stolen-keys-certificate.md)
+- [`watch` told its hook nothing after a wrong `--from`, a full disk or one damaged file](owners/three-ways-to-a-blind-watch.md)
 - [In an overload, every turn went to an owner who was about to leave](owners/turns-for-owners-who-have-left.md)
 - [Two hung operators cost a watch a minute](owners/two-hung-operators-cost-a-watch-a-minute.md)
 - [Two spellings of one `--standalone` port failed a good site](owners/two-spellings-of-a-port.md)
@@ -617,6 +637,8 @@
 ## Revocation
 
 - [An operator that was cut off said that there was no notice](revocation/a-cut-off-operator-denied-a-notice.md)
+- [`revoke draft --batch` covered part of a closed batch](revocation/a-draft-covered-part-of-a-closed-batch.md)
+- [A door's restart gave away the room for keys that is kept for small domains](revocation/a-restart-gave-away-the-kept-room.md)
 - [A lying door's revocations could hold up every door's](revocation/all-doors-shared-one-queue.md)
 - [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
 - [A decision that was dated back counted retired keys](revocation/dated-back-decision-counts-retired-keys.md)
@@ -624,6 +646,7 @@
 - [`revoke submit` exited with 0 before any signed list had the revocation](revocation/done-before-any-list-had-it.md)
 - [An account's former key could revoke for two more batches](revocation/former-key-revokes.md)
 - [Going back dropped an urgent notice without a word](revocation/going-back-drops-a-notice.md)
+- [Good revocations by control of names spent the limit on unknown orders](revocation/good-revocations-counted-as-searches.md)
 - [A decision of over 32,768 entries left its requests' later entries to the sweep](revocation/large-decision-misses-repeats.md)
 - [A door on a slow link never got a large notice](revocation/large-notice-fills-a-link.md)
 - [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
@@ -705,20 +728,26 @@
 - [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
 - [`go test ./...` failed for every user but root](testing/the-readmes-tests-needed-root.md)
+- [The simulator faulted a newcomer that it had not started](testing/the-simulator-held-back-a-newcomer.md)
+- [Traefik's drill failed now and then on busy cores](testing/traefik-renewed-before-its-routers.md)
 - [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)
 
 ## Upgrades
 
+- [A dead leaver stalled an upgrade's first close, and restarts prolonged that](upgrades/a-dead-leaver-stalled-the-first-close.md)
 - [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
 - [A holder that learnt late of the other holds never checked the request](upgrades/a-hold-that-is-vouched-for-late.md)
 - [An operator said that it was ready after it had prevoted](upgrades/a-kept-ready-outlives-a-prevote.md)
 - [A leaver that upgraded 15 s late lost receipts](upgrades/a-late-leaver-lost-receipts.md)
 - [A power cut left an old log file where the new core reads](upgrades/a-moved-file-keeps-both-names.md)
+- [After a pause of a lifetime, a held request had only one entry](upgrades/a-pause-of-a-lifetime-left-one-chance.md)
 - [A request that had a receipt was called unknown](upgrades/a-receipt-was-unknown-during-adoption.md)
 - [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
+- [A door that upgraded early gave an acknowledged order's poll 503](upgrades/an-early-door-refused-polls.md)
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
 - [After a pause across two closes, one crash stranded every held request](upgrades/an-overdue-batch-was-a-short-entrys-last-chance.md)
+- [Any entry renewed the first batch's wait for held requests](upgrades/any-entry-renewed-the-first-batchs-wait.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
 - [A batch that five had decided was not published by any five upgraded operators](upgrades/decided-batch-waits-for-its-deciders.md)
 - [A held order ended `invalid` after a key change, beside one empty disk](upgrades/empty-disk-and-key-change-lose-a-held-order.md)
@@ -744,6 +773,7 @@
 ## Validation
 
 - [One door could dictate a dns-persist-01 record](validation/a-door-dictated-a-persistent-record.md)
+- [A listed hash of an RSA key with the exponent 3 left its modulus free](validation/a-key-hash-missed-customary-exponents.md)
 - [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
 - [A name server could feign an operator's own fault](validation/a-name-server-feigned-an-operators-fault.md)
 - [At a short period, a silent site was never rejected](validation/a-silent-site-is-never-rejected.md)
@@ -801,6 +831,7 @@
 
 - [A key that a worker had passed was tested again](workers/a-passed-key-was-tested-again.md)
 - [An answer that was lost beyond a sound worker ended its client with `badNonce`](workers/answer-lost-beyond-a-worker.md)
+- [A key change that took effect got `badNonce` after its core's crash (open)](workers/bad-nonce-for-a-change-that-took-effect.md)
 - [After a worker's link broke, up to half of its held polls got 503](workers/broken-link-refuses-held-polls.md)
 - [A busy worker failed its health check, and its calls then got `badNonce`](workers/busy-worker-fails-health-check.md)
 - [With one worker cut off, a restart of the core gave half of all ACME calls a 503](workers/cut-off-worker-refuses-in-a-restart.md)

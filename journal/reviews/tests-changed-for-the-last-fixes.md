@@ -28,6 +28,8 @@ A model that wrote none of it read every change up to c1c5f990 to the simulator'
 | f0a05574: the planted bug `vote-for-an-order-that-may-have-failed` has another test | Yes. It removes the same guard, and the old test stays |
 | 9b97ed3a: a leader may vote for a proposal that it synced and never sent | Yes. Only the round's leader is excused, only with the body on its disk, and the vote is then audited like any other |
 | 03883e18, cd8af91b: the upgrade's tests of lingering and of stamps | Yes. Two known bugs became plain tests, and a held request is owed more batches. The planted bug `index-misses-a-held-requests-entry` follows its guard |
+| 6d5b479e: a notice and the policy are served in an outage with a mark, and not refused | Yes. The tests want the mark wherever they wanted 503. The claim that there is no later notice still gets 503, and the policy joins the routes that must pass the gate |
+| b3c99959: Traefik's drill pauses the door until Traefik has its routers | Yes. The race is inside Traefik, and no assertion changed |
 
 ## What stays eased
 

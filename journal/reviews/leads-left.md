@@ -1,0 +1,29 @@
+# Leads that are left
+
+Model-run tests and readings at 59c0feb3 gave these. None has been traced to its end, and none has a test. Shown bugs are in the [known issues](../../docs/reference/known-issues.md).
+
+## Seen
+
+| What | How often |
+|---|---|
+| In a burst at starved doors, 3,380 of 9,010 owners got 503 at new-order | One run. It may be the known fall of a door that is short of CPU |
+| A revocation by control hung for 34 s beside a liar, dead resolvers and an outage, and then got 403 | Once. Dead resolvers alone did not repeat it |
+| The status of an entry that was 40 batches old got `tryLater`, after seven amendments | Once, and not again in 3,500 calls |
+| For about a second after a cut heals, `/v1/notice` can be old and lack its mark | 2 of 4 tries |
+| A restored door turns an order from `ready` back to `pending`. It was still issued | One test |
+| Ctrl-C leaves the background children of a shell hook running. `--timeout` and SIGTERM end them | One test |
+| An override for an address that is written `::ffff:…` does nothing | Once |
+| `request --new` refuses a damaged `pending.json` | Once |
+| mod_md did not try again within 80 s after a 429 was lifted | Once |
+
+## By reading
+
+- `findEarlier` passes over an expired entry of formats 1 and 2, even a revoked one. A held request would have to outlive its certificate to meet that.
+- A restart resets the counts of revocations by domain and by address. Searches for an unknown order count against their limit even if they fail in an outage.
+- One liar's noes on many names can choose the type of the problem that a restored door recalls.
+- A liar can slow an honest door's reminders of deactivations to about one round in four minutes.
+- A worker's own panic reaches no alert.
+
+## Not tried
+
+Power cuts, full disks, wrong clocks and changes of members in an independent record; most of the limits on shared resources, on the real programs; a running systemd; the runbooks for a full disk, a wrong clock and a stale mirror; the alert for a panic.
