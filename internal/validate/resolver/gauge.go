@@ -15,9 +15,12 @@ const (
 	lossMemory  = 16                     // controls in the moving average
 	// heavyLoss is more than resends and retries make up for.
 	heavyLoss = 0.2
+	// totalLoss is that of a resolver which is down, or whose queue is too long for any control.
+	totalLoss = 0.9
 
-	queriesPerSession = 5 // a little more than is usual, so that a slowed pace leaves room
-	minPace           = 250
+	queriesPerSession = 5   // a little more than is usual, so that a slowed pace leaves room
+	lossyPace         = 250 // the least short of total loss, since a lossy link is no better for going slower
+	minPace           = 32
 	maxPace           = math.MaxInt32
 	paceStep          = 8 // for each control answered: the pace grows by about half in a second
 )
@@ -76,7 +79,11 @@ func (g *gauge) note(lost bool, answers int64) {
 	}
 	if g.loss += 1.0 / lossMemory; g.loss > heavyLoss {
 		capacity := int64(float64(answers) / controlWait.Seconds() / queriesPerSession)
+		least := int64(lossyPace)
+		if g.loss > totalLoss {
+			least = minPace
+		}
 		g.lastLoss = time.Now()
-		g.pace.Store(max(minPace, min(g.pace.Load(), capacity)))
+		g.pace.Store(min(g.pace.Load(), max(least, capacity)))
 	}
 }
