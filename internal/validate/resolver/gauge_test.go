@@ -1,6 +1,12 @@
 package resolver
 
-import "testing"
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+)
 
 // paceAfter has a gauge hear of 200 controls, of which one in so many is answered, while the resolver gives some answers a second.
 func paceAfter(g *gauge, answeredOneIn int, perSecond float64) int64 {
@@ -32,4 +38,19 @@ func TestALossyLinkKeepsItsPaceAndRegainsIt(t *testing.T) {
 	if down, back := paceAfter(g, 0, 0), paceAfter(g, 2, 100); down != minPace || back != lossyPace {
 		t.Errorf("the pace is %d in an outage, and %d after it", down, back)
 	}
+}
+
+// No control is missed for controlWait, and all that is sent meanwhile stands in the resolver's queue.
+func TestKnownBugAFloodFillsASlowResolverBeforeItIsPaced(t *testing.T) {
+	const flood, perSecond = 24_000, 800
+	c, err := Dial(netip.MustParseAddrPort("127.0.0.1:9"), netip.Addr{}) // It sends nothing.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	var failure error
+	if queued := min(flood, float64(c.Pace())*controlWait.Seconds()) * queriesPerSession; queued > 10*perSecond {
+		failure = fmt.Errorf("it may be sent %.0f queries at once, which is over ten seconds of work", queued)
+	}
+	knownbug.Shows(t, failure)
 }
