@@ -773,6 +773,7 @@
 ## Validation
 
 - [One door could dictate a dns-persist-01 record](validation/a-door-dictated-a-persistent-record.md)
+- [A flood kept a slow resolver full, and nothing was issued](validation/a-flood-kept-a-slow-resolver-full.md)
 - [A listed hash of an RSA key with the exponent 3 left its modulus free](validation/a-key-hash-missed-customary-exponents.md)
 - [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
 - [A name server could feign an operator's own fault](validation/a-name-server-feigned-an-operators-fault.md)
