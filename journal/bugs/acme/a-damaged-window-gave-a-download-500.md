@@ -7,3 +7,5 @@
 **Fix.** The call is held, as for a certificate that has yet to come.
 
 **Test.** `TestADownloadWaitsWhileDamageIsFetchedAgain` failed.
+
+**Cost.** Such a call waits for the fetch, and does not fail at once.

@@ -7,3 +7,5 @@
 **Fix.** Reads are repeated at any door, for the same 90 s.
 
 **Test.** `TestADownloadOutlastsACatchUpAtAnyDoor` failed for all three. It runs on a simulated clock, and no real client was tried.
+
+**Cost.** If the door does not catch up, the client gets its 503 after 90 s, and not 25.

@@ -7,3 +7,5 @@
 **Fix.** A worker that has called an unknown path in the last 10 s, and made no link since, is `failing`, with that reason.
 
 **Test.** `TestAWorkerOfAnotherReleaseIsFailingUntilItIsUpgraded` failed.
+
+**Cost.** None is known. It was not measured by itself.

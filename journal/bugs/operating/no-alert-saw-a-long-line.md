@@ -7,3 +7,5 @@
 **Fix.** `LanternLongLine` fires after ten minutes with over 1,000 in a door's line. That is far above the usual load, and longer than a burst lasts.
 
 **Test.** A case in `deploy/alerts_test.yml`, which failed. In a minute of the finder's run, the rule was pending at all seven.
+
+**Cost.** One more rule, which operators must load.

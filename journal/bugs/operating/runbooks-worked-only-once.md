@@ -7,3 +7,5 @@
 **Fix.** Each step first removes its file or folder, as that for a rotation did.
 
 **Tests.** `TestRunbooksForAmendments` and `TestMassRevocationRunbook` now begin with such files, and failed with the old text. The step for `wal` has no test.
+
+**Cost.** Those steps delete what an earlier run left under the same name.

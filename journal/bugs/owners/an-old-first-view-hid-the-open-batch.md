@@ -9,3 +9,5 @@
 **Test.** `TestAnOldFirstViewHidesNoOpenBatch` failed for a watch and for a key. The finder's script then had no wrong answer in 40.
 
 **Limit.** It goes by the reader's clock, so one that is slow can still miss the entries of as many seconds.
+
+**Cost.** One more batch is read, if the first view was old.

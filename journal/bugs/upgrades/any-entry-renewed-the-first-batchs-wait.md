@@ -9,3 +9,5 @@
 **Test.** `TestOnlyAHeldRequestsEntryRenewsTheWait` failed, and the three seeds pass, as does 7000874 with `--revoke`. A build that runs each seed only until 25 s after an upgrade's first close failed 5 of 30,000 seeds under the old rule. With the fix it failed none of 60,000, nor of 30,000 with `--amend --revoke`.
 
 **Left.** If the pause outlasts a close, a hopeless request still adds 10 s to it: `TestKnownBugAHopelessHeldRequestDelaysNewOnesAfterAnUpgrade`. For that long it looks like a slow one. So does one beside a held request that is entered in the last seconds before a close, which could still break the simulator's bounds.
+
+**Cost.** New requests no longer buy time for a held one that is slow.
