@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**What is left.** The drill still stops, and says so, if its good site gets only five validators.
+**Again.** A later run of CI stopped because the good site itself got only five validators. The drill's set-up now orders that site again, up to five times, and counts the unused certificates too. No check changed.
+With the first order hidden from two operators, the old drill fails as CI did, and the new one passes. Why two were late in that run is not known either.
