@@ -342,6 +342,7 @@
 
 ## Owners' tools
 
+- [A watch that adds a domain and fails forgets its place](owners/a-failed-watch-forgets-its-place.md)
 - [A `cert.pem` that could not be replaced never made `renew` exit with 3](owners/a-file-left-behind-is-never-urgent.md)
 - [On a full disk, `renew` dropped an interrupted request](owners/a-full-disk-drops-a-request.md)
 - [`watch` raised the alarm for a site's own new key](owners/a-key-made-during-a-watch.md)

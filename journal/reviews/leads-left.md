@@ -1,12 +1,13 @@
 # Leads that are left
 
-Model-run tests and readings at 59c0feb3 gave these. None has been traced to its end, and none has a test. Shown bugs are in the [known issues](../../docs/reference/known-issues.md).
+Model-run tests and readings gave these. None has been traced to its end, and none has a test. Shown bugs are in the [known issues](../../docs/reference/known-issues.md).
 
 ## Seen
 
 | What | How often |
 |---|---|
 | In a burst at starved doors, 3,380 of 9,010 owners got 503 at new-order | One run. It may be the known fall of a door that is short of CPU |
+| After resolvers were silent for 30 s and then lost 30%, five requests from early in the outage had no outcome after 100 s | At c1c5f990 and at d4102cb7 |
 | A revocation by control hung for 34 s beside a liar, dead resolvers and an outage, and then got 403 | Once. Dead resolvers alone did not repeat it |
 | The status of an entry that was 40 batches old got `tryLater`, after seven amendments | Once, and not again in 3,500 calls |
 | For about a second after a cut heals, `/v1/notice` can be old and lack its mark | 2 of 4 tries |

@@ -54,3 +54,12 @@ func TestKnownBugAFloodFillsASlowResolverBeforeItIsPaced(t *testing.T) {
 	}
 	knownbug.Shows(t, failure)
 }
+
+// It answers all that it is sent, but no control within controlWait.
+func TestKnownBugAResolverWithLateControlsIsHeldAtTheLeastPace(t *testing.T) {
+	var failure error
+	if pace := paceAfter(unpaced(), 0, minPace*queriesPerSession); pace < lossyPace {
+		failure = fmt.Errorf("it is sent %d sessions a second", pace)
+	}
+	knownbug.Shows(t, failure)
+}
