@@ -43,9 +43,10 @@ type Keys struct {
 
 	cosignSeed, peerSeed [seedSize]byte
 
-	// Of keys from a file: its path, and what [parseLog] makes of it.
-	path string
-	log  string
+	// Of keys from a file: its path, what [parseLog] makes of it, and the signer that is Cosign.
+	path      string
+	log       string
+	dedicated *dedicated
 	// pledges are the amended policies that it names.
 	pledges []mtc.Hash
 }
@@ -90,7 +91,8 @@ func Load(path string) (*Keys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
-	k.path = path
+	k.path, k.dedicated = path, &dedicated{Signer: k.Cosign, path: path}
+	k.Cosign = k.dedicated
 	return k, nil
 }
 

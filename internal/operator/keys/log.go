@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -50,7 +51,7 @@ func allows(founding string, p *policy.Policy) error {
 		"a key signs for one log only, so put the old policy back, or make new keys for the new consortium", founding, p.Hash())
 }
 
-// Dedicate sees to it that the key file names p's log before Cosign signs anything.
+// Dedicate sees to it that the key file names p's log before Cosign signs anything more, whoever holds it already.
 // It fails if the file names another, or names none and cannot be written.
 //
 // begun says that the operator already holds part of the log, and so may have signed
@@ -67,10 +68,9 @@ func (k *Keys) Dedicate(p *policy.Policy, begun bool, log *slog.Logger) error {
 		log.Warn("nothing stops these keys from signing for a second log", "error", err)
 		return nil
 	}
-	signer := &dedicated{Signer: k.Cosign, path: k.path, policy: p}
-	k.Cosign = signer
+	k.dedicated.policy.Store(p)
 	if begun {
-		return signer.record()
+		return k.dedicated.record()
 	}
 	return nil
 }
@@ -97,7 +97,7 @@ func (k *Keys) CheckWritable() error {
 type dedicated struct {
 	crypto.Signer
 	path   string
-	policy *policy.Policy
+	policy atomic.Pointer[policy.Policy] // nil in a command that signs only approvals, which name their log
 
 	mu       sync.Mutex
 	recorded bool
@@ -113,10 +113,11 @@ func (d *dedicated) Sign(rand io.Reader, message []byte, opts crypto.SignerOpts)
 func (d *dedicated) record() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.recorded {
+	p := d.policy.Load()
+	if p == nil || d.recorded {
 		return nil
 	}
-	if err := appendLog(d.path, d.policy); err != nil {
+	if err := appendLog(d.path, p); err != nil {
 		return fmt.Errorf("key file %s: %w", d.path, err)
 	}
 	d.recorded = true
