@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -105,7 +106,7 @@ func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
 	following.Go(func() { _ = o.followCore(t.Context()) })
 	t.Cleanup(following.Wait)
 	p, h := o.policy, o.host.Load()
-	body := &apply.Proposal{Number: 1, Time: p.Start.Add(p.Tick())}
+	body := &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: p.Start.Add(p.Tick())}
 	result, err := apply.Slice(apply.Found(p), body, nil, o.keys)
 	logtest.Must(t, err)
 	signed := &window.SignedSlice{Slice: result.State.Head()}

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -38,7 +39,7 @@ func TestAnOrderWithNoEntryIsStillRuledOutPastTheHorizon(t *testing.T) {
 	logtest.Must(t, err)
 	defer index.Close()
 	o.origins.Store(index)
-	closing := &apply.Change{Number: 1, Time: p.Close(0)}
+	closing := &apply.Change{Rules: seal.CurrentRules, Number: 1, Time: p.Close(0)}
 	state, err := apply.Found(p).Next(closing)
 	logtest.Must(t, err)
 	logtest.Must(t, index.Append(1, origins.Slice{Head: state.Head(), Change: closing, Opening: state.Opening()}))

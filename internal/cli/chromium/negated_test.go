@@ -39,7 +39,7 @@ func listOf(t *testing.T, p *policy.Policy, items ...seal.Item) *revocation.List
 		for operator := range p.Members().All() {
 			endorsements = append(endorsements, seal.Endorse(p, parcel.Ref, operator, seal.Bitmap{}.With(0), s.Number(), s.Time(), sealtest.Unsigned))
 		}
-		proposal := &apply.Proposal{Number: s.Number() + 1, Time: s.Earliest(), Seals: []*seal.Seal{seal.New(p, endorsements, sealtest.Unsigned)}}
+		proposal := &apply.Proposal{Rules: seal.CurrentRules, Number: s.Number() + 1, Time: s.Earliest(), Seals: []*seal.Seal{seal.New(p, endorsements, sealtest.Unsigned)}}
 		result, err := apply.Slice(s, proposal, []*seal.Parcel{parcel}, nil)
 		logtest.Must(t, err)
 		s = result.State

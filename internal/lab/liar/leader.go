@@ -70,7 +70,7 @@ func (l *Liar) propose(side policy.Set, c agree.Proposal, body *apply.Proposal) 
 }
 
 func (l *Liar) emptyBody(slice uint64) *apply.Proposal {
-	body := &apply.Proposal{Number: slice, Time: seal.Rounded(l.world.Now())}
+	body := &apply.Proposal{Rules: seal.CurrentRules, Number: slice, Time: seal.Rounded(l.world.Now())}
 	if earliest := l.world.Tip().Earliest; body.Time.Before(earliest) {
 		body.Time = earliest
 	}
@@ -80,6 +80,9 @@ func (l *Liar) emptyBody(slice uint64) *apply.Proposal {
 // compose returns a body that is mostly lawful, since only those reach package apply's rules for items.
 func (l *Liar) compose(batch, slice uint64) *apply.Proposal {
 	body, closes := l.emptyBody(slice), l.world.Policy().Close(batch)
+	if l.OneIn(16) {
+		body.Rules = seal.Rules0
+	}
 	if body.Time = seal.Rounded(l.misdate(body.Time, closes)); !body.Time.Before(closes) && !l.OneIn(8) {
 		if len(l.Amendments) > 0 && l.OneIn(4) {
 			body.Amendment = seeded.Pick(l, l.Amendments...)

@@ -69,7 +69,7 @@ func (b *bench) honest() [][]byte {
 	for operator := range p.Members().All() {
 		endorsements = append(endorsements, b.endorsement(own.Ref, operator))
 	}
-	body := &apply.Proposal{Number: 1, Time: b.Now(), Seals: []*seal.Seal{seal.New(p, endorsements, sign)}}
+	body := &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: b.Now(), Seals: []*seal.Seal{seal.New(p, endorsements, sign)}}
 	proposal := &agree.Proposal{Operator: 2, Slice: 1, ValidRound: -1, Cut: body.Name(p)}
 	vote := &agree.Vote{Operator: 2, Slice: 1, Value: agree.Value{Cut: proposal.Cut, Window: mtc.Hash{1}}}
 	proposal.Signature, vote.Signature = sign(proposal.Message(p)), sign(vote.Message(p))

@@ -48,12 +48,12 @@ func (s *story) next(c *apply.Change) {
 }
 
 func (s *story) close() {
-	s.next(&apply.Change{Time: s.Policy().Close(s.Batch())})
+	s.next(&apply.Change{Rules: seal.CurrentRules, Time: s.Policy().Close(s.Batch())})
 	s.windows = append(s.windows, s.Window())
 }
 
 func (s *story) slice(items ...seal.Item) {
-	c, index := &apply.Change{Time: s.Earliest()}, s.Size()
+	c, index := &apply.Change{Rules: seal.CurrentRules, Time: s.Earliest()}, s.Size()
 	for _, it := range items {
 		r := apply.Record{Request: it.Request, ID: it.ID, Door: 1 + int(index%7), Stamp: s.Batch(), Validators: s.Policy().Members()}
 		if it.Request.Revocation != nil {

@@ -21,6 +21,7 @@ const changeOverhead = 8 + 8 + mtc.HashSize + 1 + 8 + 8 + 4
 // A Change is all that a slice did. The slice's head covers every part of it but the choice
 // of signatures on an amendment. It is immutable.
 type Change struct {
+	Rules    seal.Rules
 	Number   uint64
 	Batch    uint64
 	Time     time.Time
@@ -60,7 +61,7 @@ func (c *Change) Marshal() []byte {
 	w.Hash(c.Proposal)
 	writeAmendment(&w, c.Amendment)
 	w.U64(uint64(c.Unproven))
-	w.U64(c.Number)
+	seal.WriteSlice(&w, c.Rules, c.Number)
 	return appendRecords(w, c.Records)
 }
 
@@ -102,7 +103,8 @@ func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
 		r.Fail("%d bytes is over the limit of %d", len(body), MaxChangeSize)
 	}
 	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
-	c.Number, c.Records = seal.ReadNumber(r), readRecords(p, r)
+	c.Rules, c.Number = seal.ReadSlice(r)
+	c.Records = readRecords(p, r)
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}

@@ -58,7 +58,7 @@ func (l *log) sealAt(door, endorsers int, items ...seal.Item) sealed {
 }
 
 func (l *log) propose(t time.Time, seals ...sealed) (*apply.Proposal, []*seal.Parcel) {
-	c := &apply.Proposal{Number: l.Number() + 1, Time: t}
+	c := &apply.Proposal{Rules: seal.CurrentRules, Number: l.Number() + 1, Time: t}
 	var parcels []*seal.Parcel
 	for _, s := range seals {
 		c.Seals, parcels = append(c.Seals, s.Seal), append(parcels, s.parcel)

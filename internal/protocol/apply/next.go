@@ -21,7 +21,7 @@ var errMixed = errors.New("only an ordinary slice has requests, and only a closi
 // Next returns the state after a change. One that came from a peer is the log's only if the
 // head of the result, or of a later state, is one that a quorum has signed.
 func (s *State) Next(c *Change) (*State, error) {
-	if err := s.follows(c.Number, c.Time); err != nil {
+	if err := s.follows(c.Rules, c.Number, c.Time); err != nil {
 		return nil, err
 	}
 	switch closes := s.Closes(c.Time); {
@@ -35,8 +35,8 @@ func (s *State) Next(c *Change) (*State, error) {
 	return s.extend(c)
 }
 
-// follows checks the number and the time of the next slice.
-func (s *State) follows(number uint64, t time.Time) error {
+// follows checks the rules, the number and the time of the next slice.
+func (s *State) follows(rules seal.Rules, number uint64, t time.Time) error {
 	earliest := s.Earliest()
 	if s.Closes(t) {
 		earliest = s.Time()
@@ -44,6 +44,8 @@ func (s *State) follows(number uint64, t time.Time) error {
 	switch {
 	case number != s.Number()+1:
 		return fmt.Errorf("slice %d does not follow slice %d", number, s.Number())
+	case rules < s.rules:
+		return fmt.Errorf("slice %d has version %d of the rules, and the log has reached %d", number, rules, s.rules)
 	case t.Before(earliest) || !t.Equal(seal.Rounded(t)):
 		return fmt.Errorf("slice %d has the time %v, and must have a whole millisecond from %v on", number, t, earliest)
 	}
@@ -59,7 +61,7 @@ func (s *State) extend(c *Change) (*State, error) {
 		subject []byte
 		err     error
 	)
-	next.entries = nil
+	next.rules, next.entries = c.Rules, nil
 	for _, r := range c.Records {
 		if r.Revoked != nil {
 			revoked, next.revoked = append(revoked, r.Revoked), next.revoked.with(r.Revoked)
@@ -86,12 +88,12 @@ func (s *State) extend(c *Change) (*State, error) {
 	if len(revoked) > 0 {
 		next.revocations = ChainRevocations(s.policy, s.revocations, revocation.Merge(revoked...))
 	}
-	next.head = window.NextSlice(s.policy, s.window, s.head, next.frontier, next.contents(c, next.requests))
+	next.head = window.NextSlice(s.policy, s.window, s.head, next.frontier, next.contents(c, next.summary()))
 	return &next, nil
 }
 
 func (s *State) close(c *Change) (*State, error) {
-	o := opening{policy: s.policy, unproven: c.Unproven, closed: s.entered}
+	o := opening{policy: s.policy, closedUnder: c.Rules, unproven: c.Unproven, closed: s.entered}
 	if c.Amendment != nil {
 		var err error
 		if o.policy, err = s.policy.Amend(c.Amendment, s.Batch()); err != nil {
@@ -106,12 +108,21 @@ func (s *State) contents(c *Change, requests mtc.Hash) window.Contents {
 	return window.Contents{Time: c.Time.UnixMilli(), Proposal: c.Proposal, Requests: requests, Revocations: s.revocations}
 }
 
+// summary is what an ordinary slice has for its requests. It has the rules, or a peer could replay a change under others.
+func (s *State) summary() mtc.Hash {
+	if s.rules == seal.Rules0 {
+		return s.requests
+	}
+	return wire.Name(s.policy, "slice summary", append([]byte{byte(s.rules)}, s.requests[:]...))
+}
+
 // summary is what a closing slice has for its requests. It ties to the window all of an
 // opening that the window does not have itself.
 func (o opening) summary() mtc.Hash {
 	var w wire.Writer
 	w.Hash(o.closed)
 	w.U64(uint64(o.unproven))
+	o.writeAdded(&w)
 	return wire.Name(o.policy, "batch requests", w)
 }
 

@@ -21,6 +21,7 @@ const (
 // A Proposal is what a leader asks a slice to be. It closes the batch if its time is not
 // before the batch's close, and then has no seals.
 type Proposal struct {
+	Rules  seal.Rules
 	Number uint64
 	Time   time.Time // in whole milliseconds
 	Seals  []*seal.Seal
@@ -39,7 +40,7 @@ type Verifier interface {
 // Marshal returns the proposal's one encoding.
 func (c *Proposal) Marshal() []byte {
 	var w wire.Writer
-	w.U64(c.Number)
+	seal.WriteSlice(&w, c.Rules, c.Number)
 	seal.WriteTime(&w, c.Time)
 	w.U32(len(c.Seals))
 	for _, s := range c.Seals {
@@ -61,7 +62,9 @@ func (c *Proposal) Name(p *policy.Policy) mtc.Hash {
 // ParseProposal decodes a proposal, and keeps body. It checks no signature.
 func ParseProposal(p *policy.Policy, body []byte) (*Proposal, error) {
 	r := wire.NewReader(body)
-	c := &Proposal{Number: seal.ReadNumber(r), Time: seal.ReadTime(r)}
+	c := new(Proposal)
+	c.Rules, c.Number = seal.ReadSlice(r)
+	c.Time = seal.ReadTime(r)
 	for range r.Count(p.Seats() * MaxDoorSeals) {
 		s, err := seal.Parse(p, r.Bytes())
 		if err != nil {
@@ -103,7 +106,7 @@ func (s *State) Fit(seals []*seal.Seal) (fit []*seal.Seal) {
 // Check returns why a proposal cannot be the next slice, whatever its parcels have. The
 // signatures in its seals are the caller's to check, which has mostly done so already.
 func (s *State) Check(c *Proposal, v Verifier) error {
-	if err := s.follows(c.Number, c.Time); err != nil {
+	if err := s.follows(c.Rules, c.Number, c.Time); err != nil {
 		return err
 	}
 	switch closes := s.Closes(c.Time); {

@@ -45,7 +45,7 @@ func Slice(s *State, c *Proposal, parcels []*seal.Parcel, v Verifier) (*Result, 
 	if !slices.EqualFunc(c.Seals, parcels, func(s *seal.Seal, c *seal.Parcel) bool { return s.Parcel == c.Ref }) {
 		return nil, fmt.Errorf("slice %d: the parcels are not those that its seals name", c.Number)
 	}
-	result := &Result{Change: &Change{Number: c.Number, Batch: s.Batch(), Time: c.Time, Proposal: c.Name(s.policy)}}
+	result := &Result{Change: &Change{Rules: c.Rules, Number: c.Number, Batch: s.Batch(), Time: c.Time, Proposal: c.Name(s.policy)}}
 	var err error
 	if s.Closes(c.Time) {
 		result.Change.Amendment = c.Amendment
@@ -86,7 +86,7 @@ func (d *draft) takeParcel(parcel *seal.Parcel, s *seal.Seal) []Fate {
 	var counted []*seal.Endorsement
 	oldest := d.last.Number()
 	for _, e := range s.Endorsements {
-		if d.last.counts(e, d.change.Time) {
+		if e.Rules == d.change.Rules && d.last.counts(e, d.change.Time) {
 			counted, oldest = append(counted, e), min(oldest, e.Slice)
 		}
 	}

@@ -22,7 +22,25 @@ func (s *State) Opening() []byte {
 	w.Bytes(s.frontier.Before().Marshal())
 	w.Hash(s.closed)
 	w.U64(uint64(s.unproven))
+	s.writeAdded(&w)
 	return w
+}
+
+// writeAdded ends an encoding with what an opening has gained since [seal.Rules0], if anything.
+func (o opening) writeAdded(w *wire.Writer) {
+	if o.closedUnder == seal.Rules0 {
+		return
+	}
+	w.U8(int(o.closedUnder))
+}
+
+func (o *opening) readAdded(r *wire.Reader) {
+	if !r.More() {
+		return
+	}
+	if o.closedUnder = seal.ReadRules(r); o.closedUnder == seal.Rules0 {
+		r.Fail("version 0 of the rules is never named")
+	}
 }
 
 // ParseOpening returns the state after w, which is in format 3 and has a quorum's signatures.
@@ -31,6 +49,7 @@ func ParseOpening(p *policy.Policy, w *window.Window, body []byte) (*State, erro
 	r := wire.NewReader(body)
 	edge, err := mtc.ParseEdge(r.Bytes())
 	o := opening{window: w, closed: r.Hash(), unproven: policy.Set(r.U64())}
+	o.readAdded(r)
 	if err := errors.Join(err, r.Done(), o.choosePolicy(p)); err != nil {
 		return nil, fmt.Errorf("opening: %w", err)
 	}
@@ -78,6 +97,10 @@ func (s *State) Marshal() []byte {
 	for _, t := range s.recent {
 		t.write(&w)
 	}
+	if s.rules >= seal.Rules1 {
+		w.U8(int(s.rules))
+		s.writeAdded(&w)
+	}
 	return w
 }
 
@@ -103,6 +126,10 @@ func ParseState(p *policy.Policy, body []byte) (*State, error) {
 	s.revoked.size = r.U32()
 	for range r.Count(int(p.Lapse())) {
 		s.recent = append(s.recent, readTrace(r))
+	}
+	if r.More() {
+		s.rules = seal.ReadRules(r)
+		s.readAdded(r)
 	}
 	if err := errors.Join(errors.Join(errs[:]...), r.Done(), s.choosePolicy(p)); err != nil {
 		return nil, fmt.Errorf("state: %w", err)

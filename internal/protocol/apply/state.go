@@ -26,6 +26,7 @@ const MaxSkew = 5 * time.Minute
 type State struct {
 	opening
 	head     *window.Slice // nil at slice 0
+	rules    seal.Rules    // of that slice
 	frontier mtc.Frontier
 	entries  [][]byte // of the last slice
 
@@ -43,10 +44,13 @@ type opening struct {
 	window   *window.Window // the last; nil in batch 0
 	unproven policy.Set
 	closed   mtc.Hash // the chain of the records of the last batch's entries
+
+	// The rest is zero unless the window was made under [seal.Rules1] or later.
+	closedUnder seal.Rules
 }
 
 func (o opening) state(edge mtc.Edge) *State {
-	s := &State{opening: o, frontier: edge.Open()}
+	s := &State{opening: o, rules: o.closedUnder, frontier: edge.Open()}
 	if o.window != nil {
 		s.head = o.window.Slice()
 	}
@@ -67,6 +71,9 @@ func (s *State) Policy() *policy.Policy { return s.policy }
 
 // Head returns the head of the last slice, or nil at slice 0.
 func (s *State) Head() *window.Slice { return s.head }
+
+// Rules returns the version that the last slice named. No later one can name an earlier version.
+func (s *State) Rules() seal.Rules { return s.rules }
 
 // Window returns the last window, or nil in batch 0.
 func (s *State) Window() *window.Window { return s.window }

@@ -34,6 +34,8 @@ type Endorsement struct {
 	Parcel   Ref
 	Operator int
 	Yes      Bitmap
+	// Rules are the only ones under which it counts. Its yeses rely on what those check.
+	Rules Rules
 	// Slice is the last that the operator had applied. Its yeses answer for all that the log
 	// has up to there, and agreement checks the slices after it.
 	Slice     uint64
@@ -44,7 +46,7 @@ type Endorsement struct {
 // Endorse signs an operator's yeses. The parcel and the evidence must be on its disk
 // before the result leaves.
 func Endorse(p *policy.Policy, parcel Ref, operator int, yes Bitmap, slice uint64, clock time.Time, sign Signer) *Endorsement {
-	e := &Endorsement{Parcel: parcel, Operator: operator, Yes: yes, Slice: slice, Clock: Rounded(clock)}
+	e := &Endorsement{Parcel: parcel, Operator: operator, Yes: yes, Rules: CurrentRules, Slice: slice, Clock: Rounded(clock)}
 	e.Signature = sign(e.message(p))
 	return e
 }
@@ -94,7 +96,7 @@ func (e *Endorsement) writeOwn(w *wire.Writer) {
 	for _, word := range e.Yes {
 		w.U64(word)
 	}
-	w.U64(e.Slice)
+	WriteSlice(w, e.Rules, e.Slice)
 	WriteTime(w, e.Clock)
 }
 
@@ -105,6 +107,7 @@ func readEndorsement(p *policy.Policy, r *wire.Reader, parcel Ref) *Endorsement 
 			r.Fail("a yes is past the parcel's %d requests", parcel.Count)
 		}
 	}
-	e.Slice, e.Clock, e.Signature = ReadNumber(r), ReadTime(r), r.Signature()
+	e.Rules, e.Slice = ReadSlice(r)
+	e.Clock, e.Signature = ReadTime(r), r.Signature()
 	return e
 }

@@ -13,8 +13,9 @@ import (
 const maxNumber = 1<<50 - 1
 
 // ReadNumber reads the number of a slice.
-func ReadNumber(r *wire.Reader) uint64 {
-	n := r.U64()
+func ReadNumber(r *wire.Reader) uint64 { return inRange(r, r.U64()) }
+
+func inRange(r *wire.Reader, n uint64) uint64 {
 	if n > maxNumber {
 		r.Fail("%d is out of range", n)
 		return 0

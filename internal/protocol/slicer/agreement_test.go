@@ -54,7 +54,7 @@ func TestWhichTimesAVoterTakes(t *testing.T) {
 			c.wait(time.Second)
 			c.op(2).core = nil
 			dated := c.founding.Start.Add(test.dated)
-			c.propose(&apply.Proposal{Number: 1, Time: dated})
+			c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: dated})
 			c.op(1).submit(c.request())
 			c.wait(5 * time.Second)
 			if first := c.op(1).steps[1].Change; first == nil || first.Time.Equal(dated) != test.taken {
@@ -90,7 +90,7 @@ func TestALeaderCannotHaveAllFetchSettledParcelsAgain(t *testing.T) {
 	c.wait(3 * time.Second)
 	next := c.op(1).summary().Applied + 1
 	c.op(int(next)%4 + 1).core = nil
-	c.propose(&apply.Proposal{Number: next, Time: c.clock, Seals: slices.Collect(maps.Values(seals))})
+	c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: next, Time: c.clock, Seals: slices.Collect(maps.Values(seals))})
 	if c.wait(3 * time.Second); len(seals) < 2 || fetched > 0 {
 		t.Errorf("%d seals were listed again, and caused %d fetches", len(seals), fetched)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -66,7 +67,7 @@ func TestALeaderCannotLeaveAnAmendmentOut(t *testing.T) {
 	c.op(1).amend(policytest.Evict(2))
 	c.runUntil(c.founding.Close(0).Add(-time.Millisecond))
 	c.op(2).core = nil
-	c.propose(&apply.Proposal{Number: 1, Time: c.founding.Close(0)})
+	c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.founding.Close(0)})
 	if c.wait(3 * time.Second); c.newest.Revision() != 1 {
 		t.Error("the close did not record it")
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -27,7 +28,7 @@ func (c *cast) signedBy(head window.Slice, operators ...int) *window.SignedSlice
 
 func TestACoreStopsWhenAQuorumComputedAnotherHead(t *testing.T) {
 	c := newCast(t, hourly, 4)
-	core, body := c.op(1).core, &apply.Proposal{Number: 1, Time: c.clock}
+	core, body := c.op(1).core, &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.clock}
 	var precommits agree.Votes
 	for operator := 2; operator <= 4; operator++ {
 		precommits = append(precommits, &agree.Vote{Operator: operator, Slice: 1, Step: agree.Precommit, Value: agree.Value{Cut: body.Name(c.founding), Window: mtc.Hash{1}}})

@@ -215,7 +215,7 @@ func TestNoEntryIsMadeEightHoursAfterItsChecks(t *testing.T) {
 	item, endorsed := sealtest.Wrap(c.founding, c.request()), c.clock
 	sealed := c.sealAs(2, set(1, 3, 4, 5), item)
 	c.wait(apply.MaxSkew + staleAfter)
-	c.propose(&apply.Proposal{Number: 1, Time: endorsed.Add(apply.MaxSkew), Seals: []*seal.Seal{sealed}})
+	c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: endorsed.Add(apply.MaxSkew), Seals: []*seal.Seal{sealed}})
 	c.wait(time.Second)
 	entries, _ := c.op(1).find(item.ID)
 	if age := verdict.MaxAge + c.clock.Sub(endorsed); len(entries) != 1 || age > 8*time.Hour {

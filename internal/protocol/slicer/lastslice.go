@@ -18,7 +18,7 @@ func (v *voter) lastSlice(closes time.Time) *apply.Proposal {
 	if seals = v.state.Fit(seals); !slices.ContainsFunc(seals, v.isLastChance) {
 		return nil
 	}
-	return &apply.Proposal{Number: v.next(), Time: closes.Add(-time.Millisecond), Seals: seals}
+	return &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: closes.Add(-time.Millisecond), Seals: seals}
 }
 
 // isLastChance reports whether a seal has a quorum's yeses for a request that the next batch could not take.

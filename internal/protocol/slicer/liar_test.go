@@ -149,7 +149,7 @@ func TestALeaderCannotAgeAProposalByHoldingItsBodyBack(t *testing.T) {
 	c := newCast(t, hourly, 7)
 	c.op(2).crash()
 	item := sealtest.Wrap(c.founding, c.request())
-	body := &apply.Proposal{Number: 1, Time: c.clock, Seals: []*seal.Seal{c.sealAs(2, set(1, 3, 4, 5), item)}}
+	body := &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.clock, Seals: []*seal.Seal{c.sealAs(2, set(1, 3, 4, 5), item)}}
 	c.lose = dropping(set(2), everyone, message.SliceBody)
 	c.propose(body)
 	c.wait(staleAfter + time.Second)

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -80,7 +81,7 @@ func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
 	c.lose = func(int, int, *message.Message) bool { return c.last(r.ID(c.founding)).Stage == Sealed }
 	c.expect(c.op(1).submit(r), 3*time.Second, Sealed)
 	v := c.op(1).core.voter
-	body := &apply.Proposal{Number: v.next(), Time: v.lingeringDate()}
+	body := &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: v.lingeringDate()}
 	if body.Seals, _ = v.listable(); len(body.Seals) == 0 {
 		t.Fatal("no seal waits")
 	}
@@ -100,7 +101,7 @@ func TestNoLeaderEndsTheLingering(t *testing.T) {
 	c.wait(2 * time.Second)
 	v, closes := c.op(1).core.voter, c.founding.Close(0)
 	for _, date := range []time.Time{closes, closes.Add(-time.Millisecond)} { // No slice could follow the second.
-		body := &apply.Proposal{Number: v.next(), Time: date}
+		body := &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: date}
 		v.candidate(body.Name(c.founding)).body = body
 		if v.Timing(&agree.Proposal{Cut: body.Name(c.founding)}) == agree.Timely {
 			t.Errorf("a slice that is dated %v before the close gets a vote", closes.Sub(date))

@@ -79,7 +79,7 @@ func TestTwoLiarsTakeBoundedMemory(t *testing.T) {
 			for serial, sent := uint64(0), 0; sent < Budget*5/4; serial++ {
 				parcel := seal.Pack(c.founding, liar, 0, serial, items, sealtest.Signer(c.founding, liar))
 				c.forge(liar, 1, message.SliceParcel, parcel)
-				body, err := message.ParseSliced(c.founding, frame(message.SliceBody, &apply.Proposal{Number: 9 + serial, Time: c.clock, Seals: seals}))
+				body, err := message.ParseSliced(c.founding, frame(message.SliceBody, &apply.Proposal{Rules: seal.CurrentRules, Number: 9 + serial, Time: c.clock, Seals: seals}))
 				c.check(err)
 				c.op(1).event(func(core *Core) { core.Receive(liar, body) })
 				c.settle()

@@ -119,7 +119,7 @@ func (p *pool) forward(h *held, to policy.Set) {
 func (p *pool) isLive(s *seal.Seal) bool {
 	live := 0
 	for _, e := range s.Endorsements {
-		if !p.state.Lapsed(e) {
+		if e.Rules == seal.CurrentRules && !p.state.Lapsed(e) {
 			live++
 		}
 	}

@@ -36,7 +36,7 @@ func (v *voter) compose() *apply.Proposal {
 		if last := v.lastSlice(closes); last != nil {
 			return last
 		}
-		return &apply.Proposal{Number: v.next(), Time: v.dated(v.state.Time()), Amendment: v.amender.recordable(), Proofs: v.amender.proofs()}
+		return &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: v.dated(v.state.Time()), Amendment: v.amender.recordable(), Proofs: v.amender.proofs()}
 	}
 	// A leader whose clock is slow goes by the time since the last decision.
 	earliest := v.state.Earliest()
@@ -53,7 +53,7 @@ func (v *voter) compose() *apply.Proposal {
 			return nil
 		}
 	}
-	return &apply.Proposal{Number: v.next(), Time: date, Seals: v.state.Fit(seals)}
+	return &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: date, Seals: v.state.Fit(seals)}
 }
 
 // listable leaves out the seals that would make a slice stale which is dated back.
@@ -109,7 +109,7 @@ func (v *voter) join() {
 }
 
 // Timing keeps a leader from dating a slice ahead, from closing early, from leaving out an
-// amendment, and from having everyone fetch old parcels.
+// amendment, from having everyone fetch old parcels, and from putting off the current rules.
 func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	body := v.candidate(c.Cut).body
 	if body == nil {
@@ -117,6 +117,8 @@ func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	}
 	closes := v.state.Closes(body.Time)
 	switch {
+	case body.Rules != seal.CurrentRules:
+		return agree.Stale // One that was locked before the upgrade does not come here.
 	case v.ageOf(body) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
 		return agree.Stale
 	case closes && body.Amendment == nil && c.Round < v.newest.Faults() && v.amender.isOverdue():

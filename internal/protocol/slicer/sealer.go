@@ -187,7 +187,7 @@ func (s *sealer) receiveReply(from int, r *message.Reply) {
 // counts reports whether an endorsement will still count when its slice is decided.
 func (s *sealer) counts(e *seal.Endorsement) bool {
 	own := s.state.Number()
-	return max(own, e.Slice)-min(own, e.Slice) <= s.newest.Lapse()/2 && s.offsetOf(e) <= MaxDrift
+	return e.Rules == seal.CurrentRules && max(own, e.Slice)-min(own, e.Slice) <= s.newest.Lapse()/2 && s.offsetOf(e) <= MaxDrift
 }
 
 // review seals the parcels that are ripe, and gives the door back the requests of those that have ended.

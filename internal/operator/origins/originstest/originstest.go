@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -93,7 +94,7 @@ func (s *Script) Leap() {
 }
 
 func (s *Script) step(at time.Time, records ...apply.Record) *window.SignedSlice {
-	change := &apply.Change{Number: s.State.Number() + 1, Batch: s.State.Batch(), Time: at, Records: records}
+	change := &apply.Change{Rules: seal.CurrentRules, Number: s.State.Number() + 1, Batch: s.State.Batch(), Time: at, Records: records}
 	after, err := s.State.Next(change)
 	s.must(err)
 	s.State = after
