@@ -59,7 +59,8 @@ const (
 // until their owners revoke them.
 func TestFromOrderToPage(t *testing.T) {
 	requireVersion(t)
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nlifetime = 12\nwindow = 336"})
+	// goodSite needs a sixth validator, for which a door waits half a tick. This is the shortest period with the usual tick.
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"16s\"\nlifetime = 12\nwindow = 336"})
 	var good, narrow, revoked, stolen string
 	var orders sync.WaitGroup
 	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}, 1) })
@@ -68,11 +69,6 @@ func TestFromOrderToPage(t *testing.T) {
 	orders.Go(func() { stolen = order(t, lab, sites.Host{Name: stolenSite}, 2) })
 	if orders.Wait(); t.Failed() {
 		return
-	}
-	// A door may seal an order before a sixth yes has come, and goodSite is to have a validator to spare.
-	others := []string{revoked, stolen}
-	for try := 0; try < 5 && validators(t, load(t, good, goodSite).Certificate[0]).Len() <= lab.Policy.Quorum; try++ {
-		others, good = append(others, good), order(t, lab, sites.Host{Name: goodSite}, 1)
 	}
 	selector := new(mtctls.Selector)
 	top := t.TempDir()
@@ -87,12 +83,14 @@ func TestFromOrderToPage(t *testing.T) {
 
 	// The source withholds the signatures of one of narrowSite's five validators.
 	// It is one that goodSite can spare, so that the two differ only in that.
-	if by := validators(t, genuine); by.Len() <= lab.Policy.Quorum {
-		t.Fatalf("only operators %v validated %s", by, goodSite)
+	parsed, err := mtc.ParseCertificate(genuine)
+	logtest.Must(t, err)
+	if policy.Set(parsed.Validators).Len() <= lab.Policy.Quorum {
+		t.Fatalf("only operators %v validated %s", policy.Set(parsed.Validators), goodSite)
 	}
 	profile := t.TempDir()
 	// narrowSite needs operator 1. So does another, if its door sealed it before a sixth yes had come.
-	heads(t, lab, profile, fmt.Sprintf("signing validators: %d.", 1+needing(t, lab, 1, others...)), "--source", withholding(t, lab, 1))
+	heads(t, lab, profile, fmt.Sprintf("signing validators: %d.", 1+needing(t, lab, 1, revoked, stolen)), "--source", withholding(t, lab, 1))
 	details := browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: "ERR_CERT_REVOKED"})
 	// Without the issuer, the error would be the same and the detail another.
 	if !bytes.Contains(details, []byte("VerifySignedData failed")) {
@@ -259,13 +257,6 @@ func serve(t *testing.T, p *policy.Policy, choose func(*tls.ClientHelloInfo) (*t
 	return server.Listener.Addr().String()
 }
 
-func validators(t *testing.T, der []byte) policy.Set {
-	t.Helper()
-	cert, err := mtc.ParseCertificate(der)
-	logtest.Must(t, err)
-	return policy.Set(cert.Validators)
-}
-
 // needing counts the certificates in certbot's folders that do not verify without an operator's signature.
 func needing(t *testing.T, lab *rig.Rig, operator int, lives ...string) (count int) {
 	t.Helper()
@@ -275,7 +266,9 @@ func needing(t *testing.T, lab *rig.Rig, operator int, lives ...string) (count i
 		for _, file := range files {
 			der, err := userfile.Load(file, userfile.Certificate)
 			logtest.Must(t, err)
-			if (validators(t, der) &^ policy.Set(0).With(operator)).Len() < lab.Policy.Quorum {
+			cert, err := mtc.ParseCertificate(der)
+			logtest.Must(t, err)
+			if (policy.Set(cert.Validators) &^ policy.Set(0).With(operator)).Len() < lab.Policy.Quorum {
 				count++
 			}
 		}
