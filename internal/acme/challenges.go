@@ -75,15 +75,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
-	switch state := o.Authzs[name].State; {
-	case state > order.Valid:
-		return state.String()
-	case s.expired(o):
-		return statusExpired
-	case state == order.Valid:
-		return statusValid
-	}
-	return statusPending
+	return string(o.AuthzStatus(s.view(), name))
 }
 
 func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {

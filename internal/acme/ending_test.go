@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
@@ -19,28 +18,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
-
-func TestAnOrderThatIsRevokedWhileShortFailsForGood(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.stop(7)
-		o := w.finalized(a, "a.test")
-		w.start(7)
-		w.nextBatch()
-		time.Sleep(time.Minute)
-		signed := w.statusOf(o.Request)
-		short := &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(5, 6), Bar: request.BadPublicKey}
-		for _, status := range []*api.Status{short, signed} {
-			w.locked(func() { w.statuses[o.Request] = status })
-			for _, n := range []int{1, 2, 7} {
-				there := &acmeclient.Order{URL: urlAt(n, o.URL)}
-				w.ok(w.at(n, a).Poll(w.ctx, there))
-				w.refused(there.Err(), 400, typeBadPublicKey, "make a new key")
-				w.restartFrom(n, w.dirs[n])
-			}
-		}
-	})
-}
 
 func TestAFinalizeThatMeetsTheExpiryIsToldSoAndCostsNothing(t *testing.T) {
 	inWorld(t, oneCertificate, func(w *world) {
@@ -253,31 +230,6 @@ func TestARevokedOrderDoesNotFailWhileItsSignaturesAreBeingFetched(t *testing.T)
 		for n := range w.policy.Members().All() {
 			if status := must(w.pollAt(n, a, o)); status != statusValid {
 				t.Errorf("it is %s at operator %d", status, n)
-			}
-		}
-	})
-}
-
-func TestAnOrderThatFailedWhileShortIsValidNowhereAfterALateSignature(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		signed := w.statusOf(o.Request)
-		signed.Bar = request.AlreadyRevoked
-		w.stop(6)
-		w.stop(7)
-		w.locked(func() {
-			w.statuses[o.Request] = &api.Status{State: api.Included, Entries: signed.Entries, MissingSigners: operators(7), Bar: signed.Bar}
-		})
-		first := must(w.pollAt(1, a, o))
-		w.locked(func() { w.statuses[o.Request] = signed })
-		w.start(6)
-		w.start(7)
-		for n := 7; n > 0; n-- {
-			w.restartFrom(n, w.dirs[n])
-			if status := must(w.pollAt(n, a, o)); first != statusInvalid || status != first {
-				t.Errorf("it is %s, and then %s at operator %d", first, status, n)
 			}
 		}
 	})

@@ -41,7 +41,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		}
 	}
 	out, err := s.awaitEntry(c, &finalized, u)
-	if cameTooLate(s.newest(), &finalized) {
+	if finalized.CameTooLate(s.newest()) {
 		paid.refund()
 	}
 	return out, err
@@ -99,16 +99,13 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case refusal != nil:
 			return response{}, refusal
 		case stage == slicer.Rejected && !known.acknowledged:
-			if o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true; cameTooLate(s.newest(), o) {
+			if o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true; o.CameTooLate(s.newest()) {
 				return response{}, newProblem(http.StatusForbidden, typeOrderNotReady, "%s; make a new one", tooLate)
 			}
 			return response{}, whyUnendorsed(s.newest(), o)
 		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()
 		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage == slicer.Included || stage == slicer.Complete):
-			if known.issued != nil {
-				s.Orders.Serve(o.ID)
-			}
 			return s.showOutcome(c.base, o, known), nil
 		case !inTime && u == nil:
 			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")

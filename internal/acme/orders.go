@@ -18,15 +18,14 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The statuses of RFC 8555, section 7.1.6.
+// The statuses, as they are sent.
 const (
-	statusPending     = "pending"
-	statusReady       = "ready"
-	statusProcessing  = "processing"
-	statusValid       = "valid"
-	statusInvalid     = "invalid"
-	statusDeactivated = "deactivated"
-	statusExpired     = "expired"
+	statusPending     = string(order.StatusPending)
+	statusReady       = string(order.StatusReady)
+	statusProcessing  = string(order.StatusProcessing)
+	statusValid       = string(order.StatusValid)
+	statusInvalid     = string(order.StatusInvalid)
+	statusDeactivated = string(order.StatusDeactivated)
 )
 
 type identifier struct {
@@ -217,6 +216,9 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
 		object.expires = s.Policy.Close(s.Orders.End(o.Batch))
+		if known.revoked != nil {
+			object.failure = known.revoked
+		}
 		switch {
 		case known.issued != nil:
 			object.status = statusValid
@@ -226,7 +228,7 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 			out.retryAfter, out.untilClose = s.untilTurn(s.room.turn(s.published(), o.ID)), true
 		default:
 			out.retryAfter = pollAgain
-			if p := s.opposition(s.submissions.find(o.RequestID(s.Policy))); p != nil {
+			if p := s.opposition(s.submissions.find(o.RequestID(s.Policy))); p != nil && known.revoked == nil {
 				object.failure = p
 			}
 		}
@@ -238,24 +240,6 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 }
 
 // statusBeforeOutcome returns an order's status as far as the order itself shows it.
-func (s *Server) statusBeforeOutcome(o *order.Order) string {
-	if o.Abandoned != "" {
-		return statusInvalid
-	}
-	if o.IsFinalized() || len(o.Unsent) > 0 {
-		return statusProcessing
-	}
-	status := statusReady
-	for name := range o.Authzs {
-		switch s.authzStatus(o, name) {
-		case statusValid:
-		case statusPending:
-			status = statusPending
-		default:
-			return statusInvalid
-		}
-	}
-	return status
-}
+func (s *Server) statusBeforeOutcome(o *order.Order) string { return string(o.Status(s.view())) }
 
 func timestamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

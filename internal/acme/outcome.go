@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// An outcome is what has become of a finalized order. All of it but the wording of a failure follows
-// from the log and a quorum's word, so every operator says the same. The zero value is "too early to say".
+// An outcome is what has become of a finalized order: its [order.Order.Status], with what the answer needs.
+// The zero value is "too early to say".
 type outcome struct {
 	// issued has the certificate in a form that the order can take.
 	issued  *api.Status
@@ -26,8 +27,8 @@ type outcome struct {
 	acknowledged bool
 	// untilClose says that it can have no certificate before the open batch closes.
 	untilClose bool
-	// unsure says that it may have been called valid, and too few operators answer to tell.
-	unsure bool
+	// revoked says why its entry is no longer mended. It stays processing, since a late signature would complete it.
+	revoked *problem
 }
 
 func (o outcome) isFinal() bool { return o.issued != nil || o.failure != nil }
@@ -39,88 +40,77 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 	if !o.IsFinalized() {
 		return outcome{}
 	}
-	p, next := s.newest(), s.published() // first, so that the log's silence covers those batches
-	switch status, err := s.Issuer.Logged(ctx, o.RequestID(s.Policy)); {
-	case errors.Is(err, api.ErrUnknown) && o.IsOver(p, next):
-		if !s.hasOneStamp(p, o, next) {
-			return outcome{}
-		}
-		return outcome{failure: whyUnendorsed(p, o)}
-	case status == nil:
-		return outcome{}
-	case status.Barred(s.Policy.Quorum):
-		return outcome{failure: badRequest(typeBadPublicKey, "%s", status.Detail)}
-	case status.State == api.Rejected && len(status.Verdicts) <= p.Faults() && status.Detail != "": // Its passes lapsed in an upgrade.
-		return outcome{failure: newProblem(http.StatusInternalServerError, typeServerInternal, "%s", status.Detail)}
-	case status.State == api.Rejected:
-		return outcome{failure: explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)}
-	case status.Bar != 0:
-		return s.outcomeIfRevoked(ctx, o, status, next)
-	default:
-		return s.outcomeOfEntry(o, status, next)
+	v := s.view() // first, so that the log's silence covers those batches
+	status, err := s.Issuer.Logged(ctx, o.RequestID(s.Policy))
+	v.Logged = loggedAs(status, err)
+	v.Ended = v.Logged == order.LoggedShort && !s.isHeld(o) && o.Batch < s.Orders.OldestLive()
+	if o.NeedsSurvey(v) {
+		v.PeersShareStamp, _ = s.survey(o, doubtStamp) // With an error it finds nothing.
 	}
-}
-
-// hasOneStamp reports whether an order that is over by this operator's stamp can get no entry by another.
-func (s *Server) hasOneStamp(p *policy.Policy, o *order.Order, next uint64) bool {
-	expired := o.Expired(p, next) || cameTooLate(p, o) // Until then a door that loses its disk can give it a new one.
-	if o.IsPastEntry(p, next) || expired && o.MayPack(s.Self) {
-		return true
-	}
-	found, _ := s.survey(o, doubtStamp) // With an error it finds nothing.
-	return found.PeersShareStamp
-}
-
-// outcomeIfRevoked goes by a quorum's word on whether the revocation came before the certificate.
-func (s *Server) outcomeIfRevoked(ctx context.Context, o *order.Order, status *api.Status, next uint64) outcome {
-	if o.Served {
-		return s.outcomeOfEntry(o, status, next)
-	}
-	d := doubtShort
-	if status.Certificate != nil {
-		d = doubtBar
-	}
-	switch found, _ := s.survey(o, d); { // as in hasOneStamp
-	case found.End == order.VoteInvalid:
-		return s.abandon(ctx, o, status.Bar)
-	case found.End == order.VoteValid, status.Certificate == nil:
-		return s.outcomeOfEntry(o, status, next)
-	default:
-		return outcome{acknowledged: true, unsure: found.Barred.Len() <= s.Policy.Faults()}
-	}
-}
-
-func (s *Server) outcomeOfEntry(o *order.Order, status *api.Status, next uint64) outcome {
-	switch p := s.newest(); {
-	case status.Certificate != nil && (!o.Wishes().Compact || isCompact(status.Certificate)):
+	switch o.Status(v) {
+	case order.StatusValid:
 		return outcome{issued: status, acknowledged: true}
-	case status.MissingSigners != 0 && !s.isHeld(o) && o.Batch < s.Orders.OldestLive(): // A signature can come at any time, so only expiry ends the wait for it.
-		return outcome{failure: abandoned(fmt.Sprintf("the order has expired: its certificate is in the log, but does not verify until %s signs it",
-			nameOperators(p, status.MissingSigners)))}
-	default:
-		closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < next })
-		return outcome{acknowledged: true, untilClose: len(status.Entries) > 0 && !closed && (o.Wishes().Compact || !p.At(next).Instant)}
+	case order.StatusInvalid:
+		return outcome{failure: whyInvalid(v.Policy, o, status)}
+	}
+	if status == nil {
+		return outcome{}
+	}
+	closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < v.Next })
+	return outcome{
+		acknowledged: true, revoked: revocationOf(status),
+		untilClose: len(status.Entries) > 0 && !closed && (o.Wishes().Compact || !v.Policy.At(v.Next).Instant),
 	}
 }
 
-// The reasons for which a revocation ends an order. They are stored.
-const (
-	keyListed    = "its key was revoked as compromised before its certificate was complete"
-	entryRevoked = "its entry was revoked before its certificate was complete"
-)
+// view returns what this operator knows of any order, without a look at its entries.
+func (s *Server) view() order.View {
+	return order.View{Policy: s.newest(), Self: s.Self, Next: s.published()}
+}
 
-// abandon fails an order that a revocation has overtaken. It says so only once that is on disk, or a late signature would take it back.
-func (s *Server) abandon(ctx context.Context, o *order.Order, bar request.Problem) outcome {
-	reason := entryRevoked
-	if bar == request.BadPublicKey {
-		reason = keyListed
+func loggedAs(status *api.Status, err error) order.Logged {
+	switch {
+	case errors.Is(err, api.ErrUnknown):
+		return order.LoggedAbsent
+	case status == nil:
+		return order.LoggedUnsure
+	case status.State == api.Rejected:
+		return order.LoggedRejected
+	case status.Certificate != nil && isCompact(status.Certificate):
+		return order.LoggedCompact
+	case status.Certificate != nil:
+		return order.LoggedStandalone
+	case status.MissingSigners != 0:
+		return order.LoggedShort
 	}
-	ctx, cancel := context.WithTimeout(ctx, overtime)
-	defer cancel()
-	if s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Abandon(o, reason) }) != nil {
-		return outcome{acknowledged: true}
+	return order.LoggedEntered
+}
+
+// whyInvalid takes what the log has of the order, or nil.
+func whyInvalid(p *policy.Policy, o *order.Order, status *api.Status) *problem {
+	switch {
+	case status == nil:
+		return whyUnendorsed(p, o)
+	case status.State != api.Rejected:
+		return cmp.Or(revocationOf(status), abandoned(fmt.Sprintf(
+			"the order has expired: its certificate is in the log, but does not verify until %s signs it", nameOperators(p, status.MissingSigners))))
+	case status.Barred(p.Quorum):
+		return badRequest(typeBadPublicKey, "%s", status.Detail)
+	case len(status.Verdicts) <= p.Faults() && status.Detail != "": // Its passes lapsed in an upgrade.
+		return newProblem(http.StatusInternalServerError, typeServerInternal, "%s", status.Detail)
 	}
-	return outcome{failure: abandoned(reason), acknowledged: true}
+	return explainVerdicts(p, strings.Join(o.Names, ", "), status.Verdicts)
+}
+
+// revocationOf returns the problem of an order whose entry or key is revoked, or else nil.
+func revocationOf(status *api.Status) *problem {
+	switch status.Bar {
+	case 0:
+		return nil
+	case request.BadPublicKey:
+		return badRequest(typeBadPublicKey, "the order's key has been revoked as compromised; make a new key")
+	}
+	return unauthorized("the order's entry has been revoked; make a new order")
 }
 
 func isCompact(der []byte) bool {
@@ -130,16 +120,13 @@ func isCompact(der []byte) bool {
 
 // whyUnendorsed returns the problem of an order that has ended with no entry. Only its front door knows the reasons.
 func whyUnendorsed(p *policy.Policy, o *order.Order) *problem {
-	if cameTooLate(p, o) {
+	if o.CameTooLate(p) {
 		return abandoned(tooLate) // An outage may have held its finalize up.
 	}
 	return explainNoes(p, "the order expired before five operators took its request", verdictsOf(o.Refusals, o.Names))
 }
 
 const tooLate = "the order expired as it was being finalized"
-
-// cameTooLate reports whether an order's last batch closed before its front door could pack it.
-func cameTooLate(p *policy.Policy, o *order.Order) bool { return o.Stamped && o.Expired(p, o.Stamp) }
 
 // explainNoes returns a problem with the endorsers' noes. It has their type if an honest one has given that.
 func explainNoes(p *policy.Policy, summary string, noes []api.Verdict) *problem {
@@ -167,9 +154,9 @@ func (s *Server) opposition(u *submission) *problem {
 
 func abandoned(reason string) *problem {
 	switch reason {
-	case keyListed:
+	case order.KeyListed:
 		return badRequest(typeBadPublicKey, "%s; make a new key", reason)
-	case entryRevoked:
+	case order.EntryRevoked:
 		return unauthorized("%s; make a new order", reason)
 	}
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "%s; make a new order", reason)

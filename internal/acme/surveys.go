@@ -16,24 +16,8 @@ type doubt uint8
 
 const (
 	doubtStamp   doubt = iota // whether others have a later one
-	doubtShort                // whether its revocation has ended it, while it has no certificate
-	doubtBar                  // whether its revocation came before its certificate
 	doubtGivenUp              // whether this disk lacks a deactivation
 )
-
-// outlasts reports whether a doubt is left after a survey.
-func (d doubt) outlasts(f order.Findings) bool {
-	switch d {
-	case doubtStamp:
-		return !f.PeersShareStamp
-	case doubtShort: // Those that are not barred may yet be.
-		return f.End != order.VoteInvalid
-	case doubtBar:
-		return f.End == 0
-	default:
-		return false
-	}
-}
 
 // surveys has the latest about each doubt, so that polls cost the peers little. It is safe for concurrent use.
 type surveys struct {
@@ -48,10 +32,10 @@ type question struct {
 }
 
 type survey struct {
-	done     chan struct{} // The rest is set before it is closed.
-	findings order.Findings
-	err      error
-	stale    time.Time // when it may be repeated, if it has left the doubt
+	done   chan struct{} // The rest is set before it is closed.
+	shared bool          // see [order.Sought.PeersShareStamp]
+	err    error
+	stale  time.Time // when it may be repeated, if it has left the doubt
 }
 
 // join returns the survey that answers a question, and whether the caller must carry it out.
@@ -75,18 +59,18 @@ func (s *surveys) prune(oldest uint64) {
 }
 
 // survey asks a quorum about an order, unless that has ended the doubt, or has just been done. It takes the overtime at most.
-func (s *Server) survey(o *order.Order, d doubt) (order.Findings, error) {
+func (s *Server) survey(o *order.Order, d doubt) (peersShareStamp bool, _ error) {
 	u, isNew := s.submissions.surveys.join(question{o.ID, o.Batch, d})
 	if isNew {
 		ctx, cancel := context.WithTimeout(context.Background(), overtime)
 		defer cancel()
-		f, err := s.Orders.Survey(ctx, o)
-		if err != nil || d.outlasts(f) {
+		shared, err := s.Orders.Survey(ctx, o)
+		if err != nil || d == doubtStamp && !shared {
 			u.stale = time.Now().Add(pollAgain)
 		}
-		u.findings, u.err = f, err
+		u.shared, u.err = shared, err
 		close(u.done)
 	}
 	<-u.done
-	return u.findings, u.err
+	return u.shared, u.err
 }

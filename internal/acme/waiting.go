@@ -102,8 +102,6 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		switch {
 		case out.retryAfter == 0:
 			return out, nil
-		case known.unsure:
-			return response{}, order.ErrUnsure
 		case !known.acknowledged && s.hasLeft(): // It may never learn how the order ends.
 			return response{}, errLeft()
 		case known.untilClose:

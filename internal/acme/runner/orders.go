@@ -36,7 +36,7 @@ type Orders struct {
 	complaints rate.Sometimes
 	retention  retention
 	pruned     uint64 // belongs to the loop
-	out, apart packer // likewise
+	out        packer // likewise
 	life       uint64
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
@@ -57,7 +57,7 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	s = &Orders{
 		Options: o, loop: loop{wake: make(chan struct{}, 1)}, accounts: accounts, life: rand.Uint64(),
 		Concluded: func(order.Conclusion) {}, Passed: func(request.ID, policy.Set) {},
-		out: packer{kind: forOrders, send: o.Send}, apart: packer{kind: forOrders, send: o.Send},
+		out:        packer{kind: forOrders, send: o.Send},
 		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
 		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
 		seeks: map[uint64]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
@@ -187,9 +187,6 @@ func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
 }
 
-// Serve is [order.Machine.Serve]. It never blocks.
-func (s *Orders) Serve(id mtc.Hash) { s.post(id, func(m *order.Machine) { m.Serve(id) }) }
-
 // Finalize is [order.Machine.Finalize]. It waits for no disk: the request leaves only once its stamp is there, which is no sooner.
 func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 	_, err := s.change(o.ID, func(m *order.Machine) error {
@@ -303,7 +300,6 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			s.warm(message.Order)
 			message.Entered, err = s.logged(message.Order)
 			message.Unsure = errors.Is(err, order.ErrUnsure)
-			message.Revoked = s.revoked(message.Entered)
 			messages[i] = message
 		}
 	}
@@ -359,13 +355,8 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		return order.Ready{}
 	}
 	for _, m := range ready.Send {
-		if order.TravelsApart(m.Message) {
-			s.apart.add(m.To, m.Message)
-		} else {
-			s.out.add(m.To, m.Message)
-		}
+		s.out.add(m.To, m.Message)
 	}
-	s.apart.flush()
 	s.out.flush()
 	for _, conclusion := range ready.Concluded {
 		s.Concluded(conclusion)

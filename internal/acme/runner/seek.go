@@ -131,26 +131,7 @@ func seeking(id mtc.Hash) func(*order.Machine) uint64 {
 }
 
 // Survey is [order.Machine.Survey]. The error may be [order.ErrUnsure] or [ErrFailing].
-func (s *Orders) Survey(ctx context.Context, o *order.Order) (order.Findings, error) {
-	revoked := s.revoked(o)
-	sought, err := s.askPeers(ctx, func(m *order.Machine) uint64 { return m.Survey(o, revoked) })
-	if err != nil {
-		return order.Findings{}, err
-	}
-	return sought.Findings, nil
-}
-
-// revoked returns what the log has of an order, which may be nil.
-func (s *Orders) revoked(o *order.Order) order.Revoked {
-	if o == nil || !o.IsFinalized() {
-		return 0
-	}
-	switch status, _ := s.Logged(context.Background(), o.RequestID(s.Policy)); { // One that cannot tell has found nothing.
-	case status == nil || status.Bar == 0:
-	case status.MissingSigners != 0:
-		return order.RevokedShort
-	case status.Certificate != nil:
-		return order.RevokedIssued
-	}
-	return 0
+func (s *Orders) Survey(ctx context.Context, o *order.Order) (peersShareStamp bool, _ error) {
+	sought, err := s.askPeers(ctx, func(m *order.Machine) uint64 { return m.Survey(o) })
+	return err == nil && sought.PeersShareStamp, err
 }

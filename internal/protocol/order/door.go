@@ -162,13 +162,3 @@ func (m *Machine) Passers(id mtc.Hash) policy.Set {
 	}
 	return m.countedOn(o)
 }
-
-// Abandon keeps the reason why a finalized order has failed, unless it has one. The store may lack the order.
-func (m *Machine) Abandon(known *Order, reason string) error {
-	o, err := m.orderOrNew(known.ID, known.Terms)
-	if err == nil && o.Abandoned == "" {
-		_ = m.finalize(o, known.KeyHash) // If it has another key here, that one can get no entry.
-		m.edit(o).Abandoned = reason
-	}
-	return err
-}

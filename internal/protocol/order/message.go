@@ -51,12 +51,11 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// A Renounce says that a client has deactivated an authorization, and gets an [Answer]. It shares no packet with
-// other kinds, since an operator that does not know its kind drops that.
+// A Renounce says that a client has deactivated an authorization, and gets an [Answer].
 type Renounce struct {
 	Terms Terms
 	Name  int
-	// Finalized says that the order goes on, though its request may not have come yet. It is sent as a kind of its own.
+	// Finalized says that the order goes on, though its request may not have come yet.
 	Finalized bool
 }
 
@@ -70,12 +69,9 @@ type Marked Mark
 type Seek struct {
 	Number uint64 // comes back in the answer
 	Order  mtc.Hash
-	// ForVote asks the receiver to vote first, if it can. With it the message is of another kind, and travels as a [Renounce] does.
-	ForVote bool
 	// The rest is never sent. Entered is the order as the receiver's log has it, and Unsure says that the log cannot tell.
 	Entered *Order
 	Unsure  bool
-	Revoked Revoked
 }
 
 // Found answers a Seek. If the peer knows of no such thing, all but Number and Order is zero.
@@ -86,12 +82,9 @@ type Found struct {
 	Binding
 	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
 	Witnessed bool
-	// Barred and Vote are those of the [Order]. With either the message is of another kind, and travels as a [Renounce] does.
-	Barred bool
-	Vote   Vote
 }
 
-// Kept comes before a [Found] to an order's own front door, which may have lost the passes. It travels as a [Renounce] does.
+// Kept comes before a [Found] to an order's own front door, which may have lost the passes.
 type Kept struct {
 	Number uint64
 	Passes Passes
@@ -114,10 +107,6 @@ const (
 	kindBriefAsk
 	kindRenounce
 	kindKept
-	kindFoundBarred
-	kindRenounceFinalized
-	kindSeekVote
-	kindFoundVote
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -142,13 +131,10 @@ func (a Answer) Write(w *wire.Writer) {
 }
 
 func (r Renounce) Write(w *wire.Writer) {
-	if r.Finalized {
-		w.U8(kindRenounceFinalized)
-	} else {
-		w.U8(kindRenounce)
-	}
+	w.U8(kindRenounce)
 	r.Terms.write(w)
 	w.U8(r.Name)
+	w.Bool(r.Finalized)
 }
 
 func (m Mark) Write(w *wire.Writer) {
@@ -162,11 +148,7 @@ func (m Marked) Write(w *wire.Writer) {
 }
 
 func (s Seek) Write(w *wire.Writer) {
-	if s.ForVote {
-		w.U8(kindSeekVote)
-	} else {
-		w.U8(kindSeek)
-	}
+	w.U8(kindSeek)
 	w.U64(s.Number)
 	w.Hash(s.Order)
 }
@@ -178,16 +160,7 @@ func (k Kept) Write(w *wire.Writer) {
 }
 
 func (f Found) Write(w *wire.Writer) {
-	switch {
-	case f.Vote != 0:
-		w.U8(kindFoundVote)
-		w.U8(int(f.Vote))
-		w.Bool(f.Barred)
-	case f.Barred:
-		w.U8(kindFoundBarred)
-	default:
-		w.U8(kindFound)
-	}
+	w.U8(kindFound)
 	w.U64(f.Number)
 	w.Hash(f.Order)
 	f.Terms.write(w)
@@ -229,8 +202,8 @@ func readMessage(r *wire.Reader) Message {
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
-	case kindRenounce, kindRenounceFinalized:
-		m := Renounce{readTerms(r), r.U8(), kind == kindRenounceFinalized}
+	case kindRenounce:
+		m := Renounce{readTerms(r), r.U8(), r.Bool()}
 		if m.Name >= len(m.Terms.Names) {
 			r.Fail("no such authorization")
 		}
@@ -239,31 +212,14 @@ func readMessage(r *wire.Reader) Message {
 		return Mark{r.U64()}
 	case kindMarked:
 		return Marked{r.U64()}
-	case kindSeek, kindSeekVote:
-		return Seek{Number: r.U64(), Order: r.Hash(), ForVote: kind == kindSeekVote}
+	case kindSeek:
+		return Seek{Number: r.U64(), Order: r.Hash()}
 	case kindKept:
 		return Kept{r.U64(), slices.Clone(r.Raw(r.Count(policy.MaxOperator * namedPassSize)))}
-	case kindFound, kindFoundBarred, kindFoundVote:
-		vote, barred := Vote(0), kind == kindFoundBarred
-		if kind == kindFoundVote {
-			vote, barred = readVote(r), r.Bool()
-		}
-		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool(), barred, vote}
+	case kindFound:
+		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil
 	}
-}
-
-// TravelsApart reports whether a message is of a kind for which an earlier release drops its packet.
-func TravelsApart(m Message) bool {
-	switch m := m.(type) {
-	case Renounce, Kept:
-		return true
-	case Found:
-		return m.Barred || m.Vote != 0
-	case Seek:
-		return m.ForVote
-	}
-	return false
 }

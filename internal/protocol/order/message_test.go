@@ -14,8 +14,8 @@ func FuzzParse(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
-		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}, true, false, 0}, Found{Terms: terms, Barred: true},
-		Found{Terms: terms, Vote: VoteValid}, Seek{ForVote: true},
+		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}, true},
+		Renounce{Terms: terms, Finalized: true},
 	} {
 		m.Write(&all)
 		f.Add([]byte(all))
@@ -35,7 +35,7 @@ func FuzzParse(f *testing.F) {
 func FuzzUnmarshal(f *testing.F) {
 	no := request.Refusal(request.DNS, 0, "no")
 	f.Add((&Order{
-		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}}, Barred: true, Vote: VoteInvalid,
+		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}},
 		Authzs: []Authz{{State: Invalid, Starter: "key", Results: []OperatorResult{{1, no}}}}, Owner: "owner",
 	}).Append(nil, nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {
@@ -48,4 +48,14 @@ func FuzzUnmarshal(f *testing.F) {
 			t.Errorf("%+v is stored as %+v, %v", o, again, err)
 		}
 	})
+}
+
+func TestARevokedOrderStaysAsAnEarlierReleaseEndedIt(t *testing.T) {
+	whole := (&Order{Terms: Terms{Names: []string{"a.test"}}, Results: make([]Result, 1), KeyHash: mtc.Hash{1}}).Append(nil, nil)
+	for vote, want := range map[byte]Status{1: StatusInvalid, 2: StatusValid, 3: StatusValid} {
+		o, err := Unmarshal(mtc.Hash{}, whole, []byte{version, partBarred, partServed, partVote, vote})
+		if err != nil || o.Status(View{Logged: LoggedCompact}) != want {
+			t.Errorf("with vote %d it is read as %+v, %v", vote, o, err)
+		}
+	}
 }

@@ -74,12 +74,6 @@ type Order struct {
 	Stamped bool
 	// Shrunk says that it was stored as a remnant, and so has an entry. See [Order.AppendRemnant].
 	Shrunk bool
-	// Barred says that this operator has found its entry revoked while short. See [Machine.Survey].
-	Barred bool
-	// Vote is this operator's on how a revoked order ends. Once it is cast, it never changes.
-	Vote Vote
-	// Served says that this operator has answered its finalize with "valid", so it needs no survey to say that again.
-	Served bool
 
 	// The rest is empty except at the order's front door.
 
@@ -102,8 +96,7 @@ type Order struct {
 	Unsent []byte
 	// Refusals has each operator's last no to a request that got no entry.
 	Refusals []OperatorResult
-	// Abandoned says why an order that was processing has no certificate, where the log alone
-	// might later give it one. Any operator may store it.
+	// Abandoned says why an earlier release called the order invalid, where the log alone might give it a certificate.
 	Abandoned string
 }
 

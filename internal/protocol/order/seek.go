@@ -41,7 +41,8 @@ type Sought struct {
 	Claims []Found
 	// Passes are those that most peers have kept of this front door's own order. A wrong one only fails its maker.
 	Passes Passes
-	Findings
+	// PeersShareStamp says that so many have this operator's stamp that no quorum can endorse another.
+	PeersShareStamp bool
 }
 
 type seek struct {
@@ -53,7 +54,7 @@ type seek struct {
 	passes    map[int]Passes           // by peer
 	renounced map[int]policy.Set       // by name
 	noes      map[int][]OperatorResult // likewise
-	survey    *survey                  // if it is one
+	surveyed  *Order                   // if it is a survey
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -92,14 +93,6 @@ func (m *Machine) askPeers(s *seek) {
 
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
-	if s.Revoked == RevokedShort {
-		m.bar(s.Entered)
-	}
-	own := m.stance(s.Order)
-	if s.ForVote && s.Revoked != 0 && !own.Vote.isCast() {
-		m.surveyFor(from, s)
-		return
-	}
 	o, err := m.order(s.Order)
 	if err == nil {
 		m.remindOfRenunciation(from, o)
@@ -110,16 +103,16 @@ func (m *Machine) answerSeek(from int, s Seek) {
 	}
 	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
-		m.send(from, s.Entered.found(s.Number, true, own))
+		m.send(from, s.Entered.found(s.Number, true))
 	case err == nil && o.IsFinalized():
-		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash, own))
+		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash))
 	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
 		m.send(from, Found{Number: s.Number, Order: s.Order})
 	}
 }
 
-func (o *Order) found(number uint64, witnessed bool, own *Order) Found {
-	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed, own.Barred, own.Vote}
+func (o *Order) found(number uint64, witnessed bool) Found {
+	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
 }
 
 func (m *Machine) findSeek(number uint64) (i int, open bool) {
@@ -149,8 +142,7 @@ func (m *Machine) weigh(from int, f Found) {
 	claiming := s.saying(func(Binding) bool { return true })
 	s.denied = s.denied.With(from) &^ claiming
 	switch claim := s.claims[from]; {
-	case s.survey != nil:
-		s.survey.note(from, f.Barred, f.Vote)
+	case s.surveyed != nil:
 		m.reviewSurvey(i)
 	case claim.Stamped && s.saying(func(b Binding) bool { return b == claim.Binding }).Len() > m.Policy.Faults():
 		m.endSeek(i, Sought{Err: m.adopt(claim)})
@@ -192,16 +184,14 @@ func (m *Machine) adopt(f Found) error {
 func (m *Machine) endSeek(i int, sought Sought) {
 	m.recallFailures(m.seeks[i])
 	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
-	if u := m.seeks[i].survey; u == nil || u.peer == 0 { // No call awaits one that a peer asked for.
-		m.out.Sought = append(m.out.Sought, sought)
-	}
+	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }
 
 func (m *Machine) reviewSeeks() {
 	for i := len(m.seeks) - 1; i >= 0; i-- {
 		switch s := m.seeks[i]; {
-		case s.survey != nil:
+		case s.surveyed != nil:
 			if !m.reviewSurvey(i) {
 				m.askPeers(s)
 			}

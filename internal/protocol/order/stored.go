@@ -33,9 +33,15 @@ const (
 	partRemnant // in the place of partTerms
 	partStarter // after its partAuthz
 	partGivenUp // after its partResult
-	partBarred
+	partBarred  // of earlier releases, like the next two
 	partServed
 	partVote
+)
+
+// The reasons for which an earlier release has ended a revoked order, as [Order.Abandoned] has them.
+const (
+	KeyListed    = "its key was revoked as compromised before its certificate was complete"
+	EntryRevoked = "its entry was revoked before its certificate was complete"
 )
 
 // Append appends what makes the order of an earlier version, or all of it if that is nil.
@@ -53,7 +59,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
-	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned, Barred: o.Barred, Served: o.Served, Vote: o.Vote}
+	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
 	return left.appendChanges(w, &blank)
 }
 
@@ -121,11 +127,6 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 	}
 	if part(partAbandoned, o.Abandoned != old.Abandoned) {
 		writeString(&w, o.Abandoned)
-	}
-	part(partBarred, o.Barred != old.Barred)
-	part(partServed, o.Served != old.Served)
-	if part(partVote, o.Vote != old.Vote) {
-		w.U8(int(o.Vote))
 	}
 	return w
 }
@@ -203,12 +204,12 @@ func (o *Order) readPart(r *wire.Reader) {
 		at(r, o.Authzs, r.U8()).Starter = string(r.Bytes())
 	case partGivenUp:
 		at(r, o.Results, r.U8()).GivenUp = true
-	case partServed:
-		o.Served = true
+	case partBarred, partServed:
 	case partVote:
-		o.Vote = readVote(r)
-	case partBarred:
-		o.Barred = true
+		const voteInvalid = 1 // Its owner may have been told so by another operator.
+		if r.U8() == voteInvalid && o.Abandoned == "" {
+			o.Abandoned = EntryRevoked
+		}
 	case partPasses:
 		o.Passes = r.Bytes()
 	case partLost:

@@ -49,3 +49,7 @@ It votes `invalid` on five bars or on three such votes. It votes `valid` if it h
 
 **What is left.** Votes are copied only at a poll. If all but two of them are lost between two polls, the order turns `valid`, with its revoked certificate: `TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure`.
 At the poll, those two look like two liars, so only [a copy at each rebuild](order-gone-after-rebuilds.md) could help. The votes could also [split](split-votes-left-an-order-processing.md).
+
+## The votes are gone
+
+**Fixed** by no longer deciding the race: [revocation ends certificates, and never orders](../../decisions/revocation-ends-no-order.md). The tests above went with the votes. `TestNoStatusOfARevokedOrderIsTakenBack` takes their place.
