@@ -35,7 +35,7 @@ type Health struct {
 	Failing string `json:"failing,omitempty"`
 	// Problems lists what is broken besides: such as damaged files, or a disk that is nearly full.
 	Problems []string `json:"problems,omitempty"`
-	// Faults is what Diagnose says of the other fields. Earlier releases leave it out.
+	// Faults is what Diagnose says of the other fields.
 	Faults []Fault `json:"faults,omitempty"`
 	// Allowances lists the settings in force that are meant only for tests.
 	Allowances []string `json:"allowances,omitempty"`
@@ -62,6 +62,8 @@ type Peer struct {
 	// Disagreements the noes among them.
 	Verdicts      uint64 `json:"verdicts"`
 	Disagreements uint64 `json:"disagreements"`
+	// OtherRelease says that it is down because it runs a release with which this one cannot talk.
+	OtherRelease bool `json:"other_release,omitempty"`
 }
 
 // TakesPart reports whether the peer counts towards a quorum.
@@ -126,7 +128,7 @@ func (h *Health) Diagnose(p *policy.Policy, now time.Time) (faults []Fault) {
 		if peers == 1 {
 			reached = "1 peer that takes part"
 		}
-		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %s, and it takes %d", reached, p.Quorum-1)})
+		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %s, and it takes %d%s", reached, p.Quorum-1, h.otherReleases())})
 	}
 	if h.OldestSeal > StallAfter {
 		faults = append(faults, Fault{Stalled, fmt.Sprintf("requests have waited %v for slice %d", h.OldestSeal.Round(time.Second), h.Slice+1)})
@@ -138,6 +140,20 @@ func (h *Health) Diagnose(p *policy.Policy, now time.Time) (faults []Fault) {
 		faults = append(faults, Fault{Impaired, problem})
 	}
 	return faults
+}
+
+// otherReleases returns the end of a sentence, if any peers run another release.
+func (h *Health) otherReleases() string {
+	var others policy.Set
+	for _, peer := range h.Peers {
+		if peer.OtherRelease {
+			others = others.With(peer.Operator)
+		}
+	}
+	if others == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; it cannot talk to the release at operators %v", others)
 }
 
 // Fresh reports whether the operator has no fault.

@@ -19,6 +19,9 @@ func TestDiagnose(t *testing.T) {
 		"[{isolated it is in touch with 3 peers that take part, and it takes 4}]": func(h *api.Health) { h.Peers[0].Recovering = true },
 		"[{behind it lacks batch 0, which closed 1h0m0s ago}]":                    func(h *api.Health) { h.Published = 0 },
 		"[{impaired short of disk}]":                                              func(h *api.Health) { h.Problems = []string{"short of disk"} },
+		"[{isolated it is in touch with 3 peers that take part, and it takes 4; it cannot talk to the release at operators 2}]": func(h *api.Health) {
+			h.Peers[0].Up, h.Peers[0].OtherRelease = false, true
+		},
 	} {
 		h := &api.Health{Operator: 1, Published: 1}
 		for peer := 2; peer <= 7; peer++ {

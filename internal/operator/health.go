@@ -113,7 +113,7 @@ func (o *Operator) describeCore(health *api.Health) {
 	for _, p := range own.Peers {
 		health.Peers = append(health.Peers, api.Peer{
 			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: p.Up && p.Load.Unable, Published: p.Windows, Slice: p.Published,
-			ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
+			OtherRelease: !p.Up && o.network.RunsOtherRelease(p.Operator), ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
 		})
 	}
 }

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/worker"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
+	"github.com/lantern-trust/lantern/internal/worker/link"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -68,7 +70,10 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 		role = credential.Check
 	}
 	greeting, err := hub.AskGreeting(ctx, c.Core, own, role)
-	if err != nil {
+	if errors.Is(err, link.ErrOtherRelease) {
+		e.note(Fail, "core", fmt.Sprintf("%s: %v", c.Core, err), "upgrade the core and its workers together")
+		return
+	} else if err != nil {
 		e.note(Fail, "core", fmt.Sprintf("%s: %v", c.Core, err),
 			fmt.Sprintf("check that it runs with workers.listen there, the firewall, and that it still lists %s%s", own.Name, credential.Suffix))
 		return

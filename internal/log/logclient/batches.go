@@ -82,44 +82,23 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 		return err
 	}
 	defer resp.Body.Close()
-	at := resp.Header.Get("Content-Location")
-	if at != "" && !strings.HasSuffix(at, api.RunQuery(first, end)) {
+	if at := resp.Header.Get("Content-Location"); at != "" && !strings.HasSuffix(at, api.RunQuery(first, end)) {
 		resp.Body.Close()
 		return run.fromTiles(first, end)
 	}
-	next, err := run.fromBulk(resp.Body, first, end)
-	if resp.Body.Close(); at == "" && errors.As(err, new(misplaced)) && run.ignoresQuery() {
-		return run.fromTiles(next, end)
-	}
-	return err
+	return run.fromBulk(resp.Body, first, end)
 }
 
-// misplaced is a fault that the true answer for another run may have.
-type misplaced struct{ error }
-
-func (m misplaced) Unwrap() error { return m.error }
-
-// fromBulk also returns the first bundle that it has not visited.
-func (r run) fromBulk(body io.Reader, first, end int) (next int, _ error) {
+func (r run) fromBulk(body io.Reader, first, end int) error {
 	for i := first; i < end; i++ {
 		if err := r.take(framed{r.batch}, body, runPath(r.batch.Number, i, i+1), i); err != nil {
-			return i, err
+			return err
 		}
 	}
 	if extra, _ := io.CopyN(&r.frame, body, 1); extra > 0 {
-		return end, r.wrong(runPath(r.batch.Number, end-1, end), misplaced{errors.New("the answer goes on after the last bundle")})
+		return r.wrong(runPath(r.batch.Number, end-1, end), errors.New("the answer goes on after the last bundle"))
 	}
-	return end, nil
-}
-
-// ignoresQuery is for an earlier release, which names no run. It asks for one that every release refuses.
-func (r run) ignoresQuery() bool {
-	beyond := bundle.Count(r.batch.Head) + 1
-	resp, err := r.source.open(r.ctx, runPath(r.batch.Number, beyond, beyond+1), "")
-	if err == nil {
-		resp.Body.Close()
-	}
-	return err == nil
+	return nil
 }
 
 func runPath(n uint64, first, end int) string {
@@ -191,7 +170,7 @@ type framed struct{ *Batch }
 func (framed) read(from io.Reader, into *bytes.Buffer) ([]byte, error) {
 	data, err := bundle.ReadFrame(from, into)
 	if errors.Is(err, io.EOF) {
-		err = misplaced{errors.New("the answer ends before the bundle does")}
+		err = errors.New("the answer ends before the bundle does")
 	}
 	return data, err
 }
@@ -203,7 +182,7 @@ func (b framed) open(t *tools, i int, data []byte) ([]byte, *bundle.Contents, er
 	if err != nil {
 		return nil, nil, err
 	} else if err := b.Outline.Check(i, c); err != nil {
-		return nil, nil, misplaced{err}
+		return nil, nil, err
 	}
 	if len(data) > len(c.Plain)/2 {
 		if again := t.builder.Encode(c.Entries).Data; len(again) < len(data) {

@@ -9,28 +9,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 )
 
-// unnamed answers as the releases do that name no run.
-type unnamed struct{ http.ResponseWriter }
-
-func (w unnamed) WriteHeader(status int) {
-	w.Header().Del("Content-Location")
-	w.ResponseWriter.WriteHeader(status)
-}
-
-func (w unnamed) Write(data []byte) (int, error) {
-	w.Header().Del("Content-Location")
-	return w.ResponseWriter.Write(data)
-}
-
 // A cache that goes by the path alone gives every reader the answer to no query, or to the first reader's.
 func TestACacheThatIgnoresTheQueryConvictsNobody(t *testing.T) {
 	t.Parallel()
-	for i, kept := range []string{"", "from=1&count=1", "", "from=1&count=1", "from=0&count=1"} {
+	for _, kept := range []string{"", "from=1&count=1", "from=0&count=1"} {
 		l := logtest.New(t, 5000, 600)
 		cache := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.RawQuery = kept; i >= 2 {
-				w = unnamed{w}
-			}
+			r.URL.RawQuery = kept
 			l.Handler.ServeHTTP(w, r)
 		}))
 		for _, sample := range []int{0, 5} {

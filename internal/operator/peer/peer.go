@@ -40,9 +40,11 @@ const (
 
 func (c Class) String() string { return [classes]string{"control", "bulk", "acme", "native"}[c] }
 
-// protocol is the class's ALPN name, which carries the version of the messages.
-// Releases that differ in it do not connect, so to each the other is simply down.
-func (c Class) protocol() string { return "lantern/3 " + c.String() }
+// version is that of all that peers send and call. Releases that differ in it do not connect.
+const version = "lantern/4"
+
+// protocol is the class's ALPN name.
+func (c Class) protocol() string { return version + " " + c.String() }
 
 // A Handler takes what peers send.
 type Handler interface {
@@ -75,6 +77,7 @@ type link struct {
 	Number    int
 	addresses []string      // more than one around a move
 	failures  atomic.Uint32 // of dials, each of which gives the next address its turn
+	refused   atomic.Bool   // the last dial ended with [ErrOtherProtocol]
 	client    *http.Client
 	out       [classes]*outbox
 	in        [classes]*slot
@@ -132,6 +135,12 @@ func (n *Network) Client(to int) *http.Client {
 		return l.client
 	}
 	return &http.Client{Transport: noPeer(to)}
+}
+
+// RunsOtherRelease reports whether the last attempt to reach a peer ended with [ErrOtherProtocol].
+func (n *Network) RunsOtherRelease(peer int) bool {
+	l := n.link(peer)
+	return l != nil && l.refused.Load()
 }
 
 // A Reading is what one connection to a peer showed.

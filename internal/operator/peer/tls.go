@@ -39,10 +39,10 @@ func (e *PolicyError) Error() string {
 	return fmt.Sprintf("it is on a different policy: its hash is %v, ours is %v", e.Theirs, e.Ours)
 }
 
-// newCertificate wraps the peer key for TLS. Only the key and the subject,
-// which is the policy's hash, are ever read: no clock is involved.
+// newCertificate wraps the peer key for TLS. Only the key and the subject are ever read: no clock is
+// involved. The subject has the policy's hash, and the version, since HTTP/2 has a fixed ALPN name.
 func newCertificate(p *policy.Policy, key crypto.Signer) (tls.Certificate, error) {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: p.Hash().String()}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: p.Hash().String(), SerialNumber: version}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
@@ -58,10 +58,14 @@ func (n *Network) identify(state tls.ConnectionState) (*link, error) {
 		return nil, &PolicyError{Theirs: theirs, Ours: n.policy.Hash()}
 	}
 	key, _ := leaf.PublicKey.(ed25519.PublicKey)
-	if l := n.roster.Load().byKey[string(key)]; l != nil {
+	switch l := n.roster.Load().byKey[string(key)]; {
+	case l == nil:
+		return nil, ErrWrongKey
+	case leaf.Subject.SerialNumber != version:
+		return nil, ErrOtherProtocol
+	default:
 		return l, nil
 	}
-	return nil, ErrWrongKey
 }
 
 // tlsConfig accepts only the peer want, or with nil any peer.
@@ -89,10 +93,11 @@ func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn
 	failures := l.failures.Load()
 	address := l.addresses[failures%uint32(len(l.addresses))]
 	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		if l.failures.CompareAndSwap(failures, failures+1); refusesProtocol(err) {
-			err = ErrOtherProtocol
-		}
+	if refusesProtocol(err) {
+		err = ErrOtherProtocol
+	}
+	if l.refused.Store(errors.Is(err, ErrOtherProtocol)); err != nil {
+		l.failures.CompareAndSwap(failures, failures+1)
 		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, address, err)
 	}
 	return conn.(*tls.Conn), nil

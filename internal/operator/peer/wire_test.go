@@ -1,7 +1,10 @@
 package peer
 
 import (
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"io"
 	"log/slog"
@@ -110,7 +113,26 @@ func TestAPeerWithAnotherProtocolIsNamedSo(t *testing.T) {
 	}()
 	n, err := New(p, 1, keys[0].Peer, map[int]string{2: ln.Addr().String()}, log)
 	logtest.Must(t, err)
-	if _, err := n.Probe(t.Context(), 2); !errors.Is(err, ErrOtherProtocol) {
+	if _, err := n.Probe(t.Context(), 2); !errors.Is(err, ErrOtherProtocol) || !n.RunsOtherRelease(2) || n.RunsOtherRelease(3) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// HTTP/2 has one ALPN name in every release.
+func TestNoCallGoesBetweenTwoReleases(t *testing.T) {
+	p, keys := policytest.New(policy.Policy{}, 4)
+	first, second := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	current, earlier := newNode(t, p, keys[0], 1, second.Addr().String()), newNode(t, p, keys[1], 2, first.Addr().String())
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: p.Hash().String()}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, keys[1].Peer.Public(), keys[1].Peer)
+	must(t, err)
+	earlier.roster.Load().certificate.Certificate = [][]byte{der}
+	current.run(first)
+	earlier.run(second)
+	if resp, err := current.Client(2).Get("https://peer/"); !errors.Is(err, ErrOtherProtocol) { //nolint:bodyclose // There is none.
+		t.Errorf("a call to the earlier release gets %v, %v", resp, err)
+	}
+	if resp, err := earlier.Client(1).Get("https://peer/"); err == nil { //nolint:bodyclose // There is none.
+		t.Errorf("a call from the earlier release gets %v", resp)
 	}
 }

@@ -89,7 +89,7 @@ func (u *Upgrade) start(ctx context.Context) error {
 	if err == nil && !w.Begun {
 		w, err = u.begin(ctx, old)
 	} else if err == nil {
-		err = u.Mark() // The first release with slices would take this one's index of requests for empty.
+		err = u.Mark() // An earlier release with slices would take the current rules for damage.
 	}
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ import (
 const (
 	// version is raised by Upgrade, so that an earlier release refuses the directory
 	// and does not take messages that it cannot read for damage.
-	version = 4
+	version = 5
 
 	identityFile = "identity.json"
 )

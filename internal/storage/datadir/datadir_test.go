@@ -66,7 +66,7 @@ func TestOpenRefuses(t *testing.T) {
 		"`lantern init`":        os.RemoveAll,
 		"folder wal is missing": func(dir string) error { return os.Remove(filepath.Join(dir, "wal")) },
 		"damaged":               identity(""),
-		"has version 5":         identity(`{"version":5}`),
+		"has version 6":         identity(`{"version":6}`),
 		"was made for policy":   replace(other, 2),
 		"belongs to operator 3": replace(p, 3),
 	} {
@@ -94,7 +94,7 @@ func TestUpgradeRaisesTheVersion(t *testing.T) {
 	if err := errors.Join(d.Upgrade(), d.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if got, _ := os.ReadFile(path); string(got) != fmt.Sprintf(text, 4) {
+	if got, _ := os.ReadFile(path); string(got) != fmt.Sprintf(text, 5) {
 		t.Errorf("the identity is %s", got)
 	}
 }

@@ -11,10 +11,13 @@
 //	worker.go   the worker's end
 package checking
 
-import "github.com/lantern-trust/lantern/internal/validate"
+import (
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
 
-// Path is where a worker opens its link. Its number changes with the meaning of the messages.
-const Path = "/lantern.worker.v3/Check"
+// Path is where a worker opens its link.
+const Path = link.Root + "Check"
 
 // A task is from the core. The first is a setup, and each has one of the fields after ID.
 type task struct {

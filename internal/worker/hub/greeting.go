@@ -13,7 +13,7 @@ import (
 )
 
 // greetingPath is followed by a role.
-const greetingPath = "/lantern.worker.v1/Greet/"
+const greetingPath = link.Root + "Greet/"
 
 // A Greeting is what a core tells whoever examines a worker's machine. To ask for it takes no work on.
 type Greeting struct {
@@ -44,7 +44,9 @@ func AskGreeting(ctx context.Context, core string, as *credential.Credential, ro
 		return g, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusNotImplemented {
+		return g, link.ErrOtherRelease
+	} else if resp.StatusCode != http.StatusOK {
 		return g, fmt.Errorf("it answers %s", resp.Status)
 	}
 	err = json.NewDecoder(io.LimitReader(resp.Body, link.MaxItem)).Decode(&g)

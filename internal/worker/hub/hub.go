@@ -52,7 +52,8 @@ type Hub struct {
 	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
 	guests, conns sync.Map
 	// strays has, by name, when a worker last called a path that this release lacks.
-	strays sync.Map
+	strays  sync.Map
+	strayed rate.Sometimes // logs that
 
 	connections, attending, ownCalls, clientCalls limit.Room[string] // by name
 
@@ -71,7 +72,7 @@ type Link struct {
 
 // New reads the credentials. It fails only if what it cannot read would keep every worker out.
 func New(c Config, log *slog.Logger) (*Hub, error) {
-	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
+	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, strayed: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
 	h.roster.Store(new(credential.Roster))
 	h.mux.HandleFunc("/", h.noteStray)
 	if err := h.reread(); err != nil && h.roster.Load().Core == nil {

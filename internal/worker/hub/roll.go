@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
 // strayFor outlasts a worker's pause between two tries of a link.
@@ -15,8 +16,9 @@ const strayFor = 10 * time.Second
 func (h *Hub) noteStray(w http.ResponseWriter, r *http.Request) {
 	if m, listed := h.roster.Load().Identify(r.TLS); listed {
 		h.strays.Store(m.Name, time.Now())
+		h.strayed.Do(func() { h.log.Warn("refused a worker", "worker", m.Name, "error", link.ErrOtherRelease) })
 	}
-	http.NotFound(w, r)
+	link.Refuse(w, r)
 }
 
 // Roll returns the state of each listed worker, by name, for anyone to read. Credentials

@@ -34,6 +34,17 @@ const (
 	maxQueued = 256
 )
 
+// Root begins every path at which a core serves its workers. It has the version of all that they send each other.
+const Root = "/lantern.worker.v4/"
+
+// ErrOtherRelease means that a core has no such path as its worker calls.
+var ErrOtherRelease = errors.New("the worker and its core run releases that cannot work together: see docs/operators/upgrading.md")
+
+// Refuse answers a worker of another release, with a reason that it logs.
+func Refuse(w http.ResponseWriter, r *http.Request) {
+	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnimplemented, ErrOtherRelease)) // or the worker has gone
+}
+
 // Health returns the HTTP/2 settings of both ends, by which each gives the other
 // up within four seconds of its dying, hanging or being cut off.
 func Health() *http.HTTP2Config {
@@ -198,7 +209,9 @@ func (l *Link[In, Out]) read(receive func(*In) error) error {
 	decoder, _ := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are valid
 	for m := message(nil); ; m = m[:0] {                                  // items share no memory with it
 		err := l.stream.Receive(&m)
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return ErrOtherRelease
+		} else if err != nil {
 			return err
 		}
 		for rest := []byte(m); len(rest) > 0; {

@@ -68,19 +68,32 @@ func TestBadItemsBreakTheLink(t *testing.T) {
 
 // dialEcho returns a link to a handler that sends each item back.
 func dialEcho(t *testing.T) *Link[[]byte, []byte] {
-	const path = "/test/Echo"
-	server := httptest.NewUnstartedServer(Handler(path, func(ctx context.Context, l *Link[[]byte, []byte]) error {
+	return dial(t, Handler(path, func(ctx context.Context, l *Link[[]byte, []byte]) error {
 		return l.Run(ctx, func(item *[]byte) error {
 			l.Send(item)
 			return nil
 		})
 	}))
+}
+
+const path = "/test/Echo"
+
+func dial(t *testing.T, core http.Handler) *Link[[]byte, []byte] {
+	server := httptest.NewUnstartedServer(core)
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "example.com"
 	return Dial[[]byte, []byte](t.Context(), NewTransport(server.Listener.Addr().String(), config), path)
+}
+
+func TestACoreOfAnotherReleaseIsNamedSo(t *testing.T) {
+	for name, core := range map[string]http.HandlerFunc{"earlier": http.NotFound, "later": Refuse} {
+		if err := dial(t, core).Run(t.Context(), nil); !errors.Is(err, ErrOtherRelease) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 func TestItemsComeWholeAndInOrder(t *testing.T) {

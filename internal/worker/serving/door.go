@@ -55,6 +55,7 @@ type Door struct {
 	mu      sync.Mutex
 	link    *link.Link[task, report] // nil unless the core has welcomed it
 	lost    time.Time                // when link last became nil
+	broken  error                    // why the last link ended
 	leaving bool
 	errands map[uint64]*errand
 	lastID  uint64
@@ -118,7 +119,7 @@ func (d *Door) Work(ctx context.Context) error {
 	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.link != nil {
+	if d.broken = err; d.link != nil {
 		d.link, d.lost = nil, time.Now()
 		for _, e := range d.errands {
 			d.offer(e)
@@ -176,7 +177,12 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (d *Door) ServeHealth(w http.ResponseWriter, _ *http.Request) {
 	linked, _, leaving := d.state()
 	w.Header().Set("Cache-Control", "no-store")
+	d.mu.Lock()
+	otherRelease := errors.Is(d.broken, link.ErrOtherRelease)
+	d.mu.Unlock()
 	switch {
+	case !linked && otherRelease:
+		http.Error(w, link.ErrOtherRelease.Error(), http.StatusServiceUnavailable)
 	case !linked:
 		http.Error(w, "no link to the core", http.StatusServiceUnavailable)
 	case leaving:

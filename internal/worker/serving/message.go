@@ -14,12 +14,13 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
 // The hub's paths.
 const (
-	linkPath   = "/lantern.worker.v1.Serving/Work"
-	streamPath = "/lantern.worker.v1.Serving/Call"
+	linkPath   = link.Root + "Serve"
+	streamPath = link.Root + "Call"
 )
 
 // The headers in which a streamed call has what a [call] has in its fields.
