@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
-	"github.com/lantern-trust/lantern/internal/lab/sim/orders"
 	"github.com/lantern-trust/lantern/internal/lab/slicesim"
 )
 
@@ -33,19 +32,16 @@ promise. With the same build, a seed replays exactly.`,
 	workers := cmd.Flags().Uint("workers", uint(runtime.GOMAXPROCS(0)), "run `N` seeds at once")
 	limit := cmd.Flags().Int("max-failures", 1, "stop after `N` failing seeds")
 	trace := cmd.Flags().Bool("trace", false, "print every event of one seed")
-	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the log")
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
 	outage := cmd.Flags().Bool("outage", false, "lose the quorum for minutes or hours in each run")
 	bare := cmd.Flags().Bool("bare", false, "demand progress from exactly a quorum, after a lost index, a long absence or one-way cuts")
+	steady := cmd.Flags().Bool("steady", false, "have no faults, and demand that slow operators and withheld endorsements lose no ACME order")
 	for _, other := range []string{"amend", "revoke", "outage", "bare"} {
-		cmd.MarkFlagsMutuallyExclusive("acme", other)
+		cmd.MarkFlagsMutuallyExclusive("steady", other)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run := seeded.Simulation(slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage, Bare: *bare}.Run)
-		if *acme {
-			run = orders.Run
-		}
+		run := seeded.Simulation(slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage, Bare: *bare, Steady: *steady}.Run)
 		first, last, err := parseSeeds(*seeds)
 		switch {
 		case err != nil:

@@ -2,50 +2,48 @@ package slicesim
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// This is what package runner does for the real machine of package order, with one account that never
-// changes. The other orders are made up, so that they can have flaws and old checks.
+// This is what package runner does for the real machine of package order.
 
-// place has an owner make an order at a door, and answer its challenge.
-func (l *life) place(key []byte) {
-	r := l.run
-	owner := &account.Account{Key: r.keys[0]}
-	draft := l.orderer.Draft(owner, r.newRequest(request.ACME, key).Names, order.Wishes{}, order.Random{})
-	s := r.addSite(draft.Request(key, nil))
-	s.door, s.placed, r.byOrder[draft.ID] = l.number, draft, s
-	if r.drawSite(s); s.flaw != noFlaw || s.aged != 0 {
-		s.flaw, s.aged, s.good = noFlaw, 0, true
-	}
-	// Its challenge has one try, and a newcomer gets none.
-	s.good = s.good && r.settled != 0 && !r.Amend
-	l.atOrders(func() {
-		l.orderer.Place(draft)
-		_ = l.orderer.Start(order.AuthzID{Order: draft.ID}, request.HTTP01) // It has just been placed.
-	})
-	r.take(s, l.number)
+// An orderRunner is that part of a life.
+type orderRunner struct {
+	orderer    *order.Machine
+	orderAlarm time.Duration
+	seeks      map[uint64]func(error)
 }
 
-func (l *life) openOrders() {
+func (l *life) openOrders(life uint64) {
+	r := l.run
+	l.orders, l.seeks = ordertest.Orders{}, map[uint64]func(error){}
 	l.orderer = order.New(order.Config{
-		Policy: l.given(), Self: l.number, Secret: [32]byte{byte(l.number)}, Timeout: giveUpAfter,
-		Storage: l.orders, Log: windows{l.process}, Accounts: oneAccount(l.run.keys[0]), Busy: func() bool { return l.run.busy },
+		Policy: l.given(), Self: l.number, Life: life, Secret: [32]byte{byte(l.number)}, Timeout: giveUpAfter,
+		Storage: l.orders, Log: windows{l.process}, Accounts: l, Busy: func() bool { return r.busy },
 		Up: func() policy.Set { return l.summary.Able() }, Doubted: func() policy.Set { return l.summary.Doubted },
 	})
-	for _, s := range l.run.sites {
-		if s.placed != nil && l.orders[s.placed.ID] != nil && len(l.orders[s.placed.ID].Unsent) > 0 {
-			l.orderer.Resume(l.orders[s.placed.ID])
+	for _, s := range r.sites {
+		if s.placed == nil || s.order != s || l.versions[s.placed.ID] == nil {
+			continue
 		}
+		o, err := order.Unmarshal(s.placed.ID, l.versions[s.placed.ID]...)
+		if err != nil {
+			r.violate("restart", "operator %d cannot read %v: %v", l.number, s, err)
+			return
+		}
+		l.orders[o.ID] = o
+		l.orderer.Resume(o)
 	}
 }
 
@@ -59,22 +57,50 @@ func (l *life) atOrders(event func()) {
 		l.store(o)
 	}
 	for _, out := range ready.Send {
-		var packet wire.Writer
-		out.Message.Write(&packet)
-		r.transmit(l.process, out.To, message.Join(orderKind, packet))
+		l.sendPacket(out.To, orderKind, out.Message)
 	}
+	l.remind(&l.orderAlarm, ready.Wait, func() { l.atOrders(func() {}) })
 	for _, c := range ready.Checks {
-		l.check(r.byOrder[c.Authz.Order], func(v request.Verdict) {
-			if v.Yes() || v.Final {
-				l.atOrders(func() { m.Checked(c.Authz, v) })
+		l.try(c)
+	}
+	for _, c := range ready.Concluded {
+		r.byOrder[c.Order.ID].readyAt = r.now
+	}
+	for _, sought := range ready.Sought {
+		if then := l.seeks[sought.Number]; then != nil {
+			delete(l.seeks, sought.Number)
+			then(sought.Err)
+		}
+	}
+}
+
+// remind calls a machine's next step after a wait, unless an earlier one is on the agenda.
+func (l *life) remind(alarm *time.Duration, wait time.Duration, step func()) {
+	wait = max(wait, time.Millisecond)
+	if due := l.run.now + wait; *alarm == 0 || due < *alarm {
+		*alarm = due
+		l.after(wait, func() {
+			if *alarm == due {
+				*alarm = 0
+				step()
 			}
 		})
 	}
 }
 
-// store also shows an order's key and stamp to the auditor.
+func (p *process) sendPacket(to int, kind message.Kind, m interface{ Write(*wire.Writer) }) {
+	var packet wire.Writer
+	m.Write(&packet)
+	p.run.transmit(p, to, message.Join(kind, packet))
+}
+
+// store writes an order in its real encoding, and shows its key and stamp to the auditor.
 func (p *process) store(o *order.Order) {
-	if p.orders[o.ID] = o; o.Stamped {
+	old, earlier := p.orders[o.ID], slices.Clip(p.versions[o.ID])
+	if old == nil || old.IsOwn() != o.IsOwn() {
+		old, earlier = nil, nil
+	}
+	if p.orders[o.ID], p.versions[o.ID] = o, append(earlier, o.Append(nil, old)); o.Stamped {
 		s := p.run.byOrder[o.ID]
 		f := p.files[s]
 		f.stamped, f.stamp, f.order = p.number == s.door, o.Stamp, verdict.Order{Door: s.door, Bound: true, Key: o.KeyHash, Stamp: o.Stamp}
@@ -88,39 +114,75 @@ func (l *life) receiveOrders(from int, packet []byte) {
 		l.run.violate("bad message", "from operator %d: %v", from, err)
 	}
 	for _, m := range messages {
-		if ask, ok := m.(order.Ask); ok {
-			m = ask.Hashed(l.run.policy)
+		if l.liar != nil && l.liar.meddle(from, m) {
+			continue
+		}
+		switch asked := m.(type) {
+		case order.Ask:
+			m = asked.Hashed(l.run.policy)
+		case order.Seek:
+			asked.Entered, err = l.loggedOrder(asked.Order)
+			asked.Unsure = errors.Is(err, order.ErrUnsure)
+			m = asked
 		}
 		l.atOrders(func() { l.orderer.Receive(from, m) })
 	}
 }
 
-// poll is one call of an ACME client, which finalizes as soon as it may.
-func (l *life) poll(u *pursuit) {
-	r, id := l.run, u.site.placed.ID
-	l.atOrders(func() { l.orderer.Turn(id, "") })
-	switch o := l.orders[id]; {
-	case o == nil || !o.IsOwn() || o.Has(order.Invalid),
-		u.began != 0 && l.forgotAt != 0 && !o.IsReady() && o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()), // on an old disk
-		o.IsReady() && u.life != l && l.finalize(u, o) != nil:
-		r.count("orders that end before any parcel")
-		if u.done, u.answer = true, (&slicer.Answer{Stage: slicer.Rejected}); l.honest() {
-			r.auditEnd(u)
+// loggedOrder returns an order as the index has it, or [order.ErrUnknown], or [order.ErrUnsure].
+func (l *life) loggedOrder(id mtc.Hash) (*order.Order, error) {
+	for _, s := range l.run.byOrder[id].finalizations() {
+		if entries, _, _ := (origins{&job{life: l}}).Find(s.id); entries != nil {
+			return order.Entered(id, s.Request, l.run.entries[entries[0].Index].stamp), nil
 		}
-	case o.IsReady():
-		l.give(u, l.orderer.Passers(id))
 	}
+	if l.summary.Recovering {
+		return nil, order.ErrUnsure
+	}
+	return nil, order.ErrUnknown
 }
 
-func (l *life) finalize(u *pursuit, o *order.Order) (err error) {
-	r, s := l.run, u.site
-	if u.began == 0 {
-		r.count("orders finalized")
-		s.Proof = order.Proof{Finalize: proofOf(s.id), Passes: o.Passes}.Marshal(r.policy)
-		s.good = s.good && s.slow == 0 || !r.Amend && (l.orderer.Passers(o.ID)&r.healed).Len() >= r.policy.Quorum
+// seek asks the peers about an order.
+func (l *life) seek(s *site, then func(error)) {
+	began := l.run.now
+	l.run.count("orders sought")
+	l.atOrders(func() {
+		l.seeks[l.orderer.Seek(s.placed.ID)] = func(err error) {
+			l.auditSought(s, began, err)
+			then(err)
+		}
+	})
+}
+
+// try is the validator, for one name of an order.
+func (l *life) try(c order.Check) {
+	r, s := l.run, l.run.byOrder[c.Authz.Order]
+	l.auditCheck(s, c)
+	say := func(v request.Verdict) {
+		if v.Yes() || v.Final {
+			l.atOrders(func() { l.orderer.Checked(c.Authz, v) })
+		}
 	}
-	l.atOrders(func() { err = l.orderer.Finalize(o.ID, s.Request) })
-	return err
+	l.after(r.visitTakes(l.number), func() {
+		l.visitSite(s, say, func() {
+			shown := s.responses[c.Authz.Name]
+			if shown != c.Thumbprint && !slices.Contains(c.Former, shown) {
+				say(request.Refusal(request.Unauthorized, 0, "404"))
+				return
+			}
+			if l.see(s, c.Authz.Name) {
+				r.tracef("%d passes %v", l.number, s)
+				l.pass(s, l.clock().Unix())
+			}
+			say(request.Verdict{Checked: l.clock().Unix()})
+		})
+	})
+}
+
+// see notes that an operator has seen the right response for a name, and reports whether it has for all.
+func (p *process) see(s *site, name int) bool {
+	s.seen[name] = s.seen[name].With(p.number)
+	return !slices.ContainsFunc(s.seen, func(by policy.Set) bool { return !by.Has(p.number) })
 }
 
 // windows are an [order.Log].
@@ -140,11 +202,3 @@ func (w windows) Window(n uint64) (*window.Signed, error) {
 	}
 	return nil, errors.New("no such window")
 }
-
-// oneAccount is an [account.Keeper].
-type oneAccount []byte
-
-func (key oneAccount) Record(id string) (account.Record, error) {
-	return account.Record{ID: id, Key: key}, nil
-}
-func (oneAccount) Asked(_, _ string) bool { return true }

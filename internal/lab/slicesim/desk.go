@@ -49,16 +49,17 @@ func (d desk) Stamp(q *request.Request, batch uint64) uint64 {
 func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 	yes := verdict.Of(request.Verdict{})
 	f := verdict.Facts{Proof: yes, Rules: yes, Account: yes}
-	if !bytes.Contains(it.Request.Proof, proofOf(it.ID)) {
+	s := d.run.byID[it.ID]
+	if !d.run.verifies(s, it) {
 		f.Proof = verdict.Of(request.Refusal(request.Unauthorized, 0, "bad signature"))
 	}
-	s := d.run.byID[it.ID]
-	if s == nil || !f.Proof.Holds() && s.placed != nil {
+	if s == nil || !f.Proof.Holds() && s.order.placed != nil {
 		return f
 	}
-	if s.placed != nil {
+	if s.order.placed != nil {
 		own := d.orderer.Facts(order.NewCase(d.run.policy, it.Request), it.Stamp)
 		f.Account, f.Pass, f.Order = own.Account, own.Pass, own.Order
+		d.auditPass(s, it, f.Pass.Holds())
 		return f
 	}
 	switch checked, passed := d.passes[s.order]; {
@@ -80,11 +81,25 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 	return f
 }
 
+// verifies checks a proof: a real one only once, since that is slow.
+func (r *run) verifies(s *site, it seal.Item) bool {
+	if s == nil || s.order.placed == nil {
+		return bytes.Contains(it.Request.Proof, proofOf(it.ID))
+	}
+	whole := string(it.ID[:]) + string(it.Request.Proof)
+	err, known := r.verified[whole]
+	if !known {
+		err = order.VerifyProof(r.policy, it.Request)
+		r.verified[whole] = err
+	}
+	return err == nil
+}
+
 // Grant need not compare the order: a simulated task runs alone.
 func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if s := d.run.byID[it.ID]; s != nil && d.alive() {
 		s.atYes[d.number] = d.passes[s.order]
-		if s.placed != nil {
+		if s.order.placed != nil {
 			if _, err := d.orderer.Grant(order.NewCase(d.run.policy, it.Request), parcel.Door, it); err != nil {
 				return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 			}
@@ -98,7 +113,7 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 		if f.evidence = true; s.isOrder() && !mending {
 			f.order = was.Bind(it)
 		}
-		if s.placed == nil && parcel.Door != d.number && it.MakesWard() {
+		if s.order.placed == nil && parcel.Door != d.number && it.MakesWard() {
 			f.ward = it.Ward(it.Request.OrderID(d.run.policy), parcel.Door)
 			d.run.byOrder[f.ward.Order] = s.order
 		}

@@ -15,6 +15,7 @@ type pursuit struct {
 
 	came    time.Duration
 	life    *life // that has it
+	calling *life // that holds a call of its client
 	passers policy.Set
 	quorum  time.Duration // since when a quorum has passed it; 0 if not yet
 	began   time.Duration // when a core first had it; 0 if none has
@@ -121,6 +122,8 @@ func (l *life) answered(a slicer.Answer) {
 	l.conclude(u, a)
 	if l.alive() && u.site.isNative() {
 		l.atDesk(func() { l.native.Issued(a) })
+	} else if l.alive() && u.site.placed != nil && a.Stage.Final() {
+		l.settle(u.site, a)
 	}
 }
 

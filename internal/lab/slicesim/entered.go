@@ -91,9 +91,9 @@ func (r *run) isComplete(e *entry) bool {
 func (r *run) healedPassers(s *site) (passers policy.Set) {
 	for _, p := range r.serving() {
 		checked, passed := p.passes[s.order]
-		if s.placed != nil {
-			o := p.orders[s.placed.ID]
-			if passed = o != nil && slices.ContainsFunc(o.Results, order.Result.Passed); passed {
+		if s.order.placed != nil {
+			o := p.orders[s.order.placed.ID]
+			if passed = o != nil && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Passed() }); passed {
 				checked = o.Results[0].Verdict.Checked
 			}
 		}

@@ -106,7 +106,9 @@ func (r *run) watch() {
 	}
 	switch unfinished := r.unfinished(); {
 	case unfinished == "":
-		r.over = true
+		if r.over = true; r.Steady {
+			r.auditSteady()
+		}
 		r.Counts["simulated seconds"] += int(r.now.Seconds())
 	case r.now > r.quiet+healingTime:
 		r.violate("progress", "%v after the last answer, %s", healingTime, unfinished)
@@ -316,6 +318,9 @@ func (r *run) unfinished() string {
 		} else if e.batch < r.open && !r.hasCompactForm(u, e) {
 			return fmt.Sprintf("the certificate of %v from door %d, at index %d, has no compact form", u.site, u.door.number, e.index)
 		}
+	}
+	if lacking := r.lackedAccount(); lacking != 0 {
+		return fmt.Sprintf("%v lack an account", lacking)
 	}
 	return r.leftovers()
 }

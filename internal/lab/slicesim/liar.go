@@ -22,11 +22,12 @@ type traitor struct {
 	// packs parcels of its own, floods a peer with them, and hijacks others' requests: see rogue.go.
 	packs, floods, hijacks bool
 	own                    []*site // which it controls
+	meddles                bool    // with challenges, searches and accounts: see plots.go
 }
 
 func drawTraitor(p *process) *traitor {
 	r := p.run
-	a := &traitor{process: p, claimsPasses: r.OneIn(2), packs: !r.OneIn(3), floods: r.OneIn(40), hijacks: r.OneIn(4)}
+	a := &traitor{process: p, claimsPasses: r.OneIn(2), packs: !r.OneIn(3), floods: r.OneIn(40), hijacks: r.OneIn(4), meddles: !r.OneIn(4)}
 	a.Liar = liar.New(p.number, a, r.Rand)
 	a.Tricks, a.Targets, a.Everyone, a.Ring, a.Forged, a.Greedy = r.drawTricks(), r.subset(), r.everyone, r.liars, r.forged, a.floods
 	if a.floods {
@@ -35,8 +36,10 @@ func drawTraitor(p *process) *traitor {
 	if r.Bare && r.OneIn(2) {
 		a.Tricks |= liar.DripsPast
 	}
-	if r.steadyDisks { // a [Setting]
-		a.Tricks, a.Greedy = liar.YesToAll|liar.NoSignatures|liar.Usurps, false
+	if r.steadyDisks || r.Steady { // a [Setting], or see steady.go
+		if a.Tricks, a.Greedy = liar.YesToAll|liar.NoSignatures|liar.Usurps, false; r.Steady {
+			a.Tricks = liar.NoEndorsements
+		}
 		a.claimsPasses, a.packs, a.floods, a.hijacks = true, false, false, false
 	}
 	r.tracef("%d lies: tricks %b to %v, claims passes %t, packs %t, floods %t, hijacks %t", p.number, a.Tricks, a.Targets, a.claimsPasses, a.packs, a.floods, a.hijacks)

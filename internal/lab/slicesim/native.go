@@ -49,6 +49,15 @@ func (l *life) receiveNative(from int, packet []byte) {
 
 // check is the validator.
 func (l *life) check(s *site, say func(request.Verdict)) {
+	l.visitSite(s, say, func() {
+		l.run.tracef("%d passes %v", l.number, s)
+		l.pass(s, l.clock().Unix())
+		say(request.Verdict{Checked: l.clock().Unix()})
+	})
+}
+
+// visitSite calls read if the site answers this operator as it should.
+func (l *life) visitSite(s *site, say func(request.Verdict), read func()) {
 	r := l.run
 	switch {
 	case l.liar != nil && l.liar.claimsPasses:
@@ -59,11 +68,9 @@ func (l *life) check(s *site, say func(request.Verdict)) {
 		say(request.Verdict{Problem: request.Connection, Detail: "timeout"})
 		l.after(giveUpAfter, func() { say(request.Refusal(request.Connection, 0, "timeout")) })
 	case s.slow.Has(l.number) && r.now < s.slowUntil:
-		l.after(s.slowUntil-r.now, func() { l.check(s, say) })
+		l.after(s.slowUntil-r.now, func() { l.visitSite(s, say, read) })
 	default:
-		r.tracef("%d passes %v", l.number, s)
-		l.pass(s, l.clock().Unix())
-		say(request.Verdict{Checked: l.clock().Unix()})
+		read()
 	}
 }
 
@@ -117,7 +124,7 @@ func (l *life) reasons(id request.ID, passers policy.Set) (reasons []slicer.Reas
 // solicit has every operator check a site at once, for a lying door.
 func (a *traitor) solicit(s *site) {
 	if !s.isNative() {
-		if s.placed == nil { // Only its own door may ask about an order.
+		if s.order.placed == nil { // Only its own door may ask about an order.
 			a.run.visit(s)
 		}
 		return

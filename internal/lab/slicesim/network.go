@@ -16,8 +16,9 @@ const maxOperators = 7 + maxAmendments
 
 // The packets of the machines around the core are framed as if they were its messages, so that the same troubles befall them.
 const (
-	nativeKind message.Kind = 60 + iota
+	nativeKind message.Kind = 59 + iota
 	orderKind
+	accountKind
 	pledgeKind
 )
 
@@ -126,6 +127,8 @@ func (r *run) deliver(from, to int, raw []byte) {
 	case orderKind:
 		r.traceOrders(from, to, body)
 		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveOrders(from, body) }) })
+	case accountKind:
+		r.atPeer(from, to, func(l *life) { l.after(0, func() { l.receiveAccounts(from, body) }) })
 	case pledgeKind:
 		for _, p := range r.processes {
 			if p.number == to && p.peers.Has(from) {

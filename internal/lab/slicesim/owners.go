@@ -1,7 +1,7 @@
 package slicesim
 
 import (
-	"crypto/ecdh"
+	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
 	"crypto/x509"
@@ -9,7 +9,6 @@ import (
 	"math/big"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -19,25 +18,35 @@ import (
 type owners struct {
 	// keys come in pairs, a point and its negation. The first pair is never listed.
 	keys     [][]byte
+	secrets  map[mtc.Hash]*ecdsa.PrivateKey // by the hash of such a key
 	sites    []*site
 	byID     map[request.ID]*site
 	byOrder  map[mtc.Hash]*site
 	pursuits []*pursuit
+
+	subscribers []*subscriber
+	accountKeys []*accountKey
+	signatures  map[string]signature // by finalize call
+	verified    map[string]error     // by request
 }
 
 func (r *run) newOwners() owners {
-	o := owners{byID: map[request.ID]*site{}, byOrder: map[mtc.Hash]*site{}}
+	o := owners{
+		secrets: map[mtc.Hash]*ecdsa.PrivateKey{}, byID: map[request.ID]*site{}, byOrder: map[mtc.Hash]*site{},
+		signatures: map[string]signature{}, verified: map[string]error{},
+	}
 	for i := range int64(6) {
 		secret := big.NewInt(i + 2)
-		o.keys = append(o.keys, publicKey(secret), publicKey(new(big.Int).Sub(elliptic.P256().Params().N, secret)))
+		o.addKey(secret)
+		o.addKey(new(big.Int).Sub(elliptic.P256().Params().N, secret))
 	}
 	return o
 }
 
-func publicKey(secret *big.Int) []byte {
-	key, _ := ecdh.P256().NewPrivateKey(secret.FillBytes(make([]byte, 32))) // It is in range.
-	spki, _ := x509.MarshalPKIXPublicKey(key.PublicKey())                   // It knows P-256.
-	return spki
+func (o *owners) addKey(secret *big.Int) {
+	key, _ := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret.FillBytes(make([]byte, 32))) // It is in range.
+	spki, _ := x509.MarshalPKIXPublicKey(&key.PublicKey)                                    // It knows P-256.
+	o.keys, o.secrets[sha256.Sum256(spki)] = append(o.keys, spki), key
 }
 
 // formsOf returns the hashes of a key and of its negation.
@@ -65,10 +74,9 @@ type site struct {
 	*request.Request
 	id request.ID
 	// order is the site itself, unless that is the same ACME order with another key.
-	order  *site
-	door   int          // of an ACME order
-	placed *order.Order // nil unless the real machine has it
-	held   bool         // by an earlier release, which gave it no outcome
+	order *site
+	door  int  // of an ACME order
+	held  bool // by an earlier release, which gave it no outcome
 
 	answers policy.Set // are shown the right response
 	refuses policy.Set // are shown a wrong one. The rest time out.
@@ -82,6 +90,7 @@ type site struct {
 	passed [maxOperators + 1]int64 // each operator's latest pass, whatever became of its disk
 	// atYes is the pass that each had at its latest yes. An older one can replace it before that yes leaves, if the clock goes back.
 	atYes [maxOperators + 1]int64
+	placement
 	fate
 }
 
@@ -148,8 +157,12 @@ func (r *run) anyKey() []byte {
 
 // order has one owner ask for a certificate.
 func (r *run) order() {
-	if p := pick(r, r.processes...); r.OneIn(3) && p.life != nil && (r.newest.Members() &^ r.twins).Has(p.number) {
-		p.life.place(r.anyKey())
+	if r.OneIn(3) {
+		r.withSubscriber(func(h *subscriber) {
+			if door := r.anyDoor(); door != nil && !r.ended {
+				door.place(h, r.anyKey(), pick(r, 1, 1, 2, 3), r.planVisits)
+			}
+		})
 		return
 	}
 	s := r.addSite(r.newRequest(pick(r, request.HTTP01, request.HTTP01, request.ACME), r.anyKey()))

@@ -23,6 +23,8 @@ type plan struct {
 	busy bool
 	// cramped runs have a capacity that the owners can fill.
 	cramped bool
+	// noAccounts runs have only orders that are made up.
+	noAccounts bool
 	// trueKeys makes every signature on a head a real one, and has package verify judge the certificates.
 	trueKeys bool
 
@@ -34,6 +36,7 @@ type plan struct {
 	healed policy.Set
 	// prevoted have voted under the earlier release in the first batch, and marked have given that release up.
 	prevoted, marked policy.Set
+	laggards         policy.Set // that are slow to look at any site
 	farOff           policy.Set // whose clocks have been wrong by more than seconds
 
 	syncTime time.Duration // the longest, on a sound disk

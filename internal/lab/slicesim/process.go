@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/native"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -58,12 +57,13 @@ type ailments struct {
 // A life is a process from one start to the next crash.
 type life struct {
 	*process
+	orderRunner
+	accountRunner
 	core    *slicer.Core
 	summary slicer.Summary // after the last step
 	wal     *wal.Log
 	born    time.Duration
 	lacking uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
-	orderer *order.Machine
 	native  *native.Machine
 	passed  map[request.ID]policy.Set // what that has found fit to issue
 
@@ -140,7 +140,10 @@ func (p *process) start() {
 	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, lacking: lacking, written: map[string]bool{}}
 	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
 	p.life.examined = map[examination]time.Time{}
-	p.life.openOrders()
+	if !r.noAccounts {
+		p.life.openAccounts(c.Boot)
+	}
+	p.life.openOrders(c.Boot)
 	if lacking == 0 {
 		r.auditStart(p.life)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"
@@ -101,7 +102,13 @@ func (a *traitor) newSite(method request.Method) *site {
 	if r.Revoke {
 		key = pick(r, r.keys[2:]...)
 	}
-	s := r.addSite(r.newRequest(method, key))
+	var s *site
+	if method == request.ACME && len(r.subscribers) > 0 && !r.OneIn(3) {
+		h := pick(r, r.subscribers...)
+		s = a.hatch(h, h.key, key)
+	} else {
+		s = r.addSite(r.newRequest(method, key))
+	}
 	if s.good = false; s.isOrder() {
 		s.door = a.number
 	}
@@ -118,7 +125,9 @@ func (a *traitor) rivalOf(s *site) *site {
 		return rival
 	}
 	rival := r.addSite(&q)
-	rival.order, rival.door, rival.good = s, s.door, false
+	if rival.order, rival.door, rival.good, s.rival = s, s.door, false, rival; s.placed != nil {
+		rival.Request = r.signOrder(rival, r.keyOf(s.Account), order.Proof{})
+	}
 	return rival
 }
 

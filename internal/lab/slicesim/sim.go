@@ -13,14 +13,18 @@
 //	bare.go      the faults that matter only to the last operator of a quorum
 //	owners.go    requests and their sites; doors.go takes them to a core
 //	native.go    the native door and its checks
-//	acme.go      the ACME door and its challenges
+//	subscribers.go  owners with ACME accounts; orders.go has their orders
+//	calls.go     what an ACME door answers; acme.go and accounts.go run its two machines
+//	steady.go    a run with no storm, in which no order may be lost
 //	upgrade.go   the pledges, and requests that an earlier release held
 //	revoke.go    revocations of requests and keys
 //	amend.go     amendments; handover.go has policy files, and the faults of a handover
 //	liar.go      the world of package liar; rogue.go chooses what a lying door packs
+//	plots.go     what liars do with real orders and accounts
 //	audit.go     the checks on what operators say and sign; yeses.go and votes.go have more
 //	ledger.go    the checks on each slice; reference.go says what it must have
 //	answers.go   the checks on what doors tell owners
+//	challenges.go  the checks on real orders before the core has them
 //	gate.go      the checks on what a door reads after a barrier
 //	bounds.go    the checks on memory and stores
 //	heal.go      the end of the storm, and the checks on progress
@@ -40,12 +44,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
-// Options say what a run has beside requests, faults and liars. Any may be combined.
+// Options say what a run has beside requests, faults and liars. All but the last may be combined.
 type Options struct {
 	Amend  bool // up to three amendments
 	Revoke bool // owners, strangers and operators who revoke what is issued
 	Outage bool // a quorum is lost for minutes or hours
 	Bare   bool // exactly a quorum must go on, after a lost index or a new lifetime, beside operators that are cut off one way
+	Steady bool // in place of all else: no faults, and no order may be lost to slow operators or withheld yeses
 }
 
 // A run is one simulation.
@@ -74,6 +79,9 @@ type run struct {
 // Run simulates one seed. If trace is not nil, it gets a line for each event.
 func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
 	r := newRun(seed, trace)
+	if o.Steady {
+		return r.play(r.planSteady)
+	}
 	return r.play(func() {
 		r.drawPlan(o)
 		r.addProcesses()

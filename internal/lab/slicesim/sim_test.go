@@ -19,8 +19,10 @@ func TestSeeds(t *testing.T) {
 		{"--revoke", Options{Revoke: true}, 24, []string{
 			"answers: complete", "answers: granted", "answers: rejected", "entries after a request's first", "keys listed",
 			"disks replaced", "locks after round 0", "yeses void: entered since", "requests rejected before any parcel", "entries for held requests", "orders finalized",
+			"accounts registered", "orders made by liars", "orders sought",
 		}},
 		{"--amend", Options{Amend: true}, 8, []string{"amendments"}},
+		{"--steady", Options{Steady: true}, 8, []string{"orders finalized"}},
 		{"--outage", Options{Outage: true}, 6, []string{"outages"}},
 		{"--bare --amend", Options{Bare: true, Amend: true}, 12, []string{"amendments", "indexes lost"}},
 	} {

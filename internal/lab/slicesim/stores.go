@@ -47,6 +47,8 @@ type stores struct {
 
 	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds
 	orders          ordertest.Orders
+	versions        map[mtc.Hash][][]byte // of each order, from which a start reads it
+	accounts        *ordertest.Accounts
 	files, unsynced map[*site]file // by order
 }
 
@@ -56,12 +58,14 @@ type reach [maxOperators + 1]uint64
 func (r *run) emptyStores() stores {
 	return stores{
 		windows: map[uint64]*window.Signed{}, served: r.firstBatch, orders: ordertest.Orders{}, changes: map[uint64]*apply.Change{},
+		versions: map[mtc.Hash][][]byte{}, accounts: new(ordertest.Accounts),
 		passes: map[*site]int64{}, files: map[*site]file{}, unsynced: map[*site]file{},
 	}
 }
 
 func (s stores) clone() stores {
 	s.signedSize, s.orders, s.changes = s.syncedSize, maps.Clone(s.orders), maps.Clone(s.changes)
+	s.versions, s.accounts = maps.Clone(s.versions), s.accounts.Clone()
 	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}
 	return s
 }

@@ -67,10 +67,11 @@ func traceOfAnOrder(t *testing.T) string {
 			}
 		}
 		r.addProcesses()
+		r.after(time.Second, func() { r.subscribe(func(*subscriber) {}) })
 		r.after(5*time.Second, func() {
 			trace.Reset()
 			r.tracef("client orders")
-			r.processes[0].life.place(r.keys[1])
+			r.processes[0].life.place(r.subscribers[0], r.keys[1], 1, func(*site) {})
 		})
 		r.after(10*time.Second, func() { r.over = true })
 	})

@@ -33,6 +33,7 @@ func (s Setting) Waits(seed uint64) ([]time.Duration, error) {
 	r := newRun(seed, s.Trace)
 	result := r.play(func() {
 		r.storm, r.syncTime, r.steadyDisks, r.calm, r.liarsStay = warmUp+s.Span, s.Sync, true, true, true
+		r.noAccounts = true
 		r.found(policy.Policy{Instant: true, Period: cmp.Or(s.Period, time.Hour)}, len(s.Doors), 0)
 		r.liars, r.stopped, r.healed = s.Liars, s.Dead, r.everyone&^s.Dead&^s.Liars
 		var doors []int

@@ -1,7 +1,6 @@
 package slicesim
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -71,12 +70,12 @@ func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
 
 func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	s := r.byID[it.ID]
-	if s == nil || s.flaw != noFlaw || !bytes.Contains(it.Request.Proof, proofOf(it.ID)) {
+	if s == nil || s.flaw != noFlaw || !r.isSigned(s, it) {
 		return "the request is not fit"
 	}
 	checked, passed := l.passes[s.order]
-	if s.placed != nil { // Its pass outlasts a disk.
-		checked, passed = s.passed[l.number], s.passed[l.number] != 0
+	if s.order.placed != nil { // Its pass outlasts a disk.
+		checked, passed = s.order.passed[l.number], s.order.passed[l.number] != 0
 	}
 	f, u := l.files[s.order], l.pursuits[it.ID]
 	fromDoor := 0

@@ -1,0 +1,178 @@
+package slicesim
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// This is a subscriber's client, from a new order to its end. The other orders of a run are
+// made up, so that they can have flaws and old checks.
+
+// A placement is what a site has if the real machine has its order.
+type placement struct {
+	placed     *order.Order // or nil
+	subscriber *subscriber
+	madeIn     uint64        // the batch that was open
+	responses  []string      // by name: the thumbprint in the one that is up, if any
+	seen       []policy.Set  // by name: who has seen that
+	carried    policy.Set    // whose passes its request has
+	rival      *site         // the same order with another key, or nil
+	answeredAt time.Duration // when its last response went up
+	readyAt    time.Duration // when its last challenge ended
+}
+
+// finalizations returns the requests that an order can become.
+func (s *site) finalizations() []*site {
+	if s.rival == nil {
+		return []*site{s}
+	}
+	return []*site{s, s.rival}
+}
+
+// draft makes the site of a new order at a door.
+func (l *life) draft(h *subscriber, a *account.Account, key []byte, names int) *site {
+	r := l.run
+	var list []string
+	for i := range names {
+		list = append(list, fmt.Sprintf("%c.site%d.test", 'a'+i, len(r.sites)))
+	}
+	return r.addOrder(h, l.orderer.Draft(a, list, order.Wishes{}, order.Random{}), key, l.number)
+}
+
+func (r *run) addOrder(h *subscriber, o *order.Order, key []byte, door int) *site {
+	s := r.addSite(o.Request(key, nil))
+	s.placement = placement{placed: o, subscriber: h, madeIn: r.open, responses: make([]string, len(o.Names)), seen: make([]policy.Set, len(o.Names))}
+	s.door, r.byOrder[o.ID] = door, s
+	return s
+}
+
+// place has a subscriber make an order at a door, and calls then if that takes it.
+func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
+	r := l.run
+	l.authenticate(h.id, h.key, func(a *account.Account) {
+		s := l.draft(h, a, key, names)
+		if r.drawSite(s); s.flaw != noFlaw || s.aged != 0 {
+			s.flaw, s.aged, s.good = noFlaw, 0, true
+		}
+		// Its challenge has one try, and a newcomer gets none.
+		s.good = s.good && r.settled != 0 && !r.Amend
+		l.atOrders(func() { l.orderer.Place(s.placed) })
+		r.take(s, l.number)
+		then(s)
+	})
+}
+
+// poll is one call of a client at its order's door. The door itself keeps a finalized order in its core.
+func (l *life) poll(u *pursuit) {
+	r, s := l.run, u.site
+	switch o := l.orders[s.placed.ID]; {
+	case o != nil && o.IsOwn() && len(o.Unsent) > 0:
+		l.give(u, l.orderer.Passers(o.ID))
+	case o == nil || !o.IsOwn() || o.Has(order.Invalid) || o.Has(order.Deactivated),
+		o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()) && (u.began != 0 || !o.IsReady()):
+		l.giveUp(u)
+	case u.calling != l:
+		u.calling = l
+		key := s.subscriber.key
+		l.current(func() { u.calling = nil })
+		l.authenticate(s.subscriber.id, key, func(a *account.Account) { l.advance(u, key, a) })
+	}
+}
+
+func (l *life) giveUp(u *pursuit) {
+	l.run.count("orders that end before any parcel")
+	if u.done, u.answer = true, (&slicer.Answer{Stage: slicer.Rejected}); l.honest() {
+		l.run.auditEnd(u)
+	}
+}
+
+// advance answers a client's challenges, and finalizes as soon as it may.
+func (l *life) advance(u *pursuit, key *accountKey, a *account.Account) {
+	r, s := l.run, u.site
+	o := l.orders[s.placed.ID]
+	if u.done || o == nil || !o.IsOwn() || len(o.Unsent) > 0 {
+		return
+	}
+	for name, authz := range o.Authzs {
+		switch id := (order.AuthzID{Order: o.ID, Name: name}); {
+		case authz.State == order.Valid && r.OneIn(2):
+			s.responses[name] = ""
+		case authz.State == order.Pending && (name == 0 || s.responses[name-1] != "" || o.Authzs[name-1].State != order.Pending) && (name == 0 || !r.OneIn(3)):
+			s.responses[name], s.answeredAt = key.Thumbprint, r.now
+			l.atOrders(func() { _ = l.orderer.Start(id, request.HTTP01) }) // The door has the order.
+		}
+	}
+	l.atOrders(func() { l.orderer.Turn(o.ID, "") })
+	if o.IsReady() && l.finalize(u, o, key, a) != nil {
+		l.giveUp(u)
+	}
+}
+
+func (l *life) finalize(u *pursuit, o *order.Order, key *accountKey, a *account.Account) (err error) {
+	r, s := l.run, u.site
+	if u.began == 0 {
+		r.count("orders finalized")
+		s.good = s.good && s.slow == 0 || !r.Amend && (l.orderer.Passers(o.ID)&r.healed).Len() >= r.policy.Quorum
+	}
+	first, _ := request.Thumbprint(o.Account) // Every account key has one.
+	s.carried = l.orderer.Passers(o.ID)
+	s.Request = r.signOrder(s, key, order.Proof{Passes: o.Passes, KeyChanges: a.ChangesSince(first)})
+	if l.atOrders(func() { err = l.orderer.Finalize(o.ID, s.Request) }); err != nil {
+		return err
+	}
+	l.give(u, l.orderer.Passers(o.ID))
+	if l.honest() && l.forgotAt == 0 && r.OneIn(4) { // The client races itself, with another key.
+		l.atOrders(func() { err = l.orderer.Finalize(o.ID, o.Request(r.keys[1], nil)) })
+		if !errors.Is(err, order.ErrOtherKey) {
+			r.violate("order", "door %d answers a second key for %v with: %v", l.number, s, err)
+		}
+	}
+	return nil
+}
+
+// A signature is the truth about a finalize call.
+type signature struct {
+	by *accountKey
+	of *site
+}
+
+// signOrder returns a site's request, with a finalize call by an account key.
+func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Request {
+	csr, err := x509.CreateCertificateRequest(nil, &x509.CertificateRequest{DNSNames: s.Names}, r.secrets[sha256.Sum256(s.Key)]) // With no random source, it follows RFC 6979.
+	if err != nil {
+		panic(err)
+	}
+	proof.Finalize = key.Sign(order.PathFinalize+s.order.placed.ID.String(), fmt.Sprintf(`{"csr":%q}`, base64.RawURLEncoding.EncodeToString(csr)))
+	r.signatures[string(proof.Finalize)] = signature{key, s}
+	return s.order.placed.Request(s.Key, proof.Marshal(r.policy))
+}
+
+// settle takes the core's last word on an order.
+func (l *life) settle(s *site, a slicer.Answer) {
+	var refusals []order.OperatorResult
+	for _, no := range a.Reasons {
+		refusals = append(refusals, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})
+	}
+	l.atOrders(func() { l.orderer.Settle(s.placed.ID, refusals) })
+}
+
+// planVisits has a client ask other doors about its order, now and then.
+func (r *run) planVisits(s *site) {
+	for range r.IntN(4) {
+		r.after(r.MostlyShort(2*r.storm), func() {
+			if l := r.anyDoor(); l != nil && l.number != s.door && l.lacking == 0 {
+				l.seek(s, func(error) {})
+			}
+		})
+	}
+}
