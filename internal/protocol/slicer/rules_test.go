@@ -66,25 +66,20 @@ func withOldDisks(t *testing.T) (*cast, lastRelease) {
 }
 
 func TestASliceThatWasLockedBeforeTheUpgradeIsFinishedAsItStands(t *testing.T) {
-	// Without their precommits, they have a quorum's prevotes for it, and must propose it again.
-	for name, forgets := range map[string]policy.Set{"all are locked": 0, "one is locked": set(2, 3, 4)} {
+	for name, gaveUp := range map[string]policy.Set{"all are locked": 0, "one is locked, and it is proposed again": set(2, 3, 4)} {
 		t.Run(name, func(t *testing.T) {
 			c, old := withOldDisks(t)
-			for _, a := range c.actors {
-				if forgets.Has(a.number) {
-					a.wal = slices.DeleteFunc(a.wal, c.isPrecommit)
-				}
+			locked := uint64(len(old.Heads) + 1)
+			for number := range gaveUp.All() {
+				c.op(number).precommitNil(locked)
 			}
-			c.lose = func(_, _ int, m *message.Message) bool { return forgets != 0 && isPrecommitOfRound0(m) }
 			for _, number := range []int{1, 3, 4} { // The door stays down.
 				c.op(number).boot()
 			}
 			c.wait(10 * time.Second)
-			locked := uint64(len(old.Heads) + 1)
 			if step := c.op(4).steps[locked]; c.heads[locked] != old.Locked || step.Change.Rules != seal.Rules0 || len(step.Change.Records) != 1 {
 				t.Fatalf("slice %d is %+v", locked, step.Change)
 			}
-			c.lose = nil
 			answer := c.op(1).issue()
 			if c.op(1).certificate(answer); c.op(1).steps[answer.Signed.Number].Change.Rules != seal.CurrentRules {
 				t.Error("the next slice has the old rules")
@@ -93,14 +88,18 @@ func TestASliceThatWasLockedBeforeTheUpgradeIsFinishedAsItStands(t *testing.T) {
 	}
 }
 
-func (c *cast) isPrecommit(w Write) bool {
-	m, err := message.ParseSliced(c.founding, w.Raw)
-	return err == nil && isPrecommitOfRound0(m)
-}
-
-func isPrecommitOfRound0(m *message.Message) bool {
-	votes, ok := m.Body.(agree.Votes)
-	return ok && votes[0].Step == agree.Precommit && votes[0].Round == 0
+// precommitNil rewrites an operator's precommits on a slice, as if its timer had run out first.
+func (a *actor) precommitNil(slice uint64) {
+	for i, w := range a.wal {
+		if kind, body, _ := message.Split(w.Raw); kind == message.SliceVotes && w.Until == slice {
+			votes, err := agree.ParseSliceVotes(a.founding, body)
+			if a.check(err); votes[0].Step == agree.Precommit {
+				votes[0].Value = agree.Value{}
+				votes[0].Signature = sealtest.Signer(a.founding, a.number)(votes[0].Message(a.founding))
+				a.wal[i].Raw = frame(message.SliceVotes, votes)
+			}
+		}
+	}
 }
 
 func TestAnEmptyDiskCatchesUpAcrossTheUpgrade(t *testing.T) {
