@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
@@ -86,6 +88,31 @@ func (h *held) firstWith(list *revocation.List) uint64 {
 		}
 	}
 	return h.open() + 1
+}
+
+// firstSince returns the index of the first entry that was made at a time or later. Slices' times
+// are kept for only a few batches, and after that it is the first of that time's batch.
+func (h *held) firstSince(t time.Time) uint64 {
+	p := h.store.Policy()
+	n := max(p.OpenBatch(t), h.first)
+	if n > h.open() {
+		return h.batch(h.open()).End
+	}
+	first := h.batch(n).Start
+	last, _ := h.origins.Last()
+	sort.Search(int(last)+1, func(number int) bool {
+		encoded, _ := h.origins.Head(uint64(number)) // One that is missing does not parse.
+		head, err := window.ParseSlice(p, encoded)
+		if err != nil {
+			return false
+		}
+		before := time.UnixMilli(head.Time).Before(t)
+		if before {
+			first = max(first, head.Size)
+		}
+		return !before
+	})
+	return first
 }
 
 // withRepeats adds the other entries of each request that the list has one of.
