@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
@@ -108,11 +107,7 @@ func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (*mtctls.Updat
 	if err != nil {
 		return nil, err
 	}
-	view := u.Verifier().View()
-	next := view[0].Number + 1
-	if late := time.Since(p.Close(next)); late > api.Deadline {
-		cmd.PrintErrf("Warning: batch %d closed %v ago, and is not among these heads.\n", next, late.Round(time.Second))
-	}
+	f.warnIfOverdue(cmd, u.Verifier(), "is not among these heads")
 	return u, nil
 }
 

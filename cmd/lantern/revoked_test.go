@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,5 +44,28 @@ func TestVerifyAsksEvenAboutWhatVerifies(t *testing.T) {
 	logtest.Must(t, json.Unmarshal(expectRun(t, "heads --policy policy.toml --view saved", true, "revoked"), &heads))
 	if !slices.Equal(heads.Revoked, revoked) || !slices.Equal(heads.RevokedKeys, []mtc.Hash{{1}}) {
 		t.Errorf("the heads revoke %v and %v", heads.Revoked, heads.RevokedKeys)
+	}
+}
+
+func TestVerifyWarnsOfAViewThatIsOverdue(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ca := policytest.NewCA(policy.Policy{Start: time.Now().Add(-150 * time.Minute).Truncate(time.Second)})
+	der := ca.Issue(policytest.Subject{Key: []byte("\x30\x05\x30\x00\x03\x01\x00"), Names: []string{"a.test"}, Validators: 0b111110})[0]
+	old := ca.View().Marshal()
+	ca.Issue()
+	saveFiles(t, map[string][]byte{"policy.toml": ca.Policy.Marshal(), "cert.der": der, "old": old, "new": ca.View().Marshal()})
+	stale := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old) }))
+	for flags, warns := range map[string]bool{
+		"--source " + stale: true, "--view old": true, "--offline --state old": true,
+		"--view new": false, "--view old --at " + ca.Policy.Close(1).Add(time.Minute).Format(time.RFC3339): false,
+	} {
+		var said strings.Builder
+		root := newRootCommand()
+		root.SetArgs(strings.Fields("verify --policy policy.toml cert.der " + flags))
+		root.SetOut(io.Discard)
+		root.SetErr(&said)
+		if err := root.ExecuteContext(t.Context()); err != nil || strings.Contains(said.String(), "Warning: batch 1 closed 30m") != warns {
+			t.Errorf("with %s it gives %v, and says %q", flags, err, &said)
+		}
 	}
 }

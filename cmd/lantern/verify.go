@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
@@ -147,8 +148,19 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 	if cmd.Flags().Changed("at") && f.options.Now().Before(c.NotBefore) {
 		return fmt.Errorf("%w: it is valid from %s", verify.ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
 	}
+	f.warnIfOverdue(cmd, u.Verifier(), "is not in this view, so the certificate may have been revoked since")
 	_, err = fmt.Fprint(cmd.OutOrStdout(), describeValid(u.Verifier(), c))
 	return err
+}
+
+// warnIfOverdue tells of a batch that v's view should have by now. That is no error, since every source lacks it in an outage.
+func (f *trustFlags) warnIfOverdue(cmd *cobra.Command, v *verify.Verifier, missing string) {
+	if view := v.View(); len(view) > 0 {
+		next := view[0].Number + 1
+		if late := f.options.Now().Sub(v.Policy().Close(next)); late > api.Deadline {
+			cmd.PrintErrf("Warning: batch %d closed %v ago, and %s.\n", next, late.Round(time.Second), missing)
+		}
+	}
 }
 
 // describeValid says who vouches for a certificate that v trusts.
