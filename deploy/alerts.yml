@@ -107,6 +107,15 @@ groups:
           summary: "Worker {{ $labels.worker }} of {{ $labels.instance }} is missing or failing."
           runbook: A worker is out
 
+      # Once it has expired, an operator's LanternUnhealthy pages too.
+      - alert: LanternCertificateExpiring
+        expr: lantern_tls_expiry_timestamp_seconds - time() < 2 * 86400
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} ({{ $labels.listener }}) has under two days left."
+          runbook: The HTTPS certificate expires
+
       - alert: LanternSuffixListStale
         expr: lantern_validation_suffix_list_age_seconds > 90 * 86400
         labels: {severity: ticket}

@@ -230,3 +230,13 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations: {summary: "a still lacks part of the log, of its entries' requests, or of the ACME accounts.", runbook: Lost disk}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_tls_expiry_timestamp_seconds{instance="a",listener="public"}', values: '173400x40'}
+    alert_rule_test:
+      - {alertname: LanternCertificateExpiring, eval_time: 20m}
+      - alertname: LanternCertificateExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: a, listener: public, severity: ticket}
+            exp_annotations: {summary: "The HTTPS certificate of a (public) has under two days left.", runbook: The HTTPS certificate expires}

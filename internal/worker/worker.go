@@ -93,6 +93,7 @@ func serveClients(ctx context.Context, c *Config, door *serving.Door, monitor *s
 	defer linking.Wait()
 	defer unlink()
 	linking.Go(func() { keepUp(linked, log, credential.Serve, func() error { return door.Work(linked) }) })
+	linking.Go(func() { door.ReportExpiry(linked, func() time.Time { return monitor.Expiries()["public"] }) })
 	return door.Serve(ctx, ln)
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"log/slog"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -16,9 +14,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"golang.org/x/time/rate"
 )
-
-// reloadInterval is how soon a renewed certificate is noticed.
-const reloadInterval = time.Minute
 
 // listen returns the server's listener, whose connections come out of b.
 func (s *Server) listen(b *budget) (net.Listener, error) {
@@ -34,12 +29,14 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 		})
 	}
 	if s.Certificate == "" {
+		s.Monitor.WatchCertificate(s.Name, func() time.Time { return time.Time{} })
 		return &listener{Listener: ln, budget: b}, nil
 	}
 	pair := &keyPair{certificate: s.Certificate, key: s.Key, log: s.Monitor.log, reloads: rate.Sometimes{Interval: reloadInterval}}
 	if err := pair.load(); err != nil {
 		return nil, errors.Join(err, ln.Close())
 	}
+	s.Monitor.WatchCertificate(s.Name, pair.expiry)
 	return &listener{Listener: ln, budget: b, tls: &tls.Config{GetCertificate: pair.get}}, nil
 }
 
@@ -124,29 +121,4 @@ func control(c syscall.Conn, f func(fd int)) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
-}
-
-type keyPair struct {
-	certificate, key string
-	log              *slog.Logger
-	reloads          rate.Sometimes
-	current          atomic.Pointer[tls.Certificate]
-}
-
-func (p *keyPair) load() error {
-	pair, err := tls.LoadX509KeyPair(p.certificate, p.key)
-	if err != nil {
-		return fmt.Errorf("loading the TLS certificate %s: %w", p.certificate, err)
-	}
-	p.current.Store(&pair)
-	return nil
-}
-
-func (p *keyPair) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	p.reloads.Do(func() {
-		if err := p.load(); err != nil {
-			p.log.Warn("keeping the old TLS certificate", "error", err)
-		}
-	})
-	return p.current.Load(), nil
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type Monitor struct {
 	panics   *prometheus.CounterVec
 	doubted  *prometheus.CounterVec
 	last     atomic.Pointer[failure]
+
+	certificates sync.Map // its keys are *watchedCertificate
 }
 
 type failure struct {
@@ -34,7 +37,7 @@ type failure struct {
 
 // NewMonitor returns a Monitor that adds its metrics to registry.
 func NewMonitor(log *slog.Logger, registry prometheus.Registerer) *Monitor {
-	return &Monitor{
+	m := &Monitor{
 		log: log, registry: registry,
 		panics: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "lantern_panics_total", Help: "Calls whose handler panicked.",
@@ -43,6 +46,8 @@ func NewMonitor(log *slog.Logger, registry prometheus.Registerer) *Monitor {
 			Name: "lantern_listener_unforwarded_total", Help: "Calls that count as a proxy's own: it named no client, or is not trusted.",
 		}, []string{"listener", "why"}),
 	}
+	registry.MustRegister(prometheus.CollectorFunc(m.collectExpiries))
+	return m
 }
 
 // Guard logs and counts the panics of h. The caller loses its connection, since
@@ -83,12 +88,12 @@ func (m *Monitor) doubts(listener string) func(source.Doubt, *http.Request) {
 	}
 }
 
-// Err returns an error if a handler has panicked lately.
+// Err returns an error if a handler has panicked lately, or a listener's certificate has expired.
 func (m *Monitor) Err() error {
 	if last := m.last.Load(); last != nil && time.Since(last.time) < panicMemory {
 		return fmt.Errorf("a call to the %s listener has panicked in the last minute", last.listener)
 	}
-	return nil
+	return m.checkCertificates()
 }
 
 // watch adds the metrics of a listener's budget.

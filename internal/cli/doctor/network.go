@@ -21,9 +21,6 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// renewWithin is how close to its expiry the TLS certificate gets a warning.
-const renewWithin = 48 * time.Hour
-
 func (e *exam) listeners(ctx context.Context) {
 	me, l := e.inForce.Operator(e.Number), e.config.Listen
 	health, err := e.healthAt(ctx, "http://"+l.Admin)
@@ -107,7 +104,7 @@ func (e *exam) certificate(file, key string) {
 	switch left := time.Until(pair.Leaf.NotAfter); {
 	case left < 0:
 		e.note(Fail, "tls", expiry, fix)
-	case left < renewWithin:
+	case left < survey.RenewWithin:
 		e.note(Warn, "tls", expiry, fix)
 	default:
 		e.ok("tls", "%s", expiry)

@@ -164,6 +164,7 @@ func (r *Report) merge(sources []*Source) window.View {
 }
 
 func (r *Report) warnOfState(who string, s Source) {
+	r.warnOfExpiry(who, s)
 	if s.Error != "" {
 		r.warn("%s is %s: %s", who, s.State, s.Error)
 	} else if s.State != OK {

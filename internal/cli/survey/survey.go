@@ -94,6 +94,8 @@ type Source struct {
 	Error string `json:"error,omitempty"`
 	// Serves is the number of its newest window.
 	Serves *uint64 `json:"serves"`
+	// Expiry is that of the HTTPS certificate with which it answered.
+	Expiry time.Time `json:"tls_expiry,omitzero"`
 
 	view window.View
 }
@@ -175,13 +177,13 @@ func take(ctx context.Context, p, newest *policy.Policy, mirrors []string, hc *h
 		}
 		wg.Go(func() {
 			if s.State = OK; i < len(r.Operators) {
-				r.Operators[i].ask(ctx, newest, client.NewOperator(s.URL, hc))
+				r.Operators[i].ask(ctx, newest, client.NewOperator(s.URL, s.notingExpiry(hc)))
 			}
 			if s.State != Unreachable && s.State != Wrong {
 				s.read(ctx, log)
 			}
 			if i >= len(r.Operators) && s.State == OK {
-				s.askMirror(ctx, hc)
+				s.askMirror(ctx, s.notingExpiry(hc))
 			}
 		})
 	}

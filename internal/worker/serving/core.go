@@ -98,6 +98,7 @@ func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error 
 	}
 	defer c.leave(s)
 	defer s.abandon()
+	defer c.monitor.WatchCertificate("worker "+hub.Caller(ctx).Name, s.certificateExpiry)()
 	l.Send(&task{Welcome: true})
 	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
 }

@@ -104,6 +104,17 @@ func (d *Door) send(r *report) {
 	}
 }
 
+// ReportExpiry keeps the core informed of when the listener's certificate expires, until ctx ends. Nobody scrapes a worker.
+func (d *Door) ReportExpiry(ctx context.Context, expiry func() time.Time) {
+	for ok := true; ok; ok = pace.For(ctx, time.Second) {
+		if at := expiry(); !at.IsZero() {
+			d.mu.Lock()
+			d.send(&report{Expiry: at.Unix()})
+			d.mu.Unlock()
+		}
+	}
+}
+
 // Work keeps one link to the core, and returns why that ended.
 func (d *Door) Work(ctx context.Context) error {
 	defer d.links.CloseIdleConnections()

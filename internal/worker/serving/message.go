@@ -53,6 +53,8 @@ type report struct {
 	Over bool `cbor:"4,keyasint,omitempty"`
 	// Leaving asks for the answers to all parked calls, now and from now on.
 	Leaving bool `cbor:"5,keyasint,omitempty"`
+	// Expiry is that of the worker's HTTPS certificate, in Unix seconds.
+	Expiry int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // A call is what the ACME server reads of an HTTP request.

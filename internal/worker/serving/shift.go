@@ -29,6 +29,7 @@ type shift struct {
 	// the link, since its client has not gone and must keep its place in line.
 	parking    context.Context
 	endParking context.CancelFunc
+	expiry     atomic.Int64 // as last reported
 
 	mu     sync.Mutex
 	visits map[uint64]*visit
@@ -68,6 +69,13 @@ func (s *shift) trouble() string {
 	return ""
 }
 
+func (s *shift) certificateExpiry() time.Time {
+	if at := s.expiry.Load(); at != 0 {
+		return time.Unix(at, 0)
+	}
+	return time.Time{}
+}
+
 func (s *shift) idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -89,6 +97,8 @@ func (s *shift) receive(r *report) error {
 	case r.Over && v != nil:
 		close(v.over)
 		v.forget()
+	case r.Expiry != 0:
+		s.expiry.Store(r.Expiry)
 	case r.Leaving:
 		s.endParking()
 	case r.Call != nil && v != nil:
