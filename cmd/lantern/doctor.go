@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/cli/doctor"
-	"github.com/lantern-trust/lantern/internal/worker"
 )
 
 func newDoctorCommand() *cobra.Command {
@@ -41,7 +40,7 @@ The exit status is 1 if any check fails. Warnings do not count.`,
 		Example: "  sudo -u lantern-worker lantern worker doctor",
 		Args:    cobra.NoArgs,
 	}
-	path := cmd.Flags().String("config", worker.DefaultPath, "the worker's configuration `file`")
+	path := workerConfigFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return printFindings(cmd, doctor.ExamineWorker(cmd.Context(), *path))
 	}

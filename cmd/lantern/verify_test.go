@@ -127,3 +127,11 @@ func TestReadersRefuseAnEmptyValue(t *testing.T) {
 		expectRun(t, line, false, "the value is empty")
 	}
 }
+
+func TestEveryCommandTakesItsConfigurationAlike(t *testing.T) {
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		if flag := commands[0].Flags().Lookup("config"); flag != nil && flag.Shorthand != "c" {
+			t.Errorf("%s has --config, and no -c", commands[0].CommandPath())
+		}
+	}
+}

@@ -20,7 +20,7 @@ A worker has no signing key and no data. Start and stop it at any time.`,
 		Example: "  lantern worker --config " + worker.DefaultPath,
 		Args:    cobra.NoArgs,
 	}
-	path := cmd.Flags().String("config", worker.DefaultPath, "the worker's configuration `file`")
+	path := workerConfigFlag(cmd)
 	logger := logFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := worker.Load(*path)
@@ -31,6 +31,10 @@ A worker has no signing key and no data. Start and stop it at any time.`,
 	}
 	cmd.AddCommand(newCredentialCommand(), newWorkerDoctorCommand())
 	return cmd
+}
+
+func workerConfigFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().StringP("config", "c", worker.DefaultPath, "the worker's configuration `file`")
 }
 
 func newCredentialCommand() *cobra.Command {
