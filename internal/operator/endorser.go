@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -52,8 +53,9 @@ func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slic
 func (e *endorser) proveAll(t *slicer.Examine) {
 	e.proofs = map[*request.Request]error{}
 	var proving sync.WaitGroup
-	errs := make([][]error, len(t.Parcels))
-	for n, parcel := range t.Parcels {
+	parcels := slices.DeleteFunc(slices.Clone(t.Parcels), func(c *seal.Parcel) bool { return c.Items[0].IsEnding() }) // They come to no desk.
+	errs := make([][]error, len(parcels))
+	for n, parcel := range parcels {
 		requests, ids := make([]*request.Request, len(parcel.Items)), make([]request.ID, len(parcel.Items))
 		for i, it := range parcel.Items {
 			requests[i], ids[i] = it.Request, it.ID
@@ -65,7 +67,7 @@ func (e *endorser) proveAll(t *slicer.Examine) {
 		})
 	}
 	proving.Wait()
-	for n, parcel := range t.Parcels {
+	for n, parcel := range parcels {
 		for i, it := range parcel.Items {
 			e.proofs[it.Request] = errs[n][i]
 		}

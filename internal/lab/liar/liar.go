@@ -175,7 +175,7 @@ func (l *Liar) rewrite(to int, m *message.Message) []byte {
 		return l.rewriteSignatures(to, b)
 	case *message.Pulse:
 		return l.rewritePulse(to, b)
-	case message.Heads, message.Changes, *message.Opening, *message.Records:
+	case message.Heads, message.Changes, *message.Opening, *message.Records, *message.Endings:
 		if l.plays(ForgesPast) {
 			return l.forgePast(m)
 		}

@@ -140,6 +140,13 @@ func (l *Liar) forgePast(m *message.Message) []byte {
 			records[l.IntN(len(records))].Door ^= 1
 		}
 		return frame(m.Kind, b)
+	case *message.Endings:
+		if records := b.Page.Records; l.OneIn(2) {
+			b.Page.Records = records[:len(records)-1]
+		} else {
+			records[l.IntN(len(records))].Door ^= 1
+		}
+		return frame(m.Kind, b)
 	case *message.Opening:
 		b.Body = slices.Clone(b.Body)
 		b.Body[len(b.Body)-1-l.IntN(40)] ^= 2

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -39,6 +40,8 @@ type stores struct {
 	gap      apply.Gap   // what they have yet to copy of that. No batch expires here.
 	horizon  uint64      // the first batch for which they keep those
 
+	endings *endingtest.Store
+
 	statement pledge.Statement // the last that it has kept
 
 	noted   uint64                   // the last slice that the write-ahead log has as decided
@@ -57,6 +60,7 @@ type reach [maxOperators + 1]uint64
 
 func (r *run) emptyStores() stores {
 	return stores{
+		endings: new(endingtest.Store),
 		windows: map[uint64]*window.Signed{}, served: r.firstBatch, orders: ordertest.Orders{}, changes: map[uint64]*apply.Change{},
 		versions: map[mtc.Hash][][]byte{}, accounts: new(ordertest.Accounts),
 		passes: map[*site]int64{}, files: map[*site]file{}, unsynced: map[*site]file{},
@@ -64,6 +68,7 @@ func (r *run) emptyStores() stores {
 }
 
 func (s stores) clone() stores {
+	s.endings = s.endings.Clone()
 	s.signedSize, s.orders, s.changes = s.syncedSize, maps.Clone(s.orders), maps.Clone(s.changes)
 	s.versions, s.accounts = maps.Clone(s.versions), s.accounts.Clone()
 	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}

@@ -3,6 +3,7 @@ package slicedriver
 import (
 	"errors"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -20,9 +21,15 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 			it.Stamp, it.Held = stamp, true
 		} else if it.OnlyHeld {
 			continue
+		} else if ending.Is(it.Request) {
+			if it.Obstacle, err = with.judge(t.Endings, ending.Of(it.Request)); err != nil {
+				return err
+			}
+			continue
 		} else if it.Request.Method == request.ACME && it.Request.Revocation == nil {
 			it.Stamp, orders = with.Desk.Stamp(it.Request, it.Stamp), true
 		}
+		it.Signer = laterSigner(t.Policy, it.Request)
 		// A door that cannot tell packs a revocation as if nothing were repeated. The endorsers know if that is so.
 		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil && !errors.Is(err, ErrNotIndexed) {
 			return err
@@ -68,7 +75,7 @@ func (with Tools) examine(t *slicer.Examine) error {
 			}
 			facts.HeldStamp, facts.Held = stamp, held
 			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
-			if v.Yes() {
+			if v.Yes() && !it.IsEnding() {
 				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true
 			}
 			if t.Verdicts[i][j] = v; held && with.Judged != nil {
@@ -93,6 +100,9 @@ func (with Tools) examine(t *slicer.Examine) error {
 }
 
 func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) {
+	if it.IsEnding() {
+		return with.endingFacts(t, it)
+	}
 	f := with.Desk.Facts(t.Policy, it)
 	f.Now = t.Clock
 	// A door can make up a revocation, and each entry that one names costs a tile's reading.
@@ -106,6 +116,10 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 	}
 	if err == nil && f.Proof.Holds() && verdict.RestsOnAccount(it.Request) {
 		f.AccountListed, err = with.listed(order.AccountKeys(t.Policy, it.Request)...)
+	}
+	if err == nil && f.Proof.Holds() {
+		f.Signer = laterSigner(t.Policy, it.Request)
+		f.SignersEnding, err = with.signersEnding(t, it, f.Signer)
 	}
 	f.Indexed, f.Granted, f.Entries = true, granted, t.Entries(entries)
 	if errors.Is(err, ErrNotIndexed) {

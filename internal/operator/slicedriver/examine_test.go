@@ -101,7 +101,7 @@ func TestADoorIsToldOfAGapInARequestsLifetime(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	it := sealtest.Item(p, 0, 5)
 	for whole, want := range map[uint64]bool{5: false, 6: true} {
-		task := &slicer.Prepare{Items: []slicer.Preparing{{Request: it.Request, ID: it.ID}}}
+		task := &slicer.Prepare{Policy: p, Items: []slicer.Preparing{{Request: it.Request, ID: it.ID}}}
 		if err := (slicedriver.Tools{Origins: &index{whole: whole}}).Perform(task); err != nil || task.Items[0].Partial != want {
 			t.Errorf("whole from batch %d: got %+v, %v", whole, task.Items[0], err)
 		}
@@ -118,7 +118,7 @@ func TestOnlyOrdersWaitForTheirDisk(t *testing.T) {
 	if v := examine(t, p, &index{}, failing, it); v.Yes() || v.Final {
 		t.Errorf("an order gets %+v", v)
 	}
-	task := &slicer.Prepare{Items: []slicer.Preparing{{Request: it.Request}}}
+	task := &slicer.Prepare{Policy: p, Items: []slicer.Preparing{{Request: it.Request}}}
 	if err := (slicedriver.Tools{Origins: &index{}, Desk: failing}).Perform(task); err != nil || !task.Unstamped {
 		t.Errorf("its door gets %+v, %v", task, err)
 	}
@@ -132,7 +132,7 @@ func TestAnOrderGetsNoYesIfAnyOfItsAccountKeysIsListed(t *testing.T) {
 	if v := examine(t, p, &index{listed: sha256.Sum256(revocation.Negated(first.SPKI))}, desk{}, it); v.Problem != request.BadPublicKey {
 		t.Errorf("a native request gets %+v", v)
 	}
-	it.Request.Method = request.ACME
+	it.Request.Method, it.Signer = request.ACME, third.Thumbprint
 	it.Request.Proof = order.Proof{KeyChanges: [][]byte{first.ChangeTo(id, second).Signed, second.ChangeTo(id, third).Signed}}.Marshal(p)
 	for i, key := range []*ordertest.Key{first, second, third} {
 		if v := examine(t, p, &index{listed: key.Hash()}, desk{}, it); v.Problem != request.BadPublicKey || !v.Final {

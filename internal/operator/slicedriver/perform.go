@@ -3,6 +3,7 @@ package slicedriver
 import (
 	"fmt"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/window"
@@ -26,11 +27,13 @@ func (with Tools) Perform(task slicer.Task) (err error) {
 	case *slicer.Follow:
 		return with.follow(t)
 	case *slicer.Recall:
-		return t.Run(archive{with.Origins, with.Log})
+		return t.Run(archive{with.Origins, with.Log, with.Endings})
 	case *slicer.Compare:
-		return t.Run(archive{with.Origins, with.Log})
+		return t.Run(archive{with.Origins, with.Log, with.Endings})
 	case *slicer.Backfill:
-		return t.Run(archive{with.Origins, with.Log})
+		return t.Run(archive{with.Origins, with.Log, with.Endings})
+	case *slicer.CopyEndings:
+		return t.Run(with.Endings)
 	case *slicer.Prune:
 		return with.Prune(t.Below)
 	case *slicer.Accuse:
@@ -58,7 +61,10 @@ func (with Tools) append(t *slicer.Append) error {
 			return err
 		}
 	}
-	return with.Origins.Append(t.Steps, t.Horizon)
+	if err := with.Origins.Append(t.Steps, t.Horizon); err != nil {
+		return err
+	}
+	return with.appendEndings(t.Steps)
 }
 
 func (with Tools) publish(t *slicer.Publish) (err error) {
@@ -86,7 +92,12 @@ func (with Tools) follow(t *slicer.Follow) error {
 // An archive is a [slicer.Archive] and a [slicer.Fillable].
 type archive struct {
 	Origins
-	log Log
+	log     Log
+	endings *ending.Log
+}
+
+func (a archive) Endings(from, to uint64, size int) (ending.Page, error) {
+	return a.endings.Page(from, to, size)
 }
 
 func (a archive) Window(batch uint64) (*window.Signed, error) { return a.log.Window(batch) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -23,6 +24,11 @@ type Tools struct {
 	Log     Log
 	Origins Origins
 	Desk    Desk
+	// Endings may be nil if the log has none.
+	Endings *ending.Log
+	// Vouch says what the operator's records from an earlier release make of an ending that the log could take.
+	// It must not block. If it is nil, an ending needs only its owner's signature.
+	Vouch func(*ending.Ending) verdict.Fact
 	// Guardian may be nil if the Desk says yes to no ACME order.
 	Guardian Guardian
 

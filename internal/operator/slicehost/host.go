@@ -3,7 +3,7 @@
 // the order of all that is done.
 //
 // Only the write-ahead log holds promises. The open batch is made again from the origins if it
-// is lost or old, and the origins are fetched again from the peers: see mend.go.
+// is lost or old, and the origins and the endings are fetched again from the peers: see mend.go.
 package slicehost
 
 import (
@@ -26,10 +26,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -76,17 +78,20 @@ type Host struct {
 	ctx    context.Context // ends with Run
 	end    context.CancelCauseFunc
 
-	core     *slicer.Core // only the loop touches it
-	view     atomic.Pointer[View]
-	wal      *wal.Log
-	store    *logstore.Store
-	open     *logstore.Log
-	origins  *origins.Origins
-	tools    slicedriver.Tools
-	verifier *memo
+	core      *slicer.Core // only the loop touches it
+	view      atomic.Pointer[View]
+	wal       *wal.Log
+	store     *logstore.Store
+	open      *logstore.Log
+	origins   *origins.Origins
+	endings   *ending.Log
+	endingsDB *kv.DB
+	tools     slicedriver.Tools
+	verifier  *memo
 	// lacking is the slice that the origins must reach before the core can be restored, or zero if they have.
-	lacking uint64
-	mended  chan struct{} // closed once the log has all that the origins have
+	lacking        uint64
+	lackingEndings uint64        // how many the log had by then
+	mended         chan struct{} // closed once the log has all that the origins have
 
 	urgent, bulk chan func() // the loop's inputs
 	queued       sync.Map    // a *semaphore.Weighted of limit.SliceInbox, by stream
@@ -113,9 +118,9 @@ func Open(c Config) (*Host, error) {
 	}
 	h.ctx, h.end = context.WithCancelCause(context.Background())
 	if err := h.openStores(); err != nil {
-		return nil, errors.Join(err, h.close())
+		return nil, h.discardEndingsIfDamaged(errors.Join(err, h.close()))
 	}
-	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Sign: c.Keys.SignSlice, Prune: world{h}.Prune, Keep: c.Keep}
+	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Endings: h.endings, Sign: c.Keys.SignSlice, Prune: world{h}.Prune, Keep: c.Keep}
 	if c.Equip != nil {
 		c.Equip(&h.tools)
 	}
@@ -131,6 +136,9 @@ func (h *Host) openStores() (err error) {
 	}
 	if err = h.openOrigins(); err != nil {
 		return h.discardIfDamaged(err)
+	}
+	if err = h.openEndings(); err != nil {
+		return err
 	}
 	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Owing: c.Owing, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
 	if h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now()); err != nil {
@@ -169,7 +177,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.config.Stepped(&stopped, nil)
 	}
 	// The write-ahead log is read only at the start, so any damage is that of the origins.
-	return h.discardIfDamaged(cmp.Or(err, h.close()))
+	return h.discardEndingsIfDamaged(h.discardIfDamaged(cmp.Or(err, h.close())))
 }
 
 func (h *Host) close() (err error) {
@@ -180,6 +188,9 @@ func (h *Host) close() (err error) {
 	}
 	if h.origins != nil {
 		err = errors.Join(err, h.origins.Close())
+	}
+	if h.endingsDB != nil {
+		err = errors.Join(err, asEndingsError(h.endingsDB.Close()))
 	}
 	if h.open != nil {
 		err = errors.Join(err, h.open.Release())

@@ -151,7 +151,7 @@ func (w world) Start(task slicer.Task) {
 		switch task.(type) {
 		case *slicer.Prepare, *slicer.Examine:
 			tools.Desk = mortalDesk{w.config.Desk(task, w.cores), w.ctx}
-		case *slicer.Recall, *slicer.Backfill, *slicer.Prune:
+		case *slicer.Recall, *slicer.Backfill, *slicer.CopyEndings, *slicer.Prune:
 			if w.cores.Acquire(w.ctx, 1) != nil {
 				return
 			}

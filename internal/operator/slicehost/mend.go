@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
@@ -19,6 +20,7 @@ func (h *Host) standInIfBehind(config slicer.Config) (err error) {
 	if needed := h.core.Summary().Stored; last < needed {
 		h.config.Logger.Warn("the index of requests is lost or old; fetching it from the peers", "has_slice", last, "had_slice", needed)
 		h.lacking, config.StandsFor = needed, h.core
+		h.lackingEndings = h.core.Summary().Endings.Count
 		h.core, err = slicer.Restore(config, h.config.Now(), nil)
 	}
 	return err
@@ -30,11 +32,26 @@ func (h *Host) discardIfDamaged(cause error) error {
 		return cause
 	}
 	for _, folder := range []string{h.config.Dir.Recent, h.config.Dir.Requests} {
-		if err := errors.Join(os.RemoveAll(folder+".damaged"), os.Rename(folder, folder+".damaged")); err != nil {
+		if err := moveAside(folder); err != nil {
 			return err
 		}
 	}
 	return errors.New("moved the index of requests aside, to fetch it again: " + cause.Error())
+}
+
+// discardEndingsIfDamaged does the same for the endings.
+func (h *Host) discardEndingsIfDamaged(cause error) error {
+	if !errors.Is(cause, ending.ErrDamaged) {
+		return cause
+	}
+	if err := moveAside(h.config.Dir.Endings); err != nil {
+		return err
+	}
+	return errors.New("moved the endings aside, to fetch them again: " + cause.Error())
+}
+
+func moveAside(folder string) error {
+	return errors.Join(os.RemoveAll(folder+".damaged"), os.Rename(folder, folder+".damaged"))
 }
 
 // mend makes the last slice's batch again from the origins, if the log has lost it.

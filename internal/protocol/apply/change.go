@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
@@ -27,6 +28,7 @@ type Change struct {
 	Time     time.Time
 	Proposal mtc.Hash
 	Records  []Record
+	Endings  []ending.Record // none under [seal.Rules0]
 
 	// Only a closing slice has the rest.
 	Amendment *policy.Amendment
@@ -62,7 +64,10 @@ func (c *Change) Marshal() []byte {
 	writeAmendment(&w, c.Amendment)
 	w.U64(uint64(c.Unproven))
 	seal.WriteSlice(&w, c.Rules, c.Number)
-	return appendRecords(w, c.Records)
+	if w = appendRecords(w, c.Records); len(c.Endings) > 0 {
+		ending.WriteRecords(&w, c.Endings)
+	}
+	return w
 }
 
 // MarshalRecords returns the one encoding of some records.
@@ -104,7 +109,11 @@ func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
 	}
 	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
 	c.Rules, c.Number = seal.ReadSlice(r)
-	c.Records = readRecords(p, r)
+	if c.Records = readRecords(p, r); r.More() {
+		if c.Endings = ending.ReadRecords(r); len(c.Endings) == 0 {
+			r.Fail("an empty list of endings is never written")
+		}
+	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}

@@ -27,8 +27,10 @@ func (s *State) Next(c *Change) (*State, error) {
 	switch closes := s.Closes(c.Time); {
 	case c.Batch != s.Batch():
 		return nil, fmt.Errorf("slice %d is of batch %d, not %d", c.Number, s.Batch(), c.Batch)
-	case closes && len(c.Records) > 0, !closes && (c.Amendment != nil || c.Unproven != 0):
+	case closes && len(c.Records)+len(c.Endings) > 0, !closes && (c.Amendment != nil || c.Unproven != 0):
 		return nil, errMixed
+	case c.Rules == seal.Rules0 && len(c.Endings) > 0:
+		return nil, fmt.Errorf("slice %d has endings, and rules that know none", c.Number)
 	case closes:
 		return s.close(c)
 	}
@@ -80,6 +82,12 @@ func (s *State) extend(c *Change) (*State, error) {
 	if next.revoked.size > revocation.MaxSize {
 		return nil, fmt.Errorf("slice %d revokes more than a batch can", c.Number)
 	}
+	for _, r := range c.Endings {
+		if !next.shares.take(r) {
+			return nil, fmt.Errorf("slice %d has more endings of operator %d than a batch can", c.Number, r.Door)
+		}
+	}
+	next.endings = s.endings.With(s.policy, c.Endings...)
 	next.frontier = s.frontier.Append(leaves...)
 	next.recent = s.recent.with(c, s.policy.Lapse())
 	if len(c.Records) > 0 {
@@ -93,7 +101,7 @@ func (s *State) extend(c *Change) (*State, error) {
 }
 
 func (s *State) close(c *Change) (*State, error) {
-	o := opening{policy: s.policy, closedUnder: c.Rules, unproven: c.Unproven, closed: s.entered}
+	o := opening{policy: s.policy, closedUnder: c.Rules, unproven: c.Unproven, closed: s.entered, endedBefore: s.endings}
 	if c.Amendment != nil {
 		var err error
 		if o.policy, err = s.policy.Amend(c.Amendment, s.Batch()); err != nil {
@@ -108,12 +116,16 @@ func (s *State) contents(c *Change, requests mtc.Hash) window.Contents {
 	return window.Contents{Time: c.Time.UnixMilli(), Proposal: c.Proposal, Requests: requests, Revocations: s.revocations}
 }
 
-// summary is what an ordinary slice has for its requests. It has the rules, or a peer could replay a change under others.
+// summary is what an ordinary slice has for its requests. It has the endings too, and the rules, or a peer could replay a change under others.
 func (s *State) summary() mtc.Hash {
 	if s.rules == seal.Rules0 {
 		return s.requests
 	}
-	return wire.Name(s.policy, "slice summary", append([]byte{byte(s.rules)}, s.requests[:]...))
+	var w wire.Writer
+	w.U8(int(s.rules))
+	w.Hash(s.requests)
+	s.endings.Write(&w)
+	return wire.Name(s.policy, "slice summary", w)
 }
 
 // summary is what a closing slice has for its requests. It ties to the window all of an

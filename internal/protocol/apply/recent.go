@@ -13,10 +13,12 @@ type trace struct {
 	entered map[request.ID]struct{} // revocations too
 	// again leads from each earlier entry of a request to the one that this slice gave it.
 	again map[uint64]uint64
+	// keys has the thumbprints that its endings name: true if the key has ended, and false if it was only taken.
+	keys map[string]bool
 }
 
 func newTrace(number uint64) *trace {
-	return &trace{number: number, entered: map[request.ID]struct{}{}, again: map[uint64]uint64{}}
+	return &trace{number: number, entered: map[request.ID]struct{}{}, again: map[uint64]uint64{}, keys: map[string]bool{}}
 }
 
 func (t *trace) add(r Record) {
@@ -33,12 +35,15 @@ type recent []*trace
 // with returns the traces after a change, and leaves r as it is.
 func (r recent) with(c *Change, lapse uint64) recent {
 	r = slices.DeleteFunc(slices.Clone(r), func(t *trace) bool { return t.number+lapse <= c.Number+1 })
-	if len(c.Records) == 0 {
+	if len(c.Records)+len(c.Endings) == 0 {
 		return r
 	}
 	t := newTrace(c.Number)
 	for _, record := range c.Records {
 		t.add(record)
+	}
+	for _, record := range c.Endings {
+		t.name(record.Ending)
 	}
 	return append(r, t)
 }

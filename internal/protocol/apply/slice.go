@@ -21,7 +21,7 @@ type Fate uint8
 // The fates.
 const (
 	Short   Fate = iota // too few of its yeses count, or the slice is full: it may be packed again
-	Entered             // it has an entry, or it is a revocation that was granted
+	Entered             // it has an entry, or it is a revocation or an ending that was granted
 	Stale               // its stamp is not for this batch
 	Barred              // its key has been listed, or one of its entries revoked
 	Full                // the batch has no room for it
@@ -70,6 +70,7 @@ type draft struct {
 	trace   *trace
 	recent  recent // with trace
 	revoked pile
+	shares  shares
 	index   uint64 // of the next entry
 	size    int    // of the change
 }
@@ -78,7 +79,7 @@ func newDraft(last *State, change *Change) *draft {
 	t := newTrace(change.Number)
 	return &draft{
 		last: last, change: change, trace: t, recent: append(slices.Clip(last.recent), t),
-		revoked: last.revoked, index: last.Size(), size: changeOverhead,
+		revoked: last.revoked, shares: last.shares, index: last.Size(), size: changeOverhead,
 	}
 }
 
@@ -94,8 +95,8 @@ func (d *draft) takeParcel(parcel *seal.Parcel, s *seal.Seal) []Fate {
 	fates := make([]Fate, len(parcel.Items))
 	for i, it := range parcel.Items {
 		r := Record{ID: it.ID, Door: parcel.Door, Stamp: it.Stamp}
-		// A yes is void if the request was entered after it. So a seal has its effect once.
-		entered := unseen.entered(it.ID)
+		// A yes is void if the request was entered after it, so that a seal has its effect once, or if an ending overtook it.
+		entered := max(unseen.entered(it.ID), unseen.overtook(it))
 		for _, e := range counted {
 			if e.Yes.Has(i) && e.Slice >= entered {
 				r.Validators = r.Validators.With(e.Operator)
@@ -113,6 +114,8 @@ func (d *draft) take(it seal.Item, r Record, unseen recent) Fate {
 		return Stale
 	case r.Validators.Len() < p.Quorum:
 		return Short
+	case it.IsEnding():
+		return d.end(it, r.Door)
 	}
 	unsigned := *it.Request
 	unsigned.Proof, r.Request = nil, &unsigned

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
@@ -32,6 +33,7 @@ func (o opening) writeAdded(w *wire.Writer) {
 		return
 	}
 	w.U8(int(o.closedUnder))
+	o.endedBefore.Write(w)
 }
 
 func (o *opening) readAdded(r *wire.Reader) {
@@ -41,6 +43,7 @@ func (o *opening) readAdded(r *wire.Reader) {
 	if o.closedUnder = seal.ReadRules(r); o.closedUnder == seal.Rules0 {
 		r.Fail("version 0 of the rules is never named")
 	}
+	o.endedBefore = ending.ReadChain(r)
 }
 
 // ParseOpening returns the state after w, which is in format 3 and has a quorum's signatures.
@@ -99,6 +102,7 @@ func (s *State) Marshal() []byte {
 	}
 	if s.rules >= seal.Rules1 {
 		w.U8(int(s.rules))
+		s.writeEndings(&w)
 		s.writeAdded(&w)
 	}
 	return w
@@ -129,6 +133,7 @@ func ParseState(p *policy.Policy, body []byte) (*State, error) {
 	}
 	if r.More() {
 		s.rules = seal.ReadRules(r)
+		s.readEndings(r)
 		s.readAdded(r)
 	}
 	if err := errors.Join(errors.Join(errs[:]...), r.Done(), s.choosePolicy(p)); err != nil {

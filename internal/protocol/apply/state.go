@@ -12,6 +12,7 @@ package apply
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -29,6 +30,7 @@ type State struct {
 	rules    seal.Rules    // of that slice
 	frontier mtc.Frontier
 	entries  [][]byte // of the last slice
+	endings  ending.Chain
 
 	// The rest is of the open batch.
 	requests    mtc.Hash // the chain of its records
@@ -36,6 +38,7 @@ type State struct {
 	revocations mtc.Hash // the chain of what its slices have revoked
 	revoked     pile
 	recent      recent
+	shares      shares
 }
 
 // An opening is what stays the same through a batch.
@@ -47,10 +50,11 @@ type opening struct {
 
 	// The rest is zero unless the window was made under [seal.Rules1] or later.
 	closedUnder seal.Rules
+	endedBefore ending.Chain // all the endings up to the window
 }
 
 func (o opening) state(edge mtc.Edge) *State {
-	s := &State{opening: o, rules: o.closedUnder, frontier: edge.Open()}
+	s := &State{opening: o, rules: o.closedUnder, endings: o.endedBefore, frontier: edge.Open()}
 	if o.window != nil {
 		s.head = o.window.Slice()
 	}

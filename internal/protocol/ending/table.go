@@ -26,6 +26,8 @@ var (
 )
 
 var (
+	// ErrNoRoom says that a door can have no more endings in the open batch.
+	ErrNoRoom = errors.New("this operator has used its share of key changes and deactivations for this batch; another operator may have room")
 	// ErrEarly says that an ending has to wait for the change before it.
 	ErrEarly = errors.New("the log has not given the key to that account")
 	// ErrRefused says that too many operators' own records are against an ending.

@@ -67,6 +67,8 @@ func parseBody(p *policy.Policy, kind Kind, body []byte) (any, error) {
 		return parseOpening(p, body)
 	case SliceRecords:
 		return parseRecords(p, body)
+	case SliceEndings:
+		return parseEndings(body)
 	case SliceOffer:
 		return policy.ParseAmendment(body)
 	case SliceDecided:

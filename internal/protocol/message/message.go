@@ -51,12 +51,13 @@ const (
 	SliceDecided                   // *Outcome; stored and never sent
 	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
 	SliceRecords                   // *Records
+	SliceEndings                   // *Endings
 )
 
 // IsBulk reports whether a message is one of those that votes and signatures must not wait behind.
 func IsBulk(raw []byte) bool {
 	kind, _, _ := Split(raw)
-	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges || kind == SliceRecords
+	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges || kind == SliceRecords || kind == SliceEndings
 }
 
 // A Message is decoded, and its signatures are good, but for those that [DecodeSliced] leaves.

@@ -24,6 +24,7 @@ const (
 //	SliceChanges  the changes of slices From up to To
 //	SliceOpening  the state in which batch From began
 //	SliceRecords  the records of the last entries below index To in the batch before From
+//	SliceEndings  the endings To down to From, which count from 1
 //
 // An answer may stop early.
 type Recall struct {
@@ -42,7 +43,7 @@ func (c *Recall) Marshal() []byte {
 func parseRecall(body []byte) (*Recall, error) {
 	r := wire.NewReader(body)
 	c := &Recall{Kind(r.U8()), r.Slice(), r.Slice()}
-	if !slices.Contains([]Kind{SliceHeads, SliceChanges, SliceOpening, SliceRecords}, c.Kind) || c.From == 0 {
+	if !slices.Contains([]Kind{SliceHeads, SliceChanges, SliceOpening, SliceRecords, SliceEndings}, c.Kind) || c.From == 0 {
 		r.Fail("nothing of kind %d can be recalled from %d", c.Kind, c.From)
 	}
 	return c, r.Done()

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -49,7 +50,17 @@ type Item struct {
 	// the other entries of the requests whose entries it names. Endorsers vouch for it, and so
 	// agreement needs no index of the log. It has no keys, and at most [request.MaxListSize] bytes.
 	Related *revocation.List
+	// Signer is the thumbprint of the key that finalized an order, if its account has changed keys
+	// since the order was made. Endorsers vouch for it, and so agreement reads no proof.
+	Signer string
 }
+
+// The flags of an item.
+const (
+	flagHeld = 1 << iota
+	flagSigner
+	flagEnding
+)
 
 // CountsIn reports whether a slice of that batch may take the item: the batch is that of
 // the stamp or the next, and in the request's lifetime. An order's stamp must leave it both.
@@ -70,9 +81,34 @@ func (it Item) Since() uint64 {
 // IsOrder reports whether the request is an ACME order for a certificate.
 func (it Item) IsOrder() bool { return it.Request.Method == request.ACME && !it.revokes() }
 
+// IsEnding reports whether the request carries a key change or a deactivation.
+func (it Item) IsEnding() bool { return ending.Is(it.Request) }
+
+// Mends reports whether the request is for a certificate, and has an entry already.
+func (it Item) Mends() bool { return !it.revokes() && it.Related.Count() > 0 }
+
 func (it Item) revokes() bool { return it.Request.Revocation != nil }
 
-func (it Item) size() int { return 8 + 1 + 4 + it.Related.Size() + 4 + it.Request.Size() }
+func (it Item) isLike(other Item) bool {
+	return it.revokes() == other.revokes() && it.IsEnding() == other.IsEnding()
+}
+
+func (it Item) flags() (flags int) {
+	if it.Held {
+		flags |= flagHeld
+	}
+	if it.Signer != "" {
+		flags |= flagSigner
+	}
+	if it.IsEnding() {
+		flags |= flagEnding
+	}
+	return flags
+}
+
+func (it Item) size() int {
+	return 8 + 1 + len(it.Signer) + 4 + it.Related.Size() + 4 + it.Request.Size()
+}
 
 // A Ref names a parcel, and says what it costs. Endorsers sign all of it, so a
 // seal can be charged to its door before the parcel has been fetched.
@@ -100,8 +136,8 @@ func readRef(p *policy.Policy, r *wire.Reader) Ref {
 	return c
 }
 
-// A Parcel is the requests that one door sends to all at once. Either all are
-// revocations, or none is. It is immutable.
+// A Parcel is the requests that one door sends to all at once. All are for
+// certificates, or all are revocations, or all are endings. It is immutable.
 type Parcel struct {
 	Ref
 	// Serial makes a parcel differ from an earlier one that had the same items.
@@ -117,7 +153,7 @@ func Pack(p *policy.Policy, door int, batch, serial uint64, items []Item, sign S
 	c := &Parcel{Ref: Ref{Door: door, Batch: batch, Size: parcelOverhead}, Serial: serial}
 	packed := map[request.ID]bool{}
 	for _, it := range items[:min(len(items), MaxItems)] {
-		if c.Size+it.size() > MaxParcelSize || it.revokes() != items[0].revokes() || packed[it.ID] {
+		if c.Size+it.size() > MaxParcelSize || !it.isLike(items[0]) || packed[it.ID] {
 			break
 		}
 		c.Items, c.Size, packed[it.ID] = append(c.Items, it), c.Size+it.size(), true
@@ -131,7 +167,8 @@ func Pack(p *policy.Policy, door int, batch, serial uint64, items []Item, sign S
 	w.U32(c.Count)
 	for _, it := range c.Items {
 		w.U64(it.Stamp)
-		w.Bool(it.Held)
+		w.U8(it.flags())
+		w.Raw([]byte(it.Signer))
 		w.U32(it.Request.Size())
 		w = it.Request.Append(w)
 		w.Bytes(it.Related.Marshal())
@@ -156,7 +193,7 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, error) {
 	packed := make(map[request.ID]bool, c.Count)
 	for i := range c.Count {
 		it, err := readItem(p, r)
-		if err == nil && (packed[it.ID] || i > 0 && it.revokes() != c.Revokes()) {
+		if err == nil && (packed[it.ID] || i > 0 && !it.isLike(c.Items[0])) {
 			err = errors.New("it is a repeat, or of another kind than the first")
 		}
 		if err != nil {
@@ -174,9 +211,19 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, error) {
 }
 
 func readItem(p *policy.Policy, r *wire.Reader) (it Item, err error) {
-	it.Stamp, it.Held = r.Batch(), r.Bool()
-	if it.Request, err = request.Parse(r.Bytes()); err != nil {
+	it.Stamp = r.Batch()
+	flags, parse := r.U8(), request.Parse
+	if it.Held = flags&flagHeld != 0; flags&flagSigner != 0 {
+		it.Signer = string(r.Raw(ending.IDSize))
+	}
+	if flags == flagEnding {
+		parse = ending.ParseRequest
+	}
+	if it.Request, err = parse(r.Bytes()); err != nil {
 		return Item{}, err
+	}
+	if flags != it.flags() || it.Signer != "" && !it.IsOrder() {
+		return Item{}, fmt.Errorf("it cannot have the flags %#x", flags)
 	}
 	if it.ID = it.Request.ID(p); !it.revokes() {
 		it.Related = ReadEarlier(r)

@@ -22,6 +22,7 @@
 //	vote.go     agreement on the next slice; propose.go says when one is due, and what it lists
 //	catchup.go  reaching a head that was signed without this operator; pages.go asks, and recall.go serves
 //	backfill.go the requests of the entries that a leap passed over
+//	copier.go   the key changes and deactivations that the table lacks
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
@@ -84,6 +85,7 @@ type Core struct {
 	voter    *voter
 	catchup  *catchup
 	backfill *backfill
+	copier   *copier
 	gossip   *gossip
 	door     *door
 	sealer   *sealer
@@ -107,6 +109,7 @@ func newCore(config Config, clock time.Time) *Core {
 	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, pool: c.pool, amender: c.amender}
 	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, notary: c.notary, amender: c.amender}
 	c.backfill = &backfill{env: e, peers: c.peers, fetcher: c.fetcher}
+	c.copier = &copier{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
 	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
 	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
@@ -150,6 +153,7 @@ func (c *Core) Advance() Ready {
 	c.amender.repair()
 	c.catchup.repair()
 	c.backfill.repair()
+	c.copier.repair()
 	c.fetcher.fetch()
 	c.gossip.beat()
 	c.confirm()
@@ -211,7 +215,7 @@ func (c *Core) land(state *apply.State) {
 	c.enter(state, nil, nil)
 }
 
-// Submit gives the door a request that has its key, and the passes of a quorum. It ends with one
+// Submit gives the door a request that has its key, and the passes of a quorum. An ending needs no check, and comes as passed by all. It ends with one
 // final [Answer]. The core does not store it: after a start, the host submits it again.
 func (c *Core) Submit(r *request.Request, passers policy.Set) { c.door.submit(r, passers) }
 
@@ -275,6 +279,8 @@ func (c *Core) Done(task Task, err error) {
 		c.comparer.compared(t)
 	case *Backfill:
 		c.backfill.filled(t)
+	case *CopyEndings:
+		c.copier.copied(t)
 	case *Recall:
 		c.gossip.recalled(t)
 	}

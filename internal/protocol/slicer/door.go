@@ -1,10 +1,12 @@
 package slicer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -113,7 +115,7 @@ func (d *door) isClosing() bool {
 func (e *env) packEvery() time.Duration { return max(e.tick/4, 100*time.Millisecond) }
 
 // prepare looks up the idle requests that are to be packed, as many bytes of them as there is room
-// for, and those that have not been looked up in this batch. Revocations have a reserve.
+// for, and those that have not been looked up in this batch. Revocations and endings have a reserve.
 func (d *door) prepare(room int) {
 	if len(d.idle) > 2*len(d.tickets) { // Requests come and go while the door cannot pack.
 		d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool { return t.ended })
@@ -125,7 +127,7 @@ func (d *door) prepare(room int) {
 	}
 	d.fresh, d.lookAt = 0, d.now.Add(d.packEvery())
 	d.due(d.lookAt)
-	task, reachable := &Prepare{Batch: d.state.Batch(), epoch: d.epoch}, d.peers.reachable()
+	task, reachable := &Prepare{Policy: d.newest, Batch: d.state.Batch(), Endings: d.storer.stored.Endings().Count, epoch: d.epoch}, d.peers.reachable()
 	closing := d.isClosing()
 	d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool {
 		if t.asleep = t.parked; t.ended || t.asleep {
@@ -139,7 +141,7 @@ func (d *door) prepare(room int) {
 		packs := t.epoch != d.epoch || !t.spent && (!d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t))
 		// One that came after its lifetime was looked up before its entries were judged.
 		packs = packs || t.known && d.isStranded(t, task.Batch) && d.due(t.shortAt.Add(d.shortWait()))
-		if !packs || t.Request.Batch > task.Batch || room <= 0 && (!t.revokes() || room <= -Budget/4) {
+		if !packs || t.Request.Batch > task.Batch || room <= -t.reserve() {
 			return false
 		}
 		stamp := task.Batch
@@ -191,6 +193,11 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			d.reject(t)
 		case t.spent && !t.isLogged(), d.isHopeless(t):
 			d.reject(t)
+		case t.obstacle != nil && !t.granted: // The change before it, or this door's table, has yet to come.
+			t.notBefore = d.now.Add(d.tick / 2)
+			d.release(t)
+		case t.IsEnding() && !t.granted && !d.state.HasRoomFor(ending.Of(t.Request).Record(d.Self)):
+			d.tell(t, Answer{Stage: Rejected, Obstacle: ending.ErrNoRoom})
 		case d.isStranded(t, task.Batch):
 			e, _, missing := d.bestOf(t)
 			d.tell(t, Answer{Stage: Stranded, Entry: &e, Missing: missing})
@@ -207,8 +214,10 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 
 // learn takes what the index has of a request. That is up to the core's last slice, or else the given one.
 func (d *door) learn(t *ticket, found Preparing, slice uint64) {
-	t.Stamp, t.Held = found.Stamp, found.Held
-	if t.revokes() {
+	t.Stamp, t.Held, t.Signer = found.Stamp, found.Held, found.Signer
+	if t.IsEnding() && !t.granted {
+		t.obstacle, t.granted, t.slice = found.Obstacle, ending.IsSettled(found.Obstacle), d.state.Number()
+	} else if t.revokes() {
 		if t.Related = related(found.Entries); found.Granted && !t.granted {
 			t.granted, t.slice = true, max(slice, d.state.Number())
 		}
@@ -260,7 +269,11 @@ func (d *door) reject(t *ticket) {
 	if len(t.reasons) == 0 {
 		t.hear(d.Self, request.Refusal(request.ServerInternal, 0, "too few operators endorsed the request before it expired"))
 	}
-	d.tell(t, Answer{Stage: Rejected, Reasons: t.noes()})
+	a := Answer{Stage: Rejected, Reasons: t.noes()}
+	if t.IsEnding() && d.isHopeless(t) {
+		a.Obstacle = ending.ErrRefused
+	}
+	d.tell(t, a)
 }
 
 // warn gives the noes to an order as soon as they leave too few operators for its first entry.
@@ -293,6 +306,8 @@ func (d *door) answer() {
 	d.watched = slices.DeleteFunc(d.watched, func(t *ticket) bool {
 		switch {
 		case t.ended:
+		case t.granted && last.Number >= t.slice && t.obstacle != nil && !errors.Is(t.obstacle, ending.ErrLogged):
+			d.tell(t, Answer{Stage: Rejected, Obstacle: t.obstacle})
 		case t.granted && last.Number >= t.slice:
 			d.tell(t, Answer{Stage: Granted, Signed: last})
 		case len(t.entries) > 0 && last.Size > t.entries[0].Index && last.Batch >= t.entries[0].Batch:

@@ -27,7 +27,7 @@ func (s *sealer) noteReneging(k *pack) {
 	for item, t := range k.tickets {
 		yeses := seal.Yeses(k.endorsements, item)
 		reneging := t.passers & reachable &^ yeses
-		if yeses.Len() >= s.newest.Quorum || t.isLogged() || reneging.Len() > s.newest.Faults() || reneging.Has(s.Self) {
+		if yeses.Len() >= s.newest.Quorum || t.isLogged() || t.IsEnding() || reneging.Len() > s.newest.Faults() || reneging.Has(s.Self) {
 			continue
 		}
 		for operator := range reneging.All() {

@@ -2,11 +2,14 @@ package slicer
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -24,6 +27,7 @@ type disk struct {
 	windows   map[uint64]*window.Signed
 	stamps    map[request.ID]uint64
 	wards     map[seal.Ward]*request.Request
+	endings   *endingtest.Store
 	leaps     int
 	tiles     map[uint64][]apply.Record // only where a test puts them, each the first of its batch
 	gap       apply.Gap                 // likewise
@@ -32,11 +36,11 @@ type disk struct {
 }
 
 func newDisk() *disk {
-	return &disk{steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}, wards: map[seal.Ward]*request.Request{}}
+	return &disk{endings: new(endingtest.Store), steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}, wards: map[seal.Ward]*request.Request{}}
 }
 
 func (d *disk) backup() *disk {
-	return &disk{wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps), wards: maps.Clone(d.wards)}
+	return &disk{endings: d.endings.Clone(), wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps), wards: maps.Clone(d.wards)}
 }
 
 func (d *disk) Head(slice uint64) (*window.Slice, error) {
@@ -59,6 +63,20 @@ func (d *disk) Closing(batch uint64) (*window.Signed, []byte, error) {
 
 func (d *disk) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
 	return before, d.tiles[number], nil
+}
+
+func (d *disk) Endings(from, to uint64, size int) (ending.Page, error) {
+	l, err := ending.Open(nil, d.endings) // Reading hashes nothing.
+	if err != nil {
+		return ending.Page{}, err
+	}
+	return l.Page(from, to, size)
+}
+
+func (a *actor) table() *ending.Log {
+	l, err := ending.Open(a.founding, a.endings)
+	a.check(err)
+	return l
 }
 
 func (d *disk) Gap() apply.Gap                              { return d.gap }
@@ -115,6 +133,8 @@ func (a *actor) perform(task Task) {
 		a.check(t.Run(a.disk))
 	case *Backfill:
 		a.check(t.Run(a.disk))
+	case *CopyEndings:
+		a.check(t.Run(a.table()))
 	case *Prune:
 		a.wal = slices.DeleteFunc(a.wal, func(w Write) bool { return w.Until < t.Below })
 	case *Accuse:
@@ -129,6 +149,10 @@ func (a *actor) prepare(t *Prepare) {
 	for i := range t.Items {
 		it := &t.Items[i]
 		if it.Held = a.held[it.ID]; it.OnlyHeld && !it.Held {
+			continue
+		}
+		if ending.Is(it.Request) {
+			it.Obstacle = ending.Judge(a.table().At(t.Endings), ending.Of(it.Request))
 			continue
 		}
 		if stamp, ok := a.stamps[it.ID]; ok {
@@ -153,8 +177,11 @@ func (a *actor) examine(t *Examine) {
 			if facts.Held, facts.HeldStamp = a.held[it.ID], it.Request.Batch; t.OnlyHeld && !facts.Held {
 				continue
 			}
+			a.addEndings(t, it, &facts)
 			if !a.refuses.Yes() && cmp.Or(a.refusesOnly, it.ID) == it.ID {
-				facts.Pass = verdict.Of(a.refuses)
+				if facts.Pass = verdict.Of(a.refuses); it.IsEnding() {
+					facts.Account = facts.Pass
+				}
 			}
 			t.Verdicts[i][j] = verdict.Decide(t.Policy, parcel.Ref, it, facts)
 			if t.Verdicts[i][j].Yes() && parcel.Door != a.number && it.MakesWard() {
@@ -164,8 +191,21 @@ func (a *actor) examine(t *Examine) {
 	}
 }
 
+func (a *actor) addEndings(t *Examine, it seal.Item, f *verdict.Facts) {
+	var err error
+	if table := a.table().At(t.Endings); it.IsEnding() {
+		err = ending.Judge(table, ending.Of(it.Request))
+		f.Obstacle = err
+	} else {
+		signer, _ := request.Thumbprint(it.Request.Account)
+		f.SignersEnding, err = table.Ended(signer)
+	}
+	f.Indexed = !errors.Is(err, ending.ErrNotCopied)
+}
+
 func (a *actor) append(t *Append) {
 	for _, step := range t.Steps {
+		a.check(a.table().Append(ending.Page{Before: step.Before.Endings(), Records: step.Change.Endings}))
 		if w := step.Before.Window(); w != nil && w.Format == window.Format3 && a.windows[w.Number] == nil {
 			a.Fatalf("operator %d appends to batch %d before it has published the last", a.number, step.Change.Batch)
 		}

@@ -73,5 +73,8 @@ func (ps *pages) measure(c *apply.Change) {
 	for _, r := range c.Records {
 		size += r.Size()
 	}
+	for _, r := range c.Endings {
+		size += r.Size()
+	}
 	ps.size = max(size, ps.size*7/8)
 }

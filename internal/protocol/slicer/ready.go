@@ -61,7 +61,7 @@ const (
 	Sealed                     // a seal has a quorum's yeses for it
 	Included                   // a quorum has signed a head that has its entry: the acknowledgement
 	Complete                   // a quorum of an entry's validators have signed, and peers have their signatures
-	Granted                    // it is a revocation, and a quorum has signed a head that has it
+	Granted                    // it is a revocation or an ending, and a quorum has signed a head that has it
 	Rejected                   // it has no entry that stands, and this door can get it none
 	Stranded                   // its lifetime has ended with only short entries
 	Forgotten                  // its lifetime has ended, and this door's index does not reach back to it: it may have an entry
@@ -88,6 +88,9 @@ type Answer struct {
 	Missing policy.Set
 	// Reasons has each operator's last no to a request that is Opposed or Rejected.
 	Reasons []Reason
+	// Obstacle says why an ending is Rejected, unless its time ran out. It is [ending.ErrNoRoom], [ending.ErrRefused],
+	// or what [ending.Judge] makes of slices that a quorum has signed.
+	Obstacle error
 }
 
 // A Reason is one operator's no.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -25,6 +26,8 @@ type Archive interface {
 	// Tile returns the records of an entry tile that is full or ends its batch, or the last of them,
 	// and the [apply.ChainEntries] before those. The caller must not change them.
 	Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error)
+	// Endings is [ending.Log.Page]. No horizon bounds it.
+	Endings(from, to uint64, size int) (ending.Page, error)
 }
 
 // Recall is a call of Run, for a peer that is catching up.
@@ -43,6 +46,12 @@ func (t *Recall) Run(a Archive) error {
 		return t.readHeads(a)
 	case message.SliceChanges:
 		return t.readChanges(a)
+	case message.SliceEndings:
+		page, err := a.Endings(t.asked.From-1, t.asked.To, pageSize)
+		if len(page.Records) > 0 {
+			t.answer = frame(message.SliceEndings, &message.Endings{Asked: t.asked, Page: page})
+		}
+		return err
 	}
 	signed, opening, err := a.Closing(t.asked.From - 1)
 	switch {

@@ -53,6 +53,8 @@ func (c *Core) Receive(from int, m *message.Message) {
 		c.catchup.receiveOpening(b)
 	case *message.Records:
 		c.backfill.receive(from, b)
+	case *message.Endings:
+		c.copier.receive(from, b)
 	case message.ChainRecord:
 		if !p.taught { // Checking one is slow.
 			p.taught = true

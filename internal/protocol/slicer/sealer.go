@@ -50,9 +50,10 @@ type class int
 
 const (
 	revocations class = iota
-	repeats           // they have an entry, which is short
-	misled            // a slice did not count a yes that their seal had, perhaps a liar's
-	retries           // a parcel of theirs has fallen short
+	endings
+	repeats // they have an entry, which is short
+	misled  // a slice did not count a yes that their seal had, perhaps a liar's
+	retries // a parcel of theirs has fallen short
 	firsts
 )
 
@@ -60,6 +61,8 @@ func (t *ticket) class() class {
 	switch {
 	case t.revokes():
 		return revocations
+	case t.IsEnding():
+		return endings
 	case len(t.entries) > 0:
 		return repeats
 	case t.seals > 0:
@@ -128,7 +131,7 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 		needless &= t.missing
 		early = early && (class != repeats || t.seals < verdict.MaxEntries-1) // The last entry must have all that it can get.
 		tries = min(tries, t.packs)                                           // One that can never pass must not hold up the rest.
-		if t.packs++; !t.adopted {
+		if t.packs++; !t.adopted && class != endings {
 			passers |= t.passers
 		}
 		for operator := range t.missing.All() {
@@ -138,11 +141,11 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	for operator := range (passers & s.peers.reachable()).All() {
 		s.owed[operator] = cmp.Or(s.owed[operator], s.now)
 	}
-	patient := class != revocations && !s.inForce().Instant
+	patient := tickets[0].certifies() && !s.inForce().Instant
 	if patient || class == repeats {
 		wait, tries = patientWait, max(tries-1, 0)
 	}
-	return &pack{Ref: ref, tickets: tickets, early: early && !patient && (class != revocations || tries == 0), needless: needless, sentAt: s.now, wait: s.doubled(wait, tries)}
+	return &pack{Ref: ref, tickets: tickets, early: early && !patient && (tickets[0].certifies() || tries == 0), needless: needless, sentAt: s.now, wait: s.doubled(wait, tries)}
 }
 
 // doubled returns a wait after some tries. Whatever is sealed must leave time for its slice, in this batch.

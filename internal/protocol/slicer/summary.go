@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -35,9 +36,12 @@ type Summary struct {
 	// Offered is the amendment that the core has taken and no window has recorded, or nil.
 	Offered *policy.Amendment
 	// Forgetful says that the operator would count among the faulty if its disk is an old copy. That
-	// ends once it has signed two slices that were proposed after its start, and its log and
-	// its index of requests are whole.
+	// ends once it has signed two slices that were proposed after its start, and its log,
+	// its index of requests and its endings are whole.
 	Forgetful bool
+	// Endings are those of the slices that the stores have. LacksEndings says that some are still being copied.
+	Endings      ending.Chain
+	LacksEndings bool
 
 	Batch   uint64 // the open one
 	Windows uint64 // how many the log serves
@@ -83,7 +87,8 @@ type Held struct {
 func (c *Core) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Roster: c.roster, Up: c.peers.inTouch(),
-		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
+		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),
+		Endings: c.storer.stored.Endings(), LacksEndings: !c.copier.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),

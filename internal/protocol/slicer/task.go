@@ -23,7 +23,7 @@ func (task) isTask() {}
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
 	switch t := t.(type) {
-	case *Prepare, *Examine, *Inherit, *Publish, *Recall, *Compare, *Backfill:
+	case *Prepare, *Examine, *Inherit, *Publish, *Recall, *Compare, *Backfill, *CopyEndings:
 		return true
 	case *Append:
 		return !t.voted
@@ -36,8 +36,11 @@ func IsEarly(t Task) bool {
 // Prepare comes before each packing. It stamps orders, and looks requests up in all that has been appended.
 type Prepare struct {
 	task
-	Batch uint64 // the open one
-	Items []Preparing
+	Policy *policy.Policy
+	Batch  uint64 // the open one
+	// Endings is how many the appended slices have.
+	Endings uint64
+	Items   []Preparing
 	// Slice is a result: the last that the index had once all were looked up. After a start
 	// that can be ahead of the core.
 	Slice uint64
@@ -63,6 +66,9 @@ type Preparing struct {
 	// Entries and Granted are as in [verdict.Facts].
 	Entries []Entry
 	Granted bool
+	// Signer is a result, as in [seal.Item], and so is Obstacle, as in [verdict.Facts].
+	Signer   string
+	Obstacle error
 	// Partial says that the index lacks a batch which may have the request, as it can after a [Follow]
 	// or past the horizon. Unless an earlier answer was whole, the request is then [Forgotten].
 	Partial bool
@@ -76,6 +82,7 @@ type Examine struct {
 	Clock  time.Time
 	// Slice has been appended. The facts must have all that the log had by then.
 	Slice   uint64
+	Endings uint64 // how many it had
 	Parcels []*seal.Parcel
 	// OnlyHeld says that the batch is overdue, and takes no request that was not held.
 	OnlyHeld bool
@@ -95,7 +102,7 @@ func (t *Examine) Entries(entries []Entry) (facts []verdict.Entry) {
 	return facts
 }
 
-// Append puts decided slices in the log and in the index of requests. It skips what they
+// Append puts decided slices in the log, the index of requests and the table of endings. It skips what they
 // have already, since a start repeats the last slices.
 type Append struct {
 	task

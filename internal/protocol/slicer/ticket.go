@@ -30,22 +30,37 @@ type ticket struct {
 	notBefore time.Time
 
 	// What the log has of it.
-	known   bool // the index has answered in full, and the door has seen every slice since
-	entries []Entry
-	granted bool
-	slice   uint64     // no earlier than the one that granted it
-	watched bool       // it is among those that signatures may answer
-	parked  bool       // it waits for the close
-	asleep  bool       // it is parked, and would otherwise be idle
-	missing policy.Set // the validators that have left an entry short
-	spares  int        // how many validators beyond a quorum another entry must have
-	spared  int        // how often it has been packed for those
-	shortAt time.Time  // since when all its entries have been short; zero if they are not known to be
+	known    bool // the index has answered in full, and the door has seen every slice since
+	entries  []Entry
+	granted  bool
+	obstacle error      // to an ending. If that is for good, the ticket counts as granted until it is answered.
+	slice    uint64     // no earlier than the one that granted it
+	watched  bool       // it is among those that signatures may answer
+	parked   bool       // it waits for the close
+	asleep   bool       // it is parked, and would otherwise be idle
+	missing  policy.Set // the validators that have left an entry short
+	spares   int        // how many validators beyond a quorum another entry must have
+	spared   int        // how often it has been packed for those
+	shortAt  time.Time  // since when all its entries have been short; zero if they are not known to be
 }
 
 func (t *ticket) isOrder() bool { return t.Request.Method == request.ACME && !t.revokes() }
 
 func (t *ticket) revokes() bool { return t.Request.Revocation != nil }
+
+// certifies reports whether the request is for an entry. A revocation or an ending is only granted.
+func (t *ticket) certifies() bool { return !t.revokes() && !t.IsEnding() }
+
+// reserve is how far past the door's room for certificates the request may be packed.
+func (t *ticket) reserve() int {
+	switch {
+	case t.revokes():
+		return Budget / 4
+	case t.IsEnding():
+		return Budget / 8
+	}
+	return 0
+}
 
 func (t *ticket) isLogged() bool { return t.granted || len(t.entries) > 0 }
 
@@ -147,7 +162,7 @@ func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
 	if t.granted || t.spares > 0 && !d.seeksSpares(t) || t.ID.Batch() > d.state.Batch() || !t.gains(d.newest, t.hopefuls()&reachable) {
 		return false
 	}
-	if t.seals > 0 && !t.revokes() && d.isFull() { // Each seal would cost an empty slice.
+	if t.seals > 0 && t.certifies() && d.isFull() { // Each seal would cost an empty slice.
 		return false
 	}
 	own := min(t.spares, 1) // Spares must leave an entry for when one is needed.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -22,8 +23,8 @@ const (
 // waste has the bytes of parcels that each door has had written here, and that no entry has paid for. One yes has a
 // whole parcel synced, and any slice gives its door the [Budget] back, so that alone would let a door write without end.
 //
-// Revocations and repeats are counted apart. Liars can leave an honest door entries that nobody can mend.
-type waste [policy.MaxOperator + 1]struct{ revocations, repeats, others debt }
+// Revocations, endings and repeats are counted apart. Liars can leave an honest door entries that nobody can mend.
+type waste [policy.MaxOperator + 1]struct{ revocations, endings, repeats, others debt }
 
 type debt struct {
 	bytes int
@@ -35,6 +36,8 @@ func (w *waste) of(door int, r *request.Request, related *revocation.List) *debt
 	switch {
 	case r.Revocation != nil:
 		return &w[door].revocations
+	case ending.Is(r):
+		return &w[door].endings
 	case related.Count() > 0:
 		return &w[door].repeats
 	}
@@ -50,6 +53,9 @@ func (w *waste) ofParcel(c *seal.Parcel) *debt {
 func (w *waste) entered(c *apply.Change) {
 	for _, r := range c.Records {
 		w.of(r.Door, r.Request, r.Related).add(-r.Size() - request.MaxProofSize)
+	}
+	for _, r := range c.Endings {
+		w[r.Door].endings.add(-r.Size() - ending.MaxSigned)
 	}
 }
 

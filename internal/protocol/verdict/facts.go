@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -43,6 +44,12 @@ type Facts struct {
 	// Entries are those of the request. For a revocation they are the other entries of the
 	// requests whose entries it names.
 	Entries []Entry
+	// Signer is the true [seal.Item.Signer], and SignersEnding is the log's ending of the key that signed.
+	// That is left nil for a request that does not depend on its signer's account.
+	Signer        string
+	SignersEnding *ending.Ending
+	// Obstacle is what [ending.Judge] has against an ending. Of the other facts, an ending has only Proof, Account and Indexed.
+	Obstacle error
 }
 
 // A Fact is the result of one check. The zero value is a check that has not ended.

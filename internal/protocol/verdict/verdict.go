@@ -3,6 +3,7 @@
 package verdict
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -24,6 +25,9 @@ const (
 // Decide returns an operator's verdict on one item of a parcel. A no that is not final
 // means "not yet": the door may pack the request again.
 func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
+	if it.IsEnding() {
+		return cmp.Or(stamp(p, parcel, it, f), newEnding(f))
+	}
 	verdicts := []request.Verdict{
 		stamp(p, parcel, it, f),
 		f.Proof.or("the owner's signature has yet to be checked"),
@@ -91,6 +95,9 @@ func logged(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 		return notYet("this operator is fetching the log")
 	}
 	if v := forbidden(parcel, it, f); !v.Yes() {
+		return v
+	}
+	if v := signer(it, f); !v.Yes() {
 		return v
 	}
 	if it.Related.Hash() != Related(f.Entries).Hash() {

@@ -50,6 +50,7 @@ type Dir struct {
 	WAL          string // what has been endorsed, voted and decided
 	Recent       string // the slices of a request's lifetime, and their index
 	Requests     string // the request of each live entry
+	Endings      string // every ACME key change and deactivation that a slice has taken
 	Log          string // the public log
 	ACME         string // accounts, orders and challenge results
 	Observations string // what the validator saw
@@ -62,7 +63,8 @@ type Dir struct {
 func Layout(dir string) *Dir {
 	in := func(name string) string { return filepath.Join(dir, name) }
 	return &Dir{
-		WAL: in("wal"), Recent: in("recent"), Requests: in("requests"), Log: in("log"), ACME: in("acme"), Observations: in("observations"),
+		WAL: in("wal"), Recent: in("recent"), Requests: in("requests"), Endings: in("endings"),
+		Log: in("log"), ACME: in("acme"), Observations: in("observations"),
 	}
 }
 
