@@ -63,15 +63,15 @@ func (c *check) enqueue() {
 	}
 	// Name servers fail for many names at once, and a lookup takes no socket. So its
 	// first retry does not queue with the names that are silent for good.
-	c.tier(c.silences > 1).lookups.Add(c, c.ticket(v.domainKey(c.name())))
+	c.order.askers.add(c.tier(c.silences > 1).lookups, c, c.ticket(v.domainKey(c.name())))
 }
 
 func (c *check) enqueueVisit(host uint64) {
 	v, pool, ticket := c.order.v, c.tier(c.unheard).visits, c.ticket(host)
 	if sockets := pool.State(); !c.unheard && sockets.Running+sockets.Waiting >= sockets.Slots && !pool.Paces(host) {
-		pool.Add(v.glanceAt(c, host), ticket)
+		c.order.askers.add(pool, v.glanceAt(c, host), ticket)
 	} else {
-		pool.Add(c, ticket)
+		c.order.askers.add(pool, c, ticket)
 	}
 }
 

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
@@ -24,11 +23,11 @@ const (
 
 // A glance is a visit that is waiting both in its pool and among the glances. The first to take it has its check.
 type glance struct {
+	sharedTask
 	check *check
 	host  uint64
 	step  Step
 	came  time.Time
-	taken atomic.Bool
 }
 
 func (g *glance) Priority() schedule.Priority {
@@ -36,21 +35,6 @@ func (g *glance) Priority() schedule.Priority {
 		return schedule.Unwanted
 	}
 	return g.check.order.priority()
-}
-
-func (g *glance) Drop() {
-	if !g.taken.Swap(true) {
-		g.check.Drop()
-	}
-}
-
-func (g *glance) Start(turn *schedule.Turn) {
-	if !g.taken.Swap(true) {
-		g.check.Start(turn)
-		return
-	}
-	turn.Begin()
-	turn.End(schedule.NoSignal)
 }
 
 // glances take the newest first, so that nobody who comes after a wave of silent sites waits for it.
@@ -76,7 +60,7 @@ func (all *glances) resize(sockets int) {
 
 // glanceAt returns what stands for a check in its pool.
 func (v *Validator) glanceAt(c *check, host uint64) *glance {
-	g := &glance{check: c, host: host, step: *c.step(), came: time.Now()}
+	g := &glance{sharedTask: sharedTask{task: c}, check: c, host: host, step: *c.step(), came: time.Now()}
 	v.queueGlance(v.glances, g)
 	return g
 }

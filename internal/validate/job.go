@@ -32,6 +32,8 @@ type Job struct {
 	AccountSettled bool
 	// Door is the front door that asks.
 	Door int
+	// Askers, if set, are the others that ask later.
+	Askers *Askers
 	// LastCall, if set, is when a passing no becomes final, so that the owner hears it before the
 	// request expires. It takes no job's first retry away, nor its first half of a period.
 	LastCall time.Time
@@ -78,7 +80,7 @@ func (v *Validator) Submit(job Job) {
 	if len(r.Names) > 0 {
 		ticket.Target = v.domainKey(r.Names[0])
 	}
-	v.prompt.lookups.Add(&arrival{v, job}, ticket)
+	job.Askers.add(v.prompt.lookups, &arrival{v, job}, ticket)
 }
 
 // An arrival is a job that has not had its first turn. Many may be waiting,
@@ -122,7 +124,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	r := job.Request
 	o := &order{
 		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
-		turns: maphash.Bytes(v.seed, r.Account), door: job.Door,
+		turns: maphash.Bytes(v.seed, r.Account), door: job.Door, askers: job.Askers,
 		timeout: v.config.Timeout.Duration, need: job.Need, wanted: job.Wanted, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)

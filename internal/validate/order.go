@@ -36,6 +36,7 @@ type order struct {
 	account    string // what ends the account's URL
 	turns      uint64 // the account's key in the pools
 	door       int
+	askers     *Askers       // may be nil
 	timeout    time.Duration // of each step
 	deadline   time.Time     // zero for a job
 	lastCall   time.Time     // may be zero

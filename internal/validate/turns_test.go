@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,4 +142,38 @@ func TestAPassingNoBecomesFinalAtTheLastCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJobThatALyingDoorAskedForFirstRunsOnceInAnothersTurn(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Second} { // The other asks before its lookup, and while its visit waits.
+		atOneHost(t, func(w *world, v *Validator, submit func(string, int, int) verdicts) {
+			for i := range 1000 {
+				submit(fmt.Sprintf("r%d.silent.test", i), 1, 7)
+			}
+			time.Sleep(time.Second)
+			said := make(verdicts, 8)
+			job := w.job(w.request(request.HTTP01, "a.slow.test", "b.slow.test"), said)
+			var started atomic.Int32
+			job.Door, job.Askers, job.Started = 7, new(Askers), func() { started.Add(1) }
+			v.Submit(job)
+			time.Sleep(wait)
+			began := time.Now()
+			job.Askers.Set(policy.Set(0).With(1).With(2))
+			if verdict := <-said; !verdict.Yes() || time.Since(began) > 4*v.Timeout() || started.Load() != 2 {
+				w.Errorf("got %+v after %v, and %d names began", verdict, time.Since(began), started.Load())
+			}
+		})
+	}
+}
+
+func TestASilentSiteHasOneVisitAtATimeHoweverManyDoorsAsk(t *testing.T) {
+	atOneHost(t, func(w *world, v *Validator, _ func(string, int, int) verdicts) {
+		job := w.job(w.request(request.HTTP01, "a.silent.test"), make(verdicts, 8))
+		job.Door, job.Askers = 7, new(Askers)
+		job.Askers.Set(w.policy.Members())
+		v.Submit(job)
+		if time.Sleep(v.Timeout() / 2); v.Visits().Wanted != 1 {
+			w.Errorf("its visits are %+v", v.Visits())
+		}
+	})
 }

@@ -218,6 +218,9 @@ func (d *Desk) effects() (_ []native.Packet, jobs []validate.Job, issuing []func
 	for _, c := range ready.Checks {
 		jobs = append(jobs, d.job(c))
 	}
+	for _, c := range ready.Shared {
+		c.Runner.(*watch).askers.Set(c.Others)
+	}
 	for _, c := range ready.Dropped {
 		w := c.Runner.(*watch)
 		w.drop()
@@ -238,7 +241,7 @@ func (d *Desk) job(c *native.Check) validate.Job {
 	c.Runner, w.drop = w, drop
 	return validate.Job{
 		ID: c.ID, Request: c.Request, Door: c.Door, LastCall: d.lastCall(c.Request), Started: func() { d.started(w) },
-		Wanted: wanted,
+		Askers: &w.askers, Wanted: wanted,
 		Need: func() validate.Need {
 			if wanted.Err() != nil {
 				return validate.Unwanted

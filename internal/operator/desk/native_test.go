@@ -338,3 +338,20 @@ func TestADoorThatIsBehindSendsNoOwnerOfAShortEntryAway(t *testing.T) {
 		o.want(o.call(o.t.Context(), time.Minute, list), "[certificate]", 0)
 	})
 }
+
+func TestDoorsThatAskForASlowCheckShareItsJob(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.silent, true)
+		ask := native.Marshal(native.Ask{Request: o.entries("a")[0].Request})
+		for range 3 {
+			for _, door := range []int{7, 2, 3} {
+				o.Receive(door, ask)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		o.wantChecked("for three doors", "a")
+		if got := locked(o, &o.jobs)[0].Askers.Doors(); got != policy.Set(0).With(2).With(3) {
+			o.t.Errorf("it also waits in the turns of %v", got)
+		}
+	})
+}

@@ -73,7 +73,8 @@ func (d *Desk) Load() slicer.Load {
 type watch struct {
 	door            int
 	waiting, trying int
-	drop            func() // of a job
+	drop            func()          // of a job
+	askers          validate.Askers // likewise
 }
 
 // watch needs mu.

@@ -2,7 +2,6 @@ package native
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/limit"
@@ -17,7 +16,7 @@ const (
 	keepTime = 10 * time.Minute
 	// perResult is the memory of a result, less its detail.
 	perResult = 192
-	// turnPatience is how long a check may go with no verdict in one door's turn, before it runs in another asker's too.
+	// turnPatience is how long a check may go with no verdict in one door's turn, before it waits in another asker's too.
 	turnPatience = 5 * time.Second
 )
 
@@ -25,7 +24,8 @@ const (
 type Check struct {
 	ID      request.ID
 	Request *request.Request
-	Door    int // in whose turn it runs, and which pays for its evidence
+	Door    int        // the first to ask, which pays for its evidence
+	Others  policy.Set // the later askers in whose turns it is to wait too
 
 	// Runner is for whoever runs the check.
 	Runner any
@@ -33,9 +33,6 @@ type Check struct {
 	askers  policy.Set
 	passing *request.Verdict // its no so far
 	began   time.Duration
-	// A check that is slow has seconds, in other askers' turns. The first of them all to give a verdict gives its own.
-	seconds []*Check
-	first   *Check // of a second
 }
 
 // A result is the last verdict of a check. It stays while any door that has asked pays for it,
@@ -118,14 +115,9 @@ func (m *Machine) asked(door int, a Ask) {
 	}
 	if c.passing != nil {
 		m.send(only(door), Answer{a.ID, *c.passing})
-	} else if m.now-c.began >= turnPatience && door != c.Door && c.secondOf(door) < 0 && c.Request.Method.IsChallenge() {
-		second := &Check{ID: c.ID, Request: c.Request, Door: door, first: c}
-		c.seconds, m.out.Checks = append(c.seconds, second), append(m.out.Checks, second)
+	} else if m.now-c.began >= turnPatience && door != c.Door && !c.Others.Has(door) {
+		c.Others, m.out.Shared = c.Others.With(door), append(m.out.Shared, c)
 	}
-}
-
-func (c *Check) secondOf(door int) int {
-	return slices.IndexFunc(c.seconds, func(second *Check) bool { return second.Door == door })
 }
 
 // needed returns what a verdict needs of a request, in memory of its own. Only that on an ACME revocation reads the proof.
@@ -166,9 +158,8 @@ func (m *Machine) join(door int, c *Check) {
 func (m *Machine) leave(door int, c *Check) {
 	price := priceOf(c.Request)
 	m.account(door).checking[price.part] -= price.bytes
-	if i := c.secondOf(door); i >= 0 {
-		m.out.Dropped = append(m.out.Dropped, c.seconds[i])
-		c.seconds = slices.Delete(c.seconds, i, i+1)
+	if c.Others.Has(door) {
+		c.Others, m.out.Shared = c.Others&^only(door), append(m.out.Shared, c)
 	}
 	if c.askers &^= only(door); c.askers == 0 {
 		delete(m.checks, c.ID)
@@ -188,7 +179,6 @@ func (m *Machine) Checked(c *Check, v request.Verdict) {
 	if v.Yes() {
 		m.Rations.Owe(c.Door, ration.OfChecks(c.Request))
 	}
-	c = cmp.Or(c.first, c)
 	askers := c.askers
 	if askers == 0 {
 		return

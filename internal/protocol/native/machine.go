@@ -33,6 +33,8 @@ type Ready struct {
 	Packets []Packet
 	// Checks are to be started, and their verdicts given to [Machine.Checked].
 	Checks []*Check
+	// Shared are checks whose Others have changed.
+	Shared []*Check
 	// Dropped are checks that no door wants any more, with or without a verdict.
 	Dropped []*Check
 }

@@ -427,20 +427,35 @@ func TestADoorDoesNotWaitInAnothersTurn(t *testing.T) {
 	b := newBench(t)
 	b.Receive(7, b.a)
 	b.Receive(2, b.a)
-	first := b.Ready().Checks
+	c := b.Ready().Checks[0]
 	b.wait(turnPatience)
-	for _, door := range []int{7, 2, 2} {
+	for _, door := range []int{7, 2, 2, 3} {
 		b.Receive(door, b.a)
 	}
-	own := b.Ready().Checks
-	if len(first) != 1 || len(own) != 1 || own[0].Door != 2 {
-		t.Fatalf("the checks are %v, and then %v", first, own)
+	if shared := b.Ready().Shared; !slices.Contains(shared, c) || c.Others != only(2)|only(3) {
+		t.Fatalf("it waits in the turns of %v too, and the runner is told of %v", c.Others, shared)
 	}
-	if b.Checked(own[0], yes); !slices.Contains(b.out.Dropped, first[0]) || !b.Pass(b.a.ID).Holds() {
-		t.Error("the first verdict does not end both")
+	if b.Receive(3, Drop{b.a.ID}); !slices.Contains(b.Ready().Shared, c) || c.Others != only(2) {
+		t.Errorf("after a door has left, it waits in the turns of %v too", c.Others)
+	}
+	if b.Checked(c, yes); !b.Pass(b.a.ID).Holds() {
+		t.Error("the pass is not kept")
 	}
 	if _, whom := sent[Answer](b); whom != only(2)|only(7) {
 		t.Errorf("%v are told of the pass", whom)
+	}
+}
+
+func TestASilentSiteHasOneCheckHoweverManyDoorsAsk(t *testing.T) {
+	b := newBench(t)
+	for range 3 {
+		for door := 2; door <= 7; door++ {
+			b.Receive(door, b.a)
+		}
+		b.wait(turnPatience)
+	}
+	if checks := b.Ready().Checks; len(checks) != 1 {
+		t.Errorf("it has %d", len(checks))
 	}
 }
 
