@@ -8,7 +8,7 @@ import (
 )
 
 // A State is how far a request has come. Included and Revoked are in the log, and final.
-// Pending and Rejected are one front door's word.
+// Pending and Rejected are one front door's word, and Rejected is final only without [Status.SoFar].
 type State string
 
 // The states of a request.
@@ -28,6 +28,9 @@ type Status struct {
 	Verdicts []Verdict  `json:"verdicts,omitempty"`
 	// Revokes says that a pending or rejected request is a revocation.
 	Revokes bool `json:"revokes,omitempty"`
+	// SoFar says that a rejected request has not expired. Operators that lied may still say yes
+	// at another door, which can then have it issued.
+	SoFar bool `json:"so_far,omitempty"`
 	// Batch is the batch of the outcome, once there is one.
 	Batch *uint64 `json:"batch,omitempty"`
 	// Entries has one element for an included request, or more if it was
@@ -51,7 +54,7 @@ type Status struct {
 	RetryAfter float64 `json:"retry_after,omitempty"`
 }
 
-// Settled reports whether there is nothing left to wait for: the request is
+// Settled reports whether there is nothing left to wait for at this operator: the request is
 // rejected, or its certificate or revocation is here.
 func (s *Status) Settled() bool {
 	return s.State == Rejected || s.State == Revoked || len(s.Certificate) > 0 || s.Inclusion != nil && s.Inclusion.Complete

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
@@ -61,6 +62,9 @@ type RejectedError struct {
 	// Failed has the names that more operators than may be lying blame. Others may fail too: operators
 	// try no other name while the first fails, and do not wait for a slow one once they have a no.
 	Failed []string
+	// Until is zero if the rejection is final. Otherwise it holds only so far: operators that lied may say yes at
+	// another door, so the request can be issued until then. Keep it, and [Client.Wait] can tell afterwards.
+	Until time.Time
 }
 
 func (e *RejectedError) Error() string {
@@ -81,6 +85,9 @@ func (e *RejectedError) Error() string {
 		fmt.Fprintf(&b, "\nthe first name, %s, failed, so the others were not checked", names[0])
 	default:
 		fmt.Fprintf(&b, "\nthese names failed: %s; one that is slow to answer may fail too", strings.Join(e.Failed, " "))
+	}
+	if !e.Until.IsZero() {
+		fmt.Fprintf(&b, "\nthat is the answer so far, and final when the request expires at %s; you can send a new one now", e.Until.UTC().Format(time.RFC3339))
 	}
 	return b.String()
 }
@@ -118,6 +125,21 @@ func (e *UnusableError) Error() string {
 	return fmt.Sprintf("the request is in the log, but its certificate does not verify: operators %v validated it and have not signed",
 		slices.Collect(e.Status.MissingSigners.All()))
 }
+
+// An UncheckedError means that a revocation is acknowledged, and that the context ended before
+// its batch's signed list could be checked. It takes effect all the same.
+type UncheckedError struct {
+	Batch  uint64
+	Closes time.Time
+	Cause  error // wraps the context's error
+}
+
+func (e *UncheckedError) Error() string {
+	return fmt.Sprintf("the revocation is acknowledged, and takes effect when batch %d closes at %s; its signed list has not been checked: %v",
+		e.Batch, e.Closes.UTC().Format(time.RFC3339), e.Cause)
+}
+
+func (e *UncheckedError) Unwrap() error { return e.Cause }
 
 // explain adds to err what was still awaited, and the latest setback. That goes
 // in as text only: it is one operator's word.

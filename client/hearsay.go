@@ -110,8 +110,12 @@ func (h *hearsay) conclude(p *policy.Policy) error {
 	// Honest operators may not have a slice yet. But any quorum includes an honest one that signed it.
 	f, absent := p.Faults(), len(by[rejected])+len(by[expired])+len(by[unknown]) >= p.Quorum
 	if len(by[rejected]) > f {
-		// The outcome is sure. Its reasons are worth more calls while liars could be hiding them.
+		// An honest door has given it up. The reasons are worth more calls while liars could be hiding them.
 		if rejection, whole := h.rejection(by[rejected], f); whole || absent {
+			if by[rejected].count(func(s *api.Status) bool { return !s.SoFar }) <= f {
+				rejection.Until = p.Close(h.req.Batch + p.At(h.req.Batch).Lifetime - 1)
+			}
+			rejection.Status.SoFar = !rejection.Until.IsZero()
 			return rejection
 		}
 	}
@@ -133,7 +137,7 @@ func (h *hearsay) conclude(p *policy.Policy) error {
 // whatever more than f doors say alike. It reports whether that explains the rejection.
 func (h *hearsay) rejection(doors accounts, f int) (_ *RejectedError, whole bool) {
 	status, alike := doors.commonest()
-	if alike <= f {
+	if status = new(*status); alike <= f {
 		status = &api.Status{ID: h.id, State: api.Rejected, Names: h.req.Names, Revokes: h.req.Revocation != nil}
 		verdicts := map[int]api.Verdict{}
 		for door, account := range doors {

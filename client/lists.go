@@ -24,10 +24,14 @@ func (c *Client) awaitLists(ctx context.Context, list *revocation.List, open uin
 			acknowledged = nil
 		}
 		if !pace.For(ctx, min(max(c.policy.Close(open).Sub(c.Now()), 0)+minStep, idleStep)) {
-			return explain(ctx.Err(), "signed list", setback)
+			return c.unchecked(open, explain(pace.Why(ctx), "signed list", setback))
 		}
 	}
 	return nil
+}
+
+func (c *Client) unchecked(batch uint64, cause error) error {
+	return &UncheckedError{Batch: batch, Closes: c.policy.Close(batch), Cause: cause}
 }
 
 // revokesAll reports whether a window's lists have all of another that has not expired.

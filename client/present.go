@@ -168,7 +168,7 @@ func (p *pursuit) present(ctx context.Context, a *attempt) (err error) {
 		return fmt.Errorf("the request is for %v, but the solver answers %v", a.Request.Method, a.Solver.Method())
 	}
 	defer p.enter(a)()
-	if err := ctx.Err(); err != nil {
+	if err := pace.Why(ctx); err != nil {
 		return err
 	}
 	if old := a.Abandoned; old != nil && old.Method == a.Request.Method {

@@ -34,7 +34,7 @@ func (c *Client) refresh(ctx context.Context) (failure error) {
 	case c.refreshing <- struct{}{}:
 		defer func() { <-c.refreshing }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return pace.Why(ctx)
 	}
 	if isCurrent() || c.refreshed.After(wanted) {
 		return nil
@@ -48,5 +48,5 @@ func (c *Client) refresh(ctx context.Context) (failure error) {
 			return nil
 		}
 	}
-	return fmt.Errorf("cannot tell whether the certificate has been revoked, since only %d operators answer: %w", answers, cmp.Or(failure, ctx.Err()))
+	return fmt.Errorf("cannot tell whether the certificate has been revoked, since only %d operators answer: %w", answers, cmp.Or(failure, pace.Why(ctx)))
 }

@@ -43,7 +43,7 @@ type Revocation struct {
 
 // Revoke revokes a certificate, with any other that the same request has or will have.
 // It returns the batch whose signed list has them, which it has checked. Its errors
-// are [ErrAlreadyRevoked], and those of [Client.Submit], [Client.Wait] and the solver.
+// are [ErrAlreadyRevoked], an [*UncheckedError], and those of [Client.Submit], [Client.Wait] and the solver.
 func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err error) {
 	hasReceipt, acknowledged := false, v.Acknowledged
 	v.Acknowledged = func(ack Ack) {
@@ -90,7 +90,8 @@ func (c *Client) revokeOnce(ctx context.Context, v Revocation, r *request.Reques
 func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Request, acknowledged func(Ack)) []Outcome {
 	outcomes := make([]Outcome, len(reqs))
 	var held []int
-	for i, ack := range c.Submit(ctx, first, reqs...) {
+	acks := c.Submit(ctx, first, reqs...)
+	for i, ack := range acks {
 		if outcomes[i].Err = ack.Err; !ack.Awaitable() {
 			continue
 		}
@@ -101,6 +102,9 @@ func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Reques
 	}
 	open := c.openBatch()
 	for n, outcome := range c.Wait(ctx, pick(reqs, held)...) {
+		if receipt := acks[held[n]].Receipt; receipt != nil && ctx.Err() != nil && errors.Is(outcome.Err, ctx.Err()) {
+			outcome.Err = c.unchecked(receipt.Batch, outcome.Err)
+		}
 		outcomes[held[n]] = outcome
 	}
 	for i := range outcomes {
@@ -218,7 +222,7 @@ func (c *Client) origin(ctx context.Context, index uint64) (*api.Origin, error) 
 		}
 		cancel()
 	}
-	return nil, explain(ctx.Err(), "agreed account of the certificate", setback)
+	return nil, explain(pace.Why(ctx), "agreed account of the certificate", setback)
 }
 
 // Origin asks what it takes to revoke the entry at an index of the log.
@@ -245,8 +249,13 @@ func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged fu
 		if again = false; slices.ContainsFunc(outcomes, func(o Outcome) bool { return wasJudged(o.Err) }) {
 			letDowns++
 		}
+		var unchecked *UncheckedError // only if no part has fared worse
 		for i, outcome := range outcomes {
-			switch {
+			switch part, _ := errors.AsType[*UncheckedError](outcome.Err); {
+			case part != nil:
+				if unchecked == nil || part.Batch > unchecked.Batch {
+					unchecked = part
+				}
 			case outcome.Err == nil:
 				last, failure = max(last, outcome.Batch), nil
 			case errors.Is(outcome.Err, ErrAlreadyRevoked):
@@ -255,6 +264,9 @@ func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged fu
 			default:
 				return 0, outcome.Err
 			}
+		}
+		if unchecked != nil && !again {
+			return 0, unchecked
 		}
 	}
 	return last, failure

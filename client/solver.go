@@ -118,7 +118,7 @@ func (root WebRoot) await(ctx context.Context, work func() error) error {
 	case err := <-done:
 		return err
 	case <-time.After(grace):
-		return fmt.Errorf("web root %s does not answer: %w", root, ctx.Err())
+		return fmt.Errorf("web root %s does not answer: %w", root, pace.Why(ctx))
 	}
 }
 
@@ -218,7 +218,7 @@ func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
 		}
 	}
 	pace.For(ctx, h.Propagation)
-	return ctx.Err()
+	return pace.Why(ctx)
 }
 
 // Remove removes the TXT records.
@@ -239,7 +239,7 @@ func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."
 	cmd := hook.Command(ctx, h.Program, verb, record, request.TXTValue(c.KeyAuthorization))
 	if err := hook.Run(cmd, h.Output); err != nil {
-		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, errors.Join(err, ctx.Err()))
+		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, errors.Join(err, pace.Why(ctx)))
 	}
 	return nil
 }

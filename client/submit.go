@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -161,7 +162,7 @@ func (s *submission) run(ctx context.Context) {
 			}
 		case <-ctx.Done():
 			for _, it := range s.open {
-				it.ack.Err = explain(ctx.Err(), "receipt", s.lastErr)
+				it.ack.Err = explain(pace.Why(ctx), "receipt", s.lastErr)
 			}
 			s.sweep()
 		}

@@ -102,7 +102,7 @@ func (v *vigil) run(ctx context.Context) {
 	for len(v.open) > 0 {
 		if !pace.For(ctx, max(time.Until(next), time.Until(v.rota.ready()))) {
 			for _, w := range v.open {
-				w.outcome.Err = explain(ctx.Err(), "outcome", v.lastErr)
+				w.outcome.Err = explain(pace.Why(ctx), "outcome", v.lastErr)
 			}
 			v.sweep()
 			return

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -255,6 +256,28 @@ func TestWaitEndsIfTheCertificateExpiredUncollected(t *testing.T) {
 			defer cancel()
 			if err := w.client.Wait(ctx, r)[0].Err; !errors.Is(err, api.ErrExpired) {
 				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestARejectionIsFinalOnlyOnAnHonestDoorsWord(t *testing.T) {
+	for _, finals := range []int{0, 2, 7} {
+		simulate(t, fmt.Sprint(finals, " doors say that it is"), func(t *testing.T, w *world) {
+			r := w.acknowledged(t)
+			for operator := 1; operator <= 7; operator++ {
+				w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+					*s = api.Status{ID: s.ID, State: api.Rejected, SoFar: operator > finals}
+					return nil
+				}}), operator)
+			}
+			rejection, ok := errors.AsType[*client.RejectedError](w.client.Wait(t.Context(), r)[0].Err)
+			var want time.Time
+			if finals < 7 {
+				want = w.Policy.Close(r.Batch + w.Policy.Lifetime - 1)
+			}
+			if !ok || !rejection.Until.Equal(want) || strings.Contains(rejection.Error(), "so far") == want.IsZero() {
+				t.Errorf("got %v, want one that is final from %v", rejection, want)
 			}
 		})
 	}

@@ -155,7 +155,8 @@ func newDecisionSubmitCommand() *cobra.Command {
 		Long: `Carry out a decision, with the approvals of all the given copies of it.
 
 For a revocation, the exit status is 0 once signed lists have all of it, which takes
-until the next close. After a failure, run the same command again.`,
+until the next close. It is 3 if all is acknowledged and that wait is cut short.
+After a failure, run the same command again.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	// Of an operator's two approvals a merge keeps the one that verifies, so it needs the keys in force.

@@ -59,7 +59,7 @@ func (f *ownerFlags) run(cmd *cobra.Command, do func(context.Context, owner.Opti
 	ctx := cmd.Context()
 	if f.timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("--timeout %v has run out", f.timeout))
 		defer cancel()
 	}
 	return do(ctx, owner.Options{Policy: p, Operator: f.operator, Progress: cmd.ErrOrStderr()})

@@ -30,6 +30,11 @@ and the key is never certified again. Given a site's directory in place of --key
 and CERT, it does that for the key of each live certificate there. To replace
 those keys too, use lantern stolen.
 
+Exit status:
+  0  a signed list has the revocation
+  1  it has failed, or is not known to have been acknowledged
+  3  it is acknowledged and will take effect, but the wait was cut short
+
 The commands below are for operators, who can revoke anything if a quorum approve.`,
 		Example: `  lantern revoke --policy policy.toml --key example.com/key.pem --compromised example.com/cert.pem
   lantern revoke --policy policy.toml --compromised example.com

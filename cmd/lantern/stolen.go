@@ -30,8 +30,10 @@ For a day, the same command resumes: it keeps the keys made since its first run.
 
 Exit status:
   0  every site serves a new key, and the old ones are revoked
-  1  the command line or the policy file is wrong, or the wait was cut short
-  2  something is left, or a reload command failed`,
+  1  the command line or the policy file is wrong, or the wait for compact forms
+     alone was cut short
+  2  something is left, or a reload command failed
+  3  the revocations are acknowledged, but the wait for their list was cut short`,
 		Example: `  lantern stolen --policy policy.toml /etc/lantern/sites/example.com
   lantern stolen --policy policy.toml /etc/lantern/sites`,
 		Args: cobra.MinimumNArgs(1),

@@ -50,6 +50,11 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 	status, err := o.Logged(ctx, id)
 	if errors.Is(err, api.ErrUnknown) {
 		status = cmp.Or(o.desk.Status(id), o.acmeServer.Status(id))
+		if status != nil && status.State == api.Rejected && !status.SoFar { // Its last batch may have closed since, with its entry.
+			if logged, unlogged := o.Logged(ctx, id); !errors.Is(unlogged, api.ErrUnknown) || errors.Is(unlogged, slicehost.ErrUnsigned) {
+				status, err = logged, unlogged
+			}
+		}
 	} else if status != nil && len(status.Entries) > 0 && status.MissingSigners != 0 && !status.LastChancePassed && o.hasLostItsAccount(status.Entries[0]) {
 		status.LastChancePassed = true
 		status.Detail = "Too few of the entry's validators have signed it, and its account has since been deactivated. Send a new request from another account."

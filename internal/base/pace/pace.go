@@ -3,6 +3,7 @@ package pace
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -16,6 +17,22 @@ func For(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Why returns ctx.Err(), in the words of the context's cause.
+func Why(ctx context.Context) error {
+	if cause := context.Cause(ctx); !errors.Is(cause, ctx.Err()) {
+		return stopError{ctx.Err(), cause.Error()}
+	}
+	return context.Cause(ctx)
+}
+
+type stopError struct {
+	error
+	text string
+}
+
+func (e stopError) Error() string { return e.text }
+func (e stopError) Unwrap() error { return e.error }
 
 // Until waits until t, and reports whether ctx is still alive.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }

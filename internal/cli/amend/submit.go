@@ -130,7 +130,7 @@ func (c *Consortium) Await(ctx context.Context, p *Proposal) (*policy.Policy, er
 			sent = open
 		}
 		if !pace.For(ctx, min(period/4, 5*time.Second)) {
-			return nil, fmt.Errorf("stopped waiting, and the amendment may yet be made: %w", ctx.Err())
+			return nil, fmt.Errorf("stopped waiting, and the amendment may yet be made: %w", pace.Why(ctx))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,8 +58,8 @@ func TestRevokeFindsARequestWhoseCertificateTheSiteLacks(t *testing.T) {
 		"one that is unfinished":       {func(w *world) { w.cutShort(w.Job) }, true},
 		"one whose run failed":         {func(w *world) { failAtReceipt(w) }, true},
 		"even if that cannot be noted": {func(w *world) { failAtReceipt(w, droppedSuffix) }, true},
-		"not one that was rejected":    {func(w *world) { w.bad.Store("a.test", true); fails(w) }, false},
-		"nor one that was never sent":  {func(w *world) { w.Challenge = Challenge{DNSHook: "false"}; fails(w) }, false},
+		"one that is rejected so far":  {func(w *world) { w.bad.Store("a.test", true); fails(w) }, true},
+		"not one that was never sent":  {func(w *world) { w.Challenge = Challenge{DNSHook: "false"}; fails(w) }, false},
 	} {
 		simulateDays(t, name, func(w *world) {
 			if found := ask(w, func() { c.run(w) }); found != c.found {
@@ -82,6 +83,30 @@ func TestRevokeFailsForARequestThatMayYetBeSigned(t *testing.T) {
 		s.awaitRequests(w.Context(), []*takenKey{key})
 		if err := key.err; !errors.As(err, new(*client.UnusableError)) {
 			w.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestARejectedRequestIsKeptWhileItCouldHaveACertificate(t *testing.T) {
+	simulateDays(t, "and a theft says so", func(w *world) {
+		w.bad.Store("a.test", true)
+		reject := func() (notes int) {
+			_, err := Run(w.Context(), w.Job)
+			if rejection, ok := errors.AsType[*client.RejectedError](err); !ok || !rejection.Until.After(time.Now()) || !strings.Contains(err.Error(), "so far") {
+				w.Fatalf("got %v", err)
+			}
+			return len(must(w.look(w.Dir).list(keysDir, rejectedSuffix)))
+		}
+		if first, second := reject(), reject(); first != 1 || second != 2 {
+			w.Errorf("%d requests are kept, and then %d", first, second)
+		}
+		revoke := Revocation{Options: w.Options, Certificate: w.Dir, Compromised: true}
+		if _, err := Revoke(w.Context(), revoke); err == nil || !strings.Contains(err.Error(), "rejected so far, and may yet be issued") {
+			w.Errorf("within their lifetime, a revocation gives: %v", err)
+		}
+		time.Sleep(time.Until(w.Policy.NotAfter(w.Policy.OpenBatch(time.Now()) + runPeriods + w.Policy.Lifetime)))
+		if kept := reject(); kept != 1 {
+			w.Errorf("long after, %d are kept", kept)
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (s *session) awaitClose(ctx context.Context, at time.Time) error {
 
 // awaitPublished waits for the window of a close, until that is overdue.
 func (s *session) awaitPublished(ctx context.Context, at time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, max(at.Add(api.Deadline).Sub(s.now()), oneLook))
+	ctx, cancel := context.WithTimeoutCause(ctx, max(at.Add(api.Deadline).Sub(s.now()), oneLook), errors.New("it is overdue"))
 	defer cancel()
 	return s.awaitWindow(ctx, s.Policy.OpenBatch(at)-1)
 }

@@ -88,7 +88,7 @@ func (s *site) lootOf(taken func(spki []byte) bool) (loot, error) {
 	}
 	requests, err := s.unfinished()
 	for _, r := range requests {
-		if key := found[string(r.Key)]; key != nil && s.now().Before(s.Policy.NotAfter(r.Batch+runPeriods)) {
+		if key := found[string(r.Key)]; key != nil && s.mayBeLive(r) {
 			key.requests = append(key.requests, r)
 		}
 	}
@@ -152,6 +152,8 @@ func (s *session) awaitRequests(ctx context.Context, keys []*takenKey) {
 	for i, outcome := range s.client.Wait(ctx, requests...) {
 		if outcome.Certificate != nil {
 			whose[i].certificate = outcome.Certificate
+		} else if rejection, ok := errors.AsType[*client.RejectedError](outcome.Err); ok && !rejection.Until.IsZero() {
+			whose[i].err = fmt.Errorf("its request %v is rejected so far, and may yet be issued: run this again after %s", requests[i].ID(s.Policy), rejection.Until.UTC().Format(time.RFC3339))
 		} else if ctx.Err() != nil || errors.As(outcome.Err, new(*client.UnusableError)) {
 			whose[i].err = fmt.Errorf("its request %v may yet be issued: %w", requests[i].ID(s.Policy), outcome.Err)
 		}
@@ -208,7 +210,7 @@ func (s *session) awaitWindow(ctx context.Context, last uint64) error {
 	updater, pause := s.revocations.updater, min(s.Policy.Period/4, 5*time.Second)
 	for s.blind() || updater.Verifier().View()[0].Number < last {
 		if !pace.For(ctx, max(s.Policy.Close(last).Sub(s.now()), pause)) {
-			return fmt.Errorf("stopped before batch %d was published: %w", last, ctx.Err())
+			return fmt.Errorf("stopped before batch %d was published: %w", last, pace.Why(ctx))
 		}
 		if err := updater.Refresh(ctx); err != nil && ctx.Err() == nil {
 			s.once("Still waiting for batch %d: %v", last, err)
@@ -220,6 +222,9 @@ func (s *session) awaitWindow(ctx context.Context, last uint64) error {
 // awaitList waits until a batch has closed, and checks that the signed lists have the keys that were acknowledged.
 func (s *session) awaitList(ctx context.Context, keys loot, last uint64) error {
 	if err := s.awaitWindow(ctx, last); err != nil {
+		if listed, batch := keys.acknowledged(); listed > 0 {
+			return &client.UncheckedError{Batch: batch, Closes: s.Policy.Close(batch), Cause: err}
+		}
 		return err
 	}
 	for _, key := range keys {

@@ -87,9 +87,9 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	if !r.Unbounded { // The looks after a close outlast the orders.
 		var cancel context.CancelFunc
 		forOrders := max(runPeriods*r.Policy.Period, time.Minute)
-		whole, cancel = context.WithTimeout(ctx, forOrders+max(r.Policy.Period/2, time.Minute))
+		whole, cancel = context.WithTimeoutCause(ctx, forOrders+max(r.Policy.Period/2, time.Minute), errTimeIsUp)
 		defer cancel()
-		ctx, cancel = context.WithTimeout(ctx, forOrders)
+		ctx, cancel = context.WithTimeoutCause(ctx, forOrders, errTimeIsUp)
 		defer cancel()
 	}
 	dirs := findSites(r.Dirs, func(dir string, err error) {
@@ -243,3 +243,5 @@ func (r *renewer) makeOrder(v *visit) error {
 	v.order = &order
 	return nil
 }
+
+var errTimeIsUp = errors.New("the run's time is up")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -131,7 +132,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool, te
 		}
 		s.printf("%s", persistRecord(s.client.Policy(), order.Request.Account, id, s.settings.Names))
 		if terminal != nil && s.madeAccount && !s.awaitRecord(ctx, terminal) {
-			return ctx.Err()
+			return pace.Why(ctx)
 		}
 	}
 	if order.Receipt != nil {

@@ -119,8 +119,10 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 		return "Nothing to do: the operators have already revoked its keys.", nil
 	}
 	s.printf("Acknowledged: %d keys are in batch %d, whether or not you wait.", listed, last)
-	if err := s.awaitList(ctx, keys, last); err != nil {
-		return "", errors.Join(err, left)
+	if err := s.awaitList(ctx, keys, last); err != nil && left != nil {
+		return "", fmt.Errorf("%s\n%w", err.Error(), left) // which decides the exit status
+	} else if err != nil {
+		return "", err
 	}
 	s.setAsideRevoked(ctx)
 	return fmt.Sprintf("Batch %d has revoked %d keys, and all their certificates.", last, listed), left

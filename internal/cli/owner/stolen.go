@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // A Theft is the loss of every key that some sites have had.
@@ -102,7 +104,7 @@ func (r *recovery) noteAll(ctx context.Context, dirs []string) {
 	defer r.session.showWhile(func() string { return fmt.Sprintf("Noted the keys of %d of %d sites.", noted.Load(), len(dirs)) }, nil)()
 	r.eachSite(dirs, r.findFresh)
 	r.eachSite(dirs, func(s *site) {
-		err := ctx.Err()
+		err := pace.Why(ctx)
 		if err == nil {
 			err = r.note(s)
 		}

@@ -136,6 +136,9 @@ func (d *Desk) end(a *admitted, n native.News) {
 	if n.Event == native.Abandoned && a.refund != nil {
 		a.refund()
 	}
+	if n.Event == native.Outvoted {
+		d.finish(a)
+	}
 	if a.seats.end(nil); n.Event != native.Rejected {
 		return
 	}
@@ -153,7 +156,7 @@ func (d *Desk) Status(id request.ID) *api.Status {
 	if here == nil {
 		return nil
 	}
-	s := &api.Status{ID: id, State: api.Pending, Names: here.Names, Revokes: here.Revokes, Detail: here.Detail}
+	s := &api.Status{ID: id, State: api.Pending, Names: here.Names, Revokes: here.Revokes, SoFar: here.SoFar, Detail: here.Detail}
 	if here.Rejected {
 		s.State = api.Rejected
 	}

@@ -151,7 +151,7 @@ func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) 
 		return
 	case yes.Len() < i.Policy.Quorum:
 		for _, r := range judged {
-			r.status.State = api.Rejected
+			r.status.State, r.status.SoFar = api.Rejected, true
 		}
 	case len(judged) > 0:
 		i.slice(judged)
@@ -174,6 +174,7 @@ func (i *Issuer) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []
 		if r := i.known[id]; r == nil {
 			errs[n] = api.ErrUnknown
 		} else {
+			r.status.SoFar = r.status.SoFar && id.CountsIn(i.Policy, i.Store.Count())
 			statuses[n], errs[n] = i.status(r)
 		}
 	}

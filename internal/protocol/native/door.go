@@ -172,14 +172,11 @@ func (m *Machine) decide(in *inquiry) bool {
 		if awaited != 0 && !m.isBlamed(in) { // With a seat empty, it is lost before enough have said why.
 			return true
 		}
-		// Those that refuse may all be lying, so it is not rejected. While it is pending, its owner can read their reasons.
-		if !m.isBlamed(in) && in.Request.Method.IsChallenge() && m.now-in.began < keepTime {
-			if in.failing == nil {
-				in.failing = m.failing.PushBack(in)
-			}
-			return true
+		if in.Request.Method.IsChallenge() || m.isBlamed(in) { // Otherwise an ACME client could take the word of two liars for final.
+			m.reject(in)
+		} else {
+			m.end(in, Abandoned)
 		}
-		m.giveUp(in)
 		return false
 	case passes.Valid:
 		m.unlist(in)
@@ -306,14 +303,13 @@ func (m *Machine) release(in *inquiry) {
 	}
 }
 
-// giveUp rejects a request only on an honest operator's word.
+// giveUp ends a request that could still have passed, and rejects it only on an honest operator's word.
 func (m *Machine) giveUp(in *inquiry) {
 	if !m.isBlamed(in) {
 		m.end(in, Abandoned)
 		return
 	}
 	m.reject(in)
-	m.end(in, Rejected)
 }
 
 func (m *Machine) end(in *inquiry, e Event) {

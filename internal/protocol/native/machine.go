@@ -48,13 +48,14 @@ type Packet struct {
 // An Event is a change in one of this door's requests.
 type Event uint8
 
-// The events. A request ends with one of the last three.
+// The events. A request ends with one of the last four.
 const (
 	Failing      Event = iota // too many operators have said no, but they are trying again
 	Passed                    // it is to be issued; each later pass is the same event again
 	Acknowledged              // a signed slice has its entry
 	Settled                   // the log has all that it will get
 	Rejected                  // [Machine.Status] has the reasons
+	Outvoted                  // likewise, but with a seat empty, by so few that all may be lying
 	Abandoned                 // the operators did not get to it, and its owner may send it again
 )
 

@@ -463,20 +463,28 @@ func TestASilentSiteHasOneCheckHoweverManyDoorsAsk(t *testing.T) {
 func TestWithASeatEmptyADoorWaitsForTheThirdNo(t *testing.T) {
 	ca := policytest.NewCA(policy.Policy{Instant: true})
 	ca.Amend([]policytest.Change{policytest.Evict(7)})
-	for rest, want := range map[request.Verdict]Event{finalNo: Rejected, yes: Abandoned} {
+	for rest, want := range map[request.Verdict]Event{finalNo: Rejected, yes: Outvoted} {
 		b := newBench(t)
 		b.Policy, b.Batch = ca.Policy, ca.Policy.First()
 		b.a = ask(0, func(r *request.Request) { r.Batch = b.Batch })
 		b.Open(b.a.ID, b.a.Request)
 		b.say(finalNo, 1, 2)
+		b.want("with two noes")
 		b.say(rest, 3, 4, 5, 6)
-		if want == Abandoned { // Two liars could have said that.
-			b.Advance(keepTime - time.Second)
-			if s := b.Status(b.a.ID); s == nil || s.Rejected || s.Verdicts[1].Verdict != finalNo || b.UnderWay() != 0 {
-				t.Fatalf("its owner is told %+v, and %d are under way", s, b.UnderWay())
-			}
-			b.Advance(keepTime + failingAskGap)
-		}
 		b.want("after all six", want)
+		if s := b.Status(b.a.ID); s == nil || !s.Rejected || !s.SoFar || s.Verdicts[1].Verdict != finalNo || b.UnderWay() != 0 {
+			t.Fatalf("its owner is told %+v, and %d are under way", s, b.UnderWay())
+		}
+	}
+}
+
+// Two of three noes may be lies, and the liars may say yes at another door.
+func TestARejectionIsFinalOnlyOnceItsRequestHasExpired(t *testing.T) {
+	b := opened(t)
+	b.say(finalNo, 5, 6, 7)
+	for ; b.Batch <= consortium.Lifetime; b.Batch++ {
+		if s := b.Status(b.a.ID); !s.Rejected || s.SoFar != (b.Batch < consortium.Lifetime) || strings.Contains(s.Detail, "settles") {
+			t.Errorf("in batch %d its owner is told %+v", b.Batch, s)
+		}
 	}
 }

@@ -17,6 +17,7 @@ type Status struct {
 	Revokes  bool
 	Verdicts []slicer.Reason // of the operators in force, in order; yeses too
 	Rejected bool
+	SoFar    bool   // another door can still have a rejected request issued
 	Detail   string // of a rejection
 }
 
@@ -52,7 +53,9 @@ func (m *Machine) Status(id request.ID) *Status {
 		return m.describe(in)
 	}
 	if r := m.rejected[id]; r != nil {
-		return r.status
+		s := *r.status
+		s.SoFar = m.Batch < id.Batch() || id.CountsIn(m.Policy, m.Batch)
+		return &s
 	}
 	return nil
 }
@@ -73,11 +76,16 @@ func (m *Machine) describe(in *inquiry) *Status {
 func (m *Machine) reject(in *inquiry) {
 	s, members := m.describe(in), m.members()
 	s.Rejected = true
-	s.Detail = fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no, which settles it.",
+	s.Detail = fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no.",
 		(in.count.Passed & members).Len(), members.Len(), m.Policy.Quorum, (in.blaming() & members).Len())
 	r := &rejection{s, m.now + keepTime}
 	m.rejected[in.ID], m.oldestFirst, m.rejectedBytes = r, append(m.oldestFirst, r), m.rejectedBytes+s.size()
 	m.forgetRejections()
+	if m.isBlamed(in) {
+		m.end(in, Rejected)
+	} else {
+		m.end(in, Outvoted)
+	}
 }
 
 func (m *Machine) forgetRejections() {

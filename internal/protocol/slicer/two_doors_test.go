@@ -9,7 +9,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-func TestKnownBugOneDoorRejectsWhatAnotherIssues(t *testing.T) {
+// This is why a door's rejection holds only so far: see native.Status.
+func TestOneDoorsRejectionDoesNotBindAnother(t *testing.T) {
 	c := newCast(t, instant, 7)
 	for _, a := range c.actors[4:] {
 		a.refuses = request.Refusal(request.CAA, 0, "forbidden")
@@ -18,7 +19,6 @@ func TestKnownBugOneDoorRejectsWhatAnotherIssues(t *testing.T) {
 	c.expect(c.op(1).submit(r), time.Second, Rejected)
 	c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{} // the liars
 	c.expect(c.op(2).submit(r), time.Minute, Complete)
-	knownbug.Shows(t, errors.New("a request that was rejected has its certificate"))
 }
 
 func TestKnownBugAHopelessHeldRequestDelaysNewOnesAfterAnUpgrade(t *testing.T) {
