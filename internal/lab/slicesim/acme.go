@@ -144,11 +144,11 @@ func (l *life) loggedOrder(id mtc.Hash) (*order.Order, error) {
 
 // seek asks the peers about an order.
 func (l *life) seek(s *site, then func(error)) {
-	began := l.run.now
+	knew := l.run.knowers(s)
 	l.run.count("orders sought")
 	l.atOrders(func() {
 		l.seeks[l.orderer.Seek(s.placed.ID)] = func(err error) {
-			l.auditSought(s, began, err)
+			l.auditSought(s, knew, err)
 			then(err)
 		}
 	})

@@ -148,7 +148,9 @@ func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 // operators never say yes, so only a liar that takes its no back can help the request to an entry at another door.
 func (r *run) auditNoes(u *pursuit, objectors policy.Set) {
 	s, members := u.site, u.door.life.summary.Policy.At(u.door.life.summary.Batch).Members()
-	if (members&^objectors).Len() >= r.policy.Quorum || s.flaw == noFlaw && objectors&r.honest()&s.answers != 0 {
+	key := r.signedBy(s, s.Request)
+	fit := s.flaw == noFlaw && (key == nil || key.endedBy == nil)
+	if (members&^objectors).Len() >= r.policy.Quorum || fit && objectors&r.honest()&s.answers != 0 {
 		r.violate("rejected", "door %d rejects %v by the noes of %v, and its site answers %v", u.door.number, s, objectors, s.answers)
 	}
 }

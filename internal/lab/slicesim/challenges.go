@@ -5,10 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -45,17 +45,33 @@ func (r *run) isSigned(s *site, it seal.Item) bool {
 	return bytes.Contains(it.Request.Proof, proofOf(it.ID))
 }
 
-// auditSought checks what an operator has concluded from its peers' word on an honest door's order.
-func (l *life) auditSought(s *site, began time.Duration, err error) {
-	r, o := l.run, l.orders[s.placed.ID]
-	if !l.honest() || r.liars.Has(s.door) || r.hasForgotten(0) || r.processOf(s.door).forgotAt != 0 {
+// knowers returns the honest operators that have an order as finalized.
+func (r *run) knowers(s *site) (knowers policy.Set) {
+	for _, p := range r.processes {
+		if o := p.orders[s.placed.ID]; p.honest() && o != nil && o.IsFinalized() {
+			knowers = knowers.With(p.number)
+		}
+	}
+	return knowers
+}
+
+// auditSought checks what an operator has concluded from its peers' word on an honest door's order, which some knew as it asked.
+func (l *life) auditSought(s *site, knew policy.Set, err error) {
+	r, o, home := l.run, l.orders[s.placed.ID], l.run.processOf(s.door)
+	if !l.honest() || !home.honest() || home.forgotAt != 0 {
 		return
 	}
-	switch home := r.processOf(s.door).files[s]; {
-	case err == nil && (o.KeyHash != sha256.Sum256(s.Key) || o.Stamped && o.Stamp != home.stamp && !s.hasStamp(o.Stamp)):
+	for _, p := range r.processes {
+		if p.forgotAt != 0 || p == l.process {
+			knew &^= only(p.number)
+		}
+	}
+	mayDeny := r.newest.Everyone() &^ knew &^ only(l.number)
+	switch {
+	case err == nil && (o.KeyHash != sha256.Sum256(s.Key) || o.Stamped && o.Stamp != home.files[s].stamp && !s.hasStamp(o.Stamp)):
 		r.violate("sought", "operator %d takes the key %.8v and the stamp %d for %v from its peers", l.number, o.KeyHash, o.Stamp, s)
-	case errors.Is(err, order.ErrUnknown) && s.sealed != nil && s.sealed.at < began && (o == nil || !o.IsFinalized()):
-		r.violate("sought", "operator %d concludes that %v was never finalized, and it was sealed at %v", l.number, s, s.sealed.at)
+	case errors.Is(err, order.ErrUnknown) && mayDeny.Len() < r.policy.Quorum-1:
+		r.violate("sought", "operator %d concludes that %v was never finalized, which %v knew it was", l.number, s, knew)
 	}
 }
 

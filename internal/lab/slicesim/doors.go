@@ -72,6 +72,8 @@ func (r *run) pursue(u *pursuit) {
 	case l == nil || r.now < l.pausedUntil:
 	case s.isNative():
 		l.resend(u)
+	case s.word != nil:
+		l.give(u, l.summary.Policy.Members())
 	case s.placed != nil:
 		l.poll(u)
 	default:
@@ -106,7 +108,8 @@ func (l *life) give(u *pursuit, passers policy.Set) {
 		if u.life = l; u.began == 0 {
 			u.began = r.now
 		}
-		l.post(func() { l.core.Submit(s.Request, passers) })
+		q := s.Request
+		l.post(func() { l.core.Submit(q, passers) })
 	}
 	u.passers = passers
 }
@@ -129,8 +132,14 @@ func (l *life) answered(a slicer.Answer) {
 
 func (l *life) conclude(u *pursuit, a slicer.Answer) {
 	r := l.run
-	if l.honest() {
+	if l.honest() && u.site.word != nil {
+		r.auditEndingsAnswer(u, a)
+	} else if l.honest() {
 		r.auditAnswer(u, a)
+	}
+	if word := u.site.word; word != nil && a.Stage.Final() { // Its owner finds out which key is left.
+		h := r.subscriberOf(word.account)
+		h.key = r.presentKey(h)
 	}
 	if u.stamp = a.Stamp; a.Stage.Final() && !u.done {
 		u.done, u.answer, u.took = true, &a, r.now-u.began

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -94,6 +95,7 @@ func (r *run) faults() []fault {
 		}},
 		{"empty disk", (*process).wipe},
 		{"lost write-ahead log", func(p *process, d time.Duration) { p.forget(nil, p.withoutLog(), d) }},
+		{"lost endings", (*process).loseEndings},
 		{"old disk", r.rollBack},
 		{"empty disk, with the only copy", r.loseOnlyCopy},
 		{"pause", (*process).pause},
@@ -167,6 +169,14 @@ func (r *run) each(victims policy.Set, strike func(*process, time.Duration), d t
 }
 
 func (p *process) wipe(down time.Duration) { p.forget(nil, p.run.emptyStores(), down) }
+
+// loseEndings is no fault in the sense of the threat model, as long as one honest operator has them.
+func (p *process) loseEndings(down time.Duration) {
+	if r := p.run; r.lostEndings.With(p.number).Len() <= 1 {
+		r.lostEndings, p.endings = r.lostEndings.With(p.number), new(endingtest.Store)
+		p.stop(down)
+	}
+}
 
 // rollBack takes a backup now, and restores it at a later moment.
 func (r *run) rollBack(p *process, d time.Duration) {

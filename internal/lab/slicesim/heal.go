@@ -140,6 +140,8 @@ func (r *run) behindOf(some policy.Set) string {
 			return fmt.Sprintf("operator %d is down", p.number)
 		} else if l.summary.Recovering || l.summary.Published < r.last() || p.served < r.open {
 			return fmt.Sprintf("operator %d is behind slice %d: %+v", p.number, r.last(), l.summary)
+		} else if l.summary.LacksEndings {
+			return fmt.Sprintf("operator %d lacks some endings", p.number)
 		} else if !p.gap.IsEmpty() {
 			return fmt.Sprintf("operator %d lacks the requests of batches %d to %d", p.number, p.gap.From, p.gap.To-1)
 		}
@@ -214,7 +216,7 @@ func (r *run) owedSince(u *pursuit) time.Duration {
 // dueAt returns when a request must have its certificate, if it must.
 func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	s := u.site
-	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.inHandover() {
+	if !s.good || r.settled == 0 || r.cramped && s.word == nil || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.inHandover() {
 		return 0, false
 	}
 	entered := r.owedSince(u) + entryBound
@@ -226,7 +228,7 @@ func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	if f := u.door.fileOf(s); s.isOrder() && (!f.stamped || s.Expired(r.newest, f.stamp)) {
 		last-- // A first packing must leave two batches.
 	}
-	if s.Revocation != nil || r.alwaysInstant() {
+	if s.Revocation != nil || s.word != nil || r.alwaysInstant() {
 		return entered, batch <= last
 	}
 	// Only the close shows that an entry is short.
@@ -266,7 +268,7 @@ func (r *run) alwaysInstant() bool {
 
 // auditEnd checks that an honest door has not given up on what is due.
 func (r *run) auditEnd(u *pursuit) {
-	if stage := u.answer.Stage; stage == slicer.Complete || stage == slicer.Granted {
+	if stage := u.answer.Stage; stage == slicer.Complete || stage == slicer.Granted || u.answer.Obstacle != nil {
 		return
 	}
 	if _, must := r.dueAt(u); must && r.answersFor(u.door) {

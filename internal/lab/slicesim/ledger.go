@@ -253,6 +253,7 @@ func (r *run) enter(s *slice, at *site, record apply.Record, bytes []byte) {
 	r.leaves, r.entries[e.index], at.entries = append(r.leaves, mtc.LeafHash(bytes)), e, append(at.entries, e)
 	if len(at.entries) == 1 {
 		r.planRevocation(at)
+		r.mayEnd(at)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 const giveUpAfter = 20 * time.Second
 
 // isNative reports whether a request takes the native path.
-func (s *site) isNative() bool { return !s.isOrder() && !s.held }
+func (s *site) isNative() bool { return !s.isOrder() && !s.held && s.word == nil }
 
 // atDesk gives the native machine an event, and does what follows.
 func (l *life) atDesk(event func()) {
@@ -124,7 +124,7 @@ func (l *life) reasons(id request.ID, passers policy.Set) (reasons []slicer.Reas
 // solicit has every operator check a site at once, for a lying door.
 func (a *traitor) solicit(s *site) {
 	if !s.isNative() {
-		if s.order.placed == nil { // Only its own door may ask about an order.
+		if s.order.placed == nil && s.word == nil { // Only its own door may ask about an order.
 			a.run.visit(s)
 		}
 		return

@@ -29,6 +29,7 @@ type placement struct {
 	rival      *site         // the same order with another key, or nil
 	answeredAt time.Duration // when its last response went up
 	readyAt    time.Duration // when its last challenge ended
+	finalizeAt time.Duration // 0 until its client has seen it ready
 }
 
 // finalizations returns the requests that an order can become.
@@ -65,9 +66,10 @@ func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
 			s.flaw, s.aged, s.good = noFlaw, 0, true
 		}
 		// Its challenge has one try, and a newcomer gets none.
-		s.good = s.good && r.settled != 0 && !r.Amend
+		s.good = s.good && r.settled != 0 && !r.Amend && !h.restless
 		l.atOrders(func() { l.orderer.Place(s.placed) })
 		r.take(s, l.number)
+		r.mayEnd(s)
 		then(s)
 	})
 }
@@ -75,18 +77,30 @@ func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
 // poll is one call of a client at its order's door. The door itself keeps a finalized order in its core.
 func (l *life) poll(u *pursuit) {
 	r, s := l.run, u.site
-	switch o := l.orders[s.placed.ID]; {
-	case o != nil && o.IsOwn() && len(o.Unsent) > 0:
+	o := l.orders[s.placed.ID]
+	finalized := o != nil && o.IsOwn() && len(o.Unsent) > 0
+	if finalized {
 		l.give(u, l.orderer.Passers(o.ID))
+	}
+	switch {
+	case finalized && (r.signerOf(s, s.Request) == s.subscriber.key || len(s.entries) > 0):
+	case finalized && u.calling != l: // The client finalizes again, with its new key.
+		l.call(u)
+	case finalized:
 	case o == nil || !o.IsOwn() || o.Has(order.Invalid) || o.Has(order.Deactivated),
 		o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()) && (u.began != 0 || !o.IsReady()):
 		l.giveUp(u)
 	case u.calling != l:
-		u.calling = l
-		key := s.subscriber.key
-		l.current(func() { u.calling = nil })
-		l.authenticate(s.subscriber.id, key, func(a *account.Account) { l.advance(u, key, a) })
+		l.call(u)
 	}
+}
+
+func (l *life) call(u *pursuit) {
+	h := u.site.subscriber
+	key := h.key
+	u.calling = l
+	l.current(func() { u.calling = nil })
+	l.authenticate(h.id, key, func(a *account.Account) { l.advance(u, key, a) })
 }
 
 func (l *life) giveUp(u *pursuit) {
@@ -100,7 +114,7 @@ func (l *life) giveUp(u *pursuit) {
 func (l *life) advance(u *pursuit, key *accountKey, a *account.Account) {
 	r, s := l.run, u.site
 	o := l.orders[s.placed.ID]
-	if u.done || o == nil || !o.IsOwn() || len(o.Unsent) > 0 {
+	if u.done || o == nil || !o.IsOwn() || len(o.Unsent) > 0 && r.signerOf(s, s.Request) == key {
 		return
 	}
 	for name, authz := range o.Authzs {
@@ -113,8 +127,21 @@ func (l *life) advance(u *pursuit, key *accountKey, a *account.Account) {
 		}
 	}
 	l.atOrders(func() { l.orderer.Turn(o.ID, "") })
-	if o.IsReady() && l.finalize(u, o, key, a) != nil {
+	if o.IsReady() && s.finalizeAt == 0 {
+		r.dawdle(s)
+	}
+	if o.IsReady() && r.now >= s.finalizeAt && l.finalize(u, o, key, a) != nil {
 		l.giveUp(u)
+	}
+}
+
+// dawdle may have a client wait before it finalizes, while an operator that has passed its order loses its disk.
+func (r *run) dawdle(s *site) {
+	if s.finalizeAt = r.now; !r.calm && !r.ended && r.OneIn(6) {
+		s.finalizeAt += r.UpTo(6 * time.Second)
+		if r.OneIn(3) {
+			pick(r, r.processes...).wipe(0)
+		}
 	}
 }
 
@@ -122,13 +149,17 @@ func (l *life) finalize(u *pursuit, o *order.Order, key *accountKey, a *account.
 	r, s := l.run, u.site
 	if u.began == 0 {
 		r.count("orders finalized")
-		s.good = s.good && s.slow == 0 || !r.Amend && (l.orderer.Passers(o.ID)&r.healed).Len() >= r.policy.Quorum
+		s.good = s.good && s.slow == 0 || !r.Amend && !s.subscriber.restless && (l.orderer.Passers(o.ID)&r.healed).Len() >= r.policy.Quorum
 	}
 	first, _ := request.Thumbprint(o.Account) // Every account key has one.
 	s.carried = l.orderer.Passers(o.ID)
 	s.Request = r.signOrder(s, key, order.Proof{Passes: o.Passes, KeyChanges: a.ChangesSince(first)})
 	if l.atOrders(func() { err = l.orderer.Finalize(o.ID, s.Request) }); err != nil {
 		return err
+	}
+	if u.life == l { // The new copy takes the place of the old.
+		u.life = nil
+		l.post(func() { l.core.Withdraw(s.id) })
 	}
 	l.give(u, l.orderer.Passers(o.ID))
 	if l.honest() && l.forgotAt == 0 && r.OneIn(4) { // The client races itself, with another key.

@@ -90,6 +90,7 @@ type site struct {
 	passed [maxOperators + 1]int64 // each operator's latest pass, whatever became of its disk
 	// atYes is the pass that each had at its latest yes. An older one can replace it before that yes leaves, if the clock goes back.
 	atYes [maxOperators + 1]int64
+	word  *lastWord // of an ending
 	placement
 	fate
 }
@@ -100,6 +101,8 @@ func (s *site) String() string {
 		kind = "order"
 	} else if s.Revocation != nil {
 		kind = "revocation"
+	} else if s.word != nil {
+		kind = "ending"
 	}
 	return fmt.Sprintf("%s %.16v", kind, s.id)
 }

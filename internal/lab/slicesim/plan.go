@@ -36,6 +36,7 @@ type plan struct {
 	healed policy.Set
 	// prevoted have voted under the earlier release in the first batch, and marked have given that release up.
 	prevoted, marked policy.Set
+	lostEndings      policy.Set
 	laggards         policy.Set // that are slow to look at any site
 	farOff           policy.Set // whose clocks have been wrong by more than seconds
 

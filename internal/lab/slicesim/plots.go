@@ -27,8 +27,8 @@ const (
 )
 
 // hatch makes an order at a lying door.
-func (a *traitor) hatch(h *subscriber, key *accountKey, subject []byte) *site {
-	r, kind := a.run, max(soundOrder, plot(a.run.IntN(int(plots)+3)-3))
+func (a *traitor) hatch(h *subscriber, key *accountKey, subject []byte, kind plot) *site {
+	r := a.run
 	owner := &account.Account{ID: h.id, Key: key.SPKI}
 	s := a.life.draft(h, owner, subject, 2)
 	if kind == datedAhead {

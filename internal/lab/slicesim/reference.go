@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -24,7 +25,7 @@ func (r *run) auditRecords(s *slice) {
 		return
 	}
 	r.auditSeals(proposal.Proposal, s.head.Closes())
-	records, entries := s.Change.Records, s.After.Entries()
+	records, entries, endings := s.Change.Records, s.After.Entries(), s.Change.Endings
 	for _, sealed := range proposal.Seals {
 		parcel := r.parcels[sealed.Parcel.Name]
 		if parcel == nil {
@@ -36,6 +37,17 @@ func (r *run) auditRecords(s *slice) {
 			if !r.takes(it, validators) {
 				continue
 			}
+			if ending.Is(it.Request) {
+				if len(endings) == 0 || endings[0].Door != parcel.Door {
+					r.violate("apply", "slice %d should next take the ending %.16v from door %d, and has %d more", s.head.Number, it.ID, parcel.Door, len(endings))
+					return
+				}
+				if r.enterEnding(s, it, endings[0]); r.over {
+					return
+				}
+				endings = endings[1:]
+				continue
+			}
 			if len(records) == 0 || records[0].ID != it.ID || records[0].Validators != validators || records[0].Door != parcel.Door || records[0].Stamp != it.Stamp {
 				r.violate("apply", "slice %d should next take %.16v from door %d, validated by %v, and has %+v", s.head.Number, it.ID, parcel.Door, validators, records)
 				return
@@ -44,7 +56,7 @@ func (r *run) auditRecords(s *slice) {
 			if r.auditValidators(at, validators); r.over {
 				return
 			}
-			if at.Revocation != nil {
+			if r.auditSigner(s, at, it); at.Revocation != nil {
 				r.grant(s, at, records[0])
 			} else {
 				r.enter(s, at, records[0], entries[0])
@@ -52,6 +64,9 @@ func (r *run) auditRecords(s *slice) {
 			}
 			records = records[1:]
 		}
+	}
+	if len(endings) > 0 {
+		r.violate("apply", "slice %d ends the key %.8s, and should not", s.head.Number, endings[0].Thumbprint)
 	}
 	if len(records) > 0 {
 		r.violate("apply", "slice %d takes %.16v, validated by %v, and should not", s.head.Number, records[0].ID, records[0].Validators)
@@ -78,6 +93,7 @@ func (r *run) validators(proposal *apply.Proposal, sealed *seal.Seal, it seal.It
 			taken = s.entries[len(s.entries)-1].slice
 		}
 	}
+	overtaken := r.overtakenIn(it)
 	lapse := uint64(endorsementLife / r.policy.Tick())
 	for _, e := range sealed.Endorsements {
 		switch {
@@ -90,11 +106,28 @@ func (r *run) validators(proposal *apply.Proposal, sealed *seal.Seal, it seal.It
 			r.count("yeses void: clock")
 		case e.Slice < taken:
 			r.count("yeses void: entered since")
+		case e.Slice < overtaken:
+			r.count("yeses void: a key has ended since")
 		default:
 			counted = counted.With(e.Operator)
 		}
 	}
 	return counted & r.newest.At(r.open).Members()
+}
+
+// overtakenIn returns the last slice that has named a key of an ending, or ended the key which signed a request that has no entry.
+func (r *run) overtakenIn(it seal.Item) uint64 {
+	s := r.byID[it.ID]
+	switch {
+	case s == nil:
+	case s.word != nil:
+		return max(s.word.key.namedIn(), s.word.next.namedIn())
+	case len(s.entries) == 0:
+		if key := r.signedBy(s, it.Request); key != nil && key.endedBy != nil {
+			return key.endedBy.slice
+		}
+	}
+	return 0
 }
 
 // takes reports whether the next slice must take an item.
@@ -103,7 +136,7 @@ func (r *run) takes(it seal.Item, validators policy.Set) bool {
 	switch {
 	case validators.Len() < r.policy.Quorum:
 		return false
-	case s == nil || s.Revocation != nil:
+	case s == nil || s.Revocation != nil || s.word != nil:
 		return true
 	case r.barredIn(s) > 0:
 		r.count("items barred after their yeses")

@@ -1,6 +1,7 @@
 package slicesim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -105,7 +106,7 @@ func (a *traitor) newSite(method request.Method) *site {
 	var s *site
 	if method == request.ACME && len(r.subscribers) > 0 && !r.OneIn(3) {
 		h := pick(r, r.subscribers...)
-		s = a.hatch(h, h.key, key)
+		s = a.hatch(h, h.key, key, max(soundOrder, plot(r.IntN(int(plots)+3)-3)))
 	} else {
 		s = r.addSite(r.newRequest(method, key))
 	}
@@ -140,6 +141,14 @@ func (a *traitor) itemOf(s *site) seal.Item {
 	}
 	if s.held && !r.OneIn(3) || r.OneIn(16) {
 		it.Held, it.Stamp = true, pick(r, r.heldStamp(r.open), r.heldStamp(r.open), it.Stamp)
+	}
+	if key := r.signedBy(s, s.Request); key != nil && !bytes.Equal(key.SPKI, s.Account) && !r.OneIn(4) {
+		it.Signer = key.Thumbprint
+	} else if s.isOrder() && r.OneIn(8) {
+		it.Signer = thiefsKey.Thumbprint
+	}
+	if s.word != nil {
+		it.Held = false
 	}
 	var earlier []revocation.Range
 	for _, e := range s.entries {

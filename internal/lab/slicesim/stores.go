@@ -300,3 +300,12 @@ func (o origins) Change(number uint64) ([]byte, error) {
 	}
 	return nil, nil
 }
+
+// An endingStore is an [ending.Store] that fails as the others do.
+type endingStore struct{ *job }
+
+func (s endingStore) Get(key string) ([]byte, error) { return s.endings.Get(key) }
+
+func (s endingStore) Put(values map[string][]byte) error {
+	return s.write(indexing, func() { _ = s.endings.Put(values) }) // It is in memory.
+}

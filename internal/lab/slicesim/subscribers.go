@@ -13,6 +13,8 @@ import (
 type subscriber struct {
 	id          string
 	first, key  *accountKey // that it began with, and that it uses now
+	restless    bool        // it may end its keys, or lose them to another account
+	ends        int         // how often it has set out to
 	registered  bool
 	confirmedAt time.Duration // when an honest door said so; 0 if none has
 }
@@ -20,6 +22,14 @@ type subscriber struct {
 // An accountKey is one that has acted for an account, or has been asked to.
 type accountKey struct {
 	*ordertest.Key
+	keyHistory
+}
+
+func (k *accountKey) String() string {
+	if k == nil {
+		return "no key"
+	}
+	return "key " + k.Thumbprint[:8]
 }
 
 func (r *run) newAccountKey() *accountKey {
@@ -31,6 +41,14 @@ func (r *run) newAccountKey() *accountKey {
 func (r *run) keyOf(spki []byte) *accountKey {
 	if i := slices.IndexFunc(r.accountKeys, func(k *accountKey) bool { return bytes.Equal(k.SPKI, spki) }); i >= 0 {
 		return r.accountKeys[i]
+	}
+	return nil
+}
+
+// subscriberOf returns the one whose account has an ID.
+func (r *run) subscriberOf(id string) *subscriber {
+	if i := slices.IndexFunc(r.subscribers, func(h *subscriber) bool { return h.id == id }); i >= 0 {
+		return r.subscribers[i]
 	}
 	return nil
 }
@@ -67,7 +85,7 @@ func (r *run) insist(call func(door *life, done func()), then func()) {
 // subscribe makes an account.
 func (r *run) subscribe(then func(*subscriber)) {
 	key := r.newAccountKey()
-	h := &subscriber{id: key.Thumbprint, first: key, key: key}
+	h := &subscriber{id: key.Thumbprint, first: key, key: key, restless: !r.Steady && !r.steadyDisks && !r.ended && r.OneIn(2)}
 	r.subscribers = append(r.subscribers, h)
 	r.insist(func(door *life, done func()) {
 		door.newAccount(key, func() {
@@ -78,7 +96,9 @@ func (r *run) subscribe(then func(*subscriber)) {
 		})
 	}, func() {
 		r.count("accounts registered")
-		h.registered = true
+		if h.registered = true; h.restless {
+			r.planEndings(h)
+		}
 		then(h)
 	})
 }

@@ -71,7 +71,7 @@ func traceOfAnOrder(t *testing.T) string {
 		r.after(5*time.Second, func() {
 			trace.Reset()
 			r.tracef("client orders")
-			r.processes[0].life.place(r.subscribers[0], r.keys[1], 1, func(*site) {})
+			r.processes[0].life.place(r.subscribers[0], r.keys[0], 1, func(*site) {})
 		})
 		r.after(10*time.Second, func() { r.over = true })
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 )
 
@@ -69,6 +70,9 @@ func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
 }
 
 func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
+	if ending.Is(it.Request) {
+		return r.wrongWithEnding(e.Slice, it)
+	}
 	s := r.byID[it.ID]
 	if s == nil || s.flaw != noFlaw || !r.isSigned(s, it) {
 		return "the request is not fit"
@@ -77,7 +81,7 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	if s.order.placed != nil { // Its pass outlasts a disk.
 		checked, passed = s.order.passed[l.number], s.order.passed[l.number] != 0
 	}
-	f, u := l.files[s.order], l.pursuits[it.ID]
+	f, u, key := l.files[s.order], l.pursuits[it.ID], r.signedBy(s, it.Request)
 	fromDoor := 0
 	for _, entry := range s.entries {
 		if entry.slice <= e.Slice && !it.Related.HasIndex(entry.index) {
@@ -100,6 +104,8 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 		return "its disk does not bind the order to that key and stamp"
 	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
 		return "the log has barred or granted it"
+	case len(s.entries) == 0 && key != nil && key.endedBy != nil && key.endedBy.slice <= e.Slice:
+		return "the log has ended the key that signed it"
 	case fromDoor >= maxEntriesFromDoor:
 		return "it has three entries from that door"
 	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && l.givenAt(e).After(r.began.Add(u.began+u.took)):
