@@ -13,17 +13,18 @@
 #define LENGTH 7 /* of the log */
 
 /* The log. Slice 0 is its founding, and a number of 0 stands for "never". */
-byte last, listedAt, firstEntry, lastEntry;
+byte last, listedAt, endedAt, firstEntry, lastEntry;
 byte closes; /* the set of closing slices */
 
 #define bit(i) (1 << (i))
 #define closed(i, s) (i <= s && (closes & bit(i)))
 #define batchAt(s) (closed(1, s) + closed(2, s) + closed(3, s) + closed(4, s) + closed(5, s) + closed(6, s) + closed(7, s))
 
-/* What agreement has kept. A close forgets both, and an entry is forgotten after W slices. */
+/* What agreement has kept. A close forgets all, and an entry or an ending is forgotten after W slices. */
 byte opened;
 #define keptListing (listedAt > opened)
 #define keptEntry (lastEntry > opened && lastEntry + W > last + 1 -> lastEntry : 0)
+#define keptEnding (endedAt > opened && endedAt + W > last + 1 -> endedAt : 0)
 
 /* By operator: the set of stamps that it has taken. */
 byte stamps[HONEST];
@@ -52,12 +53,17 @@ end:
 }
 
 /* An operator that has taken a stamp has said yes at every slice at which it could: before the key
- * is listed, and before the order has an entry, which it takes to be complete. */
+ * is listed, before the signer's key has ended, and before the order has an entry, which it takes to be complete. */
 #define before(s) (s -> bit(s) - 1 : 255)
+#ifdef STALE_TABLE /* it says yes while it lacks some endings */
+#define signerActs 255
+#else
+#define signerActs before(endedAt)
+#endif
 #ifdef STALE_INDEX /* it names a slice that its index has yet to reach */
 #define said (bit(last + 1) - 1)
 #else
-#define said ((bit(last + 1) - 1) & before(listedAt) & before(firstEntry))
+#define said ((bit(last + 1) - 1) & before(listedAt) & signerActs & before(firstEntry))
 #endif
 
 /* The slices at which a yes counts in the next one. */
@@ -77,17 +83,23 @@ end:
 #else
 #define knowing from(keptEntry)
 #endif
-#define counts(o, t) (took(o, t) && (said & recent & inBatch & knowing))
+#ifdef NO_ENDING_VOID
+#define sinceEnding 255
+#else
+#define sinceEnding from(keptEnding)
+#endif
+#define counts(o, t) (took(o, t) && (said & recent & inBatch & knowing & sinceEnding))
 
 /* An operator calls the order invalid once the batch after its stamp has closed with no entry. It
  * may do so only for a stamp that a quorum has taken. */
 #define invalid(t) (!firstEntry && took(0, t) + took(1, t) + took(2, t) >= 2 && batchAt(last) > t + 1)
 
 #define NOT_LISTED (!listedAt)
+#define NOT_ENDED (!endedAt)
 #define ONCE (!firstEntry)
 #define NOT_INVALID (!invalid(0) && !invalid(1))
 #ifndef PROMISE
-#define PROMISE (NOT_LISTED && ONCE && NOT_INVALID)
+#define PROMISE (NOT_LISTED && NOT_ENDED && ONCE && NOT_INVALID)
 #endif
 
 inline enter(t) {
@@ -107,6 +119,9 @@ end:
 	:: d_step { last < LENGTH -> last++; printf("slice %d is empty\n", last) }
 	:: d_step { last < LENGTH -> last++; printf("slice %d closes a batch\n", last); closes = closes | bit(last); opened = last }
 	:: d_step { last < LENGTH && !listedAt -> last++; printf("slice %d lists the key\n", last); listedAt = last }
+#ifdef ENDINGS
+	:: d_step { last < LENGTH && !endedAt -> last++; printf("slice %d ends the signer's key\n", last); endedAt = last }
+#endif
 	:: enter(0)
 	:: enter(1)
 	od

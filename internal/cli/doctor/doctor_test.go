@@ -127,6 +127,7 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { spoilWAL(t, c, "wal/earlier") }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { spoilWAL(t, c, "wal/held") }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { spoilWAL(t, c, "recent") }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { plant(t, c, "endings/000004.sst") }, Fail, "endings: stored data is damaged"},
 		{func(c *config.Config) { spoilWAL(t, c, "requests") }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { amend(t, c, policytest.Rotate(1)) }, Fail, "from batch 2 the policy has other keys"},
 		{func(c *config.Config) {

@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 )
@@ -46,6 +47,7 @@ func (e *exam) stored(context.Context) {
 		{in.WAL, e.checkWAL, Fail, `see "Lost disk" in docs/operators/runbooks.md`},
 		{in.Recent, checkIndex, Fail, refetch},
 		{in.Requests, e.checkRequests, Fail, refetch},
+		{in.Endings, checkEndings, Fail, refetch},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
 		{in.ACME, acme.CheckCustomers, Warn, "an account that has lost its customer's limits must register again with its binding"},
@@ -73,6 +75,9 @@ func (e *exam) stored(context.Context) {
 	}
 	if _, err := os.Stat(in.Requests + ".damaged"); err == nil {
 		e.note(Warn, "files", "the index of requests was damaged, and has been set aside", "look at the disk, then delete recent.damaged and requests.damaged"+runbook)
+	}
+	if _, err := os.Stat(in.Endings + ".damaged"); err == nil {
+		e.note(Warn, "files", "the key changes and deactivations were damaged, and have been set aside", "look at the disk, then delete endings.damaged"+runbook)
 	}
 	e.absent(in.Log, runbook)
 	if len(e.findings) == 0 {
@@ -107,6 +112,13 @@ func checkIndex(dir string) error {
 		return nil // This release has never run.
 	}
 	return wal.Check(dir)
+}
+
+func checkEndings(dir string) error {
+	if files, err := os.ReadDir(dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+		return nil // The operator makes it when it starts.
+	}
+	return kv.Check(dir)
 }
 
 // checkRequests also holds the folder to the recent slices, which tell a lost file from a pruned one.

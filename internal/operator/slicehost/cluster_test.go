@@ -137,6 +137,12 @@ func (k fickleKeys) SignSlice(p *policy.Policy, head *window.Slice, at time.Time
 
 func (c *cluster) start(number int) {
 	c.Helper()
+	logtest.Must(c, c.open(number))
+}
+
+// open is start for a host that may refuse its files.
+func (c *cluster) open(number int) error {
+	c.Helper()
 	log := slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("operator", number)
 	dir := datadir.Layout(c.dirs[number])
 	store, err := logstore.Open(dir.Log, c.policy, logstore.Config{Disk: c.disks[number]}, log)
@@ -162,13 +168,16 @@ func (c *cluster) start(number int) {
 			}
 		},
 	})
-	logtest.Must(c, err)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running errgroup.Group
 	n := &node{Host: h, store: store, alive: ctx, server: logserver.New(store, logserver.Limits{}, log), stop: func() error { cancel(); return running.Wait() }}
 	running.Go(func() error { defer n.ended.Store(true); return h.Run(ctx) })
 	running.Go(func() error { follower.Run(ctx); return nil })
 	c.nodes[number].Store(n)
+	return nil
 }
 
 func (n *node) Store() *logstore.Store { return n.store }

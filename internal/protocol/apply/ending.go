@@ -12,9 +12,14 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// EndingsShare is how many bytes of endings one door can have in a batch, however many entries that has.
-// They are kept for ever. It is about 3,000 changes between P-256 keys, or 20,000 deactivations.
-const EndingsShare = 4 << 20
+// What one door can have in a batch, however many entries that has. Endings are kept for ever.
+const (
+	// EndingsShare is how many bytes of them.
+	EndingsShare = 16 << 20
+	// ChangesShare is how far key changes can fill that. The rest is for deactivations, which are far
+	// smaller: an owner whose key is stolen can still close the account when strangers have flooded its door.
+	ChangesShare = 12 << 20
+)
 
 // shares has the bytes of each door's endings in the open batch.
 type shares [policy.MaxOperator + 1]int32
@@ -22,14 +27,18 @@ type shares [policy.MaxOperator + 1]int32
 // take charges a record to its door, and reports whether there was room.
 func (s *shares) take(r ending.Record) bool {
 	used := int(s[r.Door]) + r.Size()
-	if used <= EndingsShare {
-		s[r.Door] = int32(used)
+	if used > EndingsShare || r.IsChange() && used > ChangesShare {
+		return false
 	}
-	return used <= EndingsShare
+	s[r.Door] = int32(used)
+	return true
 }
 
 // Endings returns the chain of all the endings that the log has ever taken.
 func (s *State) Endings() ending.Chain { return s.endings }
+
+// ShareUsed returns how many bytes of endings a door has in the open batch.
+func (s *State) ShareUsed(door int) int { return int(s.shares[door]) }
 
 // HasRoomFor reports whether the open batch can take the record of an ending.
 func (s *State) HasRoomFor(r ending.Record) bool {

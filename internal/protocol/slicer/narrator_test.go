@@ -108,6 +108,9 @@ func describeRepair(body any) string {
 	case message.Want:
 		return "a want"
 	case *message.Recall:
+		if b.Kind == message.SliceEndings {
+			return fmt.Sprintf("a recall of endings %d to %d", b.From, b.To)
+		}
 		if b.Kind == message.SliceOpening {
 			return fmt.Sprintf("a recall of the opening of batch %d", b.From)
 		}
@@ -158,6 +161,9 @@ func (a *actor) describeTask(task Task) string {
 		if len(t.Steps) > 1 {
 			return fmt.Sprintf("appends slices %d to %d", first.Change.Number, last.Change.Number)
 		}
+		if endings := len(last.Change.Endings); endings > 0 {
+			return fmt.Sprintf("appends slice %d: entries %d, endings %d", last.Change.Number, len(last.After.Entries()), endings)
+		}
 		return fmt.Sprintf("appends slice %d: entries %d", last.Change.Number, len(last.After.Entries()))
 	case *Sign:
 		return "signs " + a.name("H", t.Head.Hash())
@@ -177,6 +183,9 @@ func describeAnswer(a Answer) string {
 	text := a.Stage.String()
 	if a.Entry != nil {
 		text += fmt.Sprintf(", entry %d, validated by %v", a.Entry.Index, a.Entry.Validators)
+	}
+	if a.Obstacle != nil {
+		text += fmt.Sprintf(", since %q", a.Obstacle)
 	}
 	for _, r := range a.Reasons {
 		text += fmt.Sprintf("; %d says %q", r.Operator, r.Detail)

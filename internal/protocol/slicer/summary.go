@@ -42,6 +42,8 @@ type Summary struct {
 	// Endings are those of the slices that the stores have. LacksEndings says that some are still being copied.
 	Endings      ending.Chain
 	LacksEndings bool
+	// ShareUsed is how much of [apply.EndingsShare] this door has used in the open batch.
+	ShareUsed int
 
 	Batch   uint64 // the open one
 	Windows uint64 // how many the log serves
@@ -88,7 +90,7 @@ func (c *Core) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Roster: c.roster, Up: c.peers.inTouch(),
 		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),
-		Endings: c.storer.stored.Endings(), LacksEndings: !c.copier.isDone(),
+		Endings: c.storer.stored.Endings(), LacksEndings: !c.copier.isDone(), ShareUsed: c.state.ShareUsed(c.Self),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -16,6 +17,8 @@ import (
 //
 //	request door=N   a request comes to a door, passed by all or by passers=(N,...)
 //	passed door=N    all have now passed the last request
+//	change door=N    a door is given the change of key 1 to the key to=N
+//	signed door=N    a request that key 1 has signed comes to a door
 //	wait for=D       time passes
 //	close            time passes until the open batch closes; with times=N, that many
 //	refuse op=N      the operator says "not yet" from now on; with stop, no longer
@@ -59,6 +62,10 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) {
 	case "passed":
 		c.sites--
 		actor("door").submit(c.request())
+	case "change":
+		actor("door").end(sealtest.Change(1, 1, numbers(d, "to")[0]))
+	case "signed":
+		actor("door").submit(c.requestBy(1))
 	case "wait":
 		var span time.Duration
 		d.ScanArgs(t, "for", &span)
