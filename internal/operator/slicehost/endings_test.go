@@ -37,7 +37,7 @@ func spoil(t *testing.T, dir string) {
 	}
 	for _, path := range tables {
 		data, err := os.ReadFile(path)
-		for i := 0; i < len(data)/2; i += 512 {
+		for i := len(data) / 4; i < len(data)/2; i += 512 {
 			data[i] ^= 1
 		}
 		logtest.Must(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
@@ -57,11 +57,20 @@ func TestEndingsThatAreLostOldOrDamagedAreCopiedAgain(t *testing.T) {
 		for _, harm := range []func(){
 			func() { logtest.Must(t, os.RemoveAll(dir)) },
 			func() { logtest.Must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup)))) },
-			func() { o.heal(7); o.stop(7); spoil(t, dir) }, // A start writes the tables.
+			func() { // A start writes the tables.
+				o.heal(7)
+				o.stop(7)
+				spoil(t, dir)
+			},
+			func() { // Only a look-up meets this damage.
+				o.heal(7)
+				o.stop(7)
+				o.heal(7)
+				spoil(t, dir)
+			},
 		} {
 			o.stop(7)
-			harm()
-			if err := o.open(7); err != nil { // It has met the damage already.
+			if harm(); o.node(7) == nil && o.open(7) != nil { // It has met the damage already.
 				o.start(7)
 			}
 			o.await("it has every ending", func() bool {
