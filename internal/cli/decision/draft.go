@@ -18,7 +18,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -144,7 +143,7 @@ func (d Draft) read(h *held) (*revocation.List, error) {
 		}
 		for _, spki := range found {
 			keys = append(keys, sha256.Sum256(spki))
-			if twin := rules.Twin(spki); twin != nil { // An entry has only a key's hash, which does not show its twin.
+			if twin := revocation.Twin(spki); twin != nil { // An entry has only a key's hash, which does not show its twin.
 				keys = append(keys, sha256.Sum256(twin))
 			}
 		}

@@ -141,15 +141,19 @@ func (d *draft) enter(it seal.Item, r Record, p *policy.Policy) Fate {
 }
 
 // revoke takes back what the request names, and every other entry of the same requests: those
-// that the endorsers knew, and those since. An owner's key is listed with its negation.
+// that the endorsers knew, and those since. An owner's key is listed with its twin.
 func (d *draft) revoke(it seal.Item, r Record, unseen recent) Fate {
 	list, room := it.Request.Revocation.List, ownersRoom
 	var keys []mtc.Hash
 	if it.Request.Method == request.Approval {
 		room = revocation.MaxSize
 	} else if len(list.Keys()) > 0 {
-		if negated := revocation.Negated(it.Request.Key); negated != nil {
-			keys = append(keys, sha256.Sum256(negated))
+		twinOf := revocation.Twin
+		if d.change.Rules == seal.Rules0 {
+			twinOf = revocation.Negated
+		}
+		if twin := twinOf(it.Request.Key); twin != nil {
+			keys = append(keys, sha256.Sum256(twin))
 		}
 	}
 	r.Revoked = revocation.Merge(list, it.Related, revocation.New(unseen.gained(list), keys))

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // maxBlocked is over ten times the Debian weak keys of every accepted kind.
@@ -68,7 +70,7 @@ func (b Blocklist) appendFile(path string) (Blocklist, error) {
 	return b, nil
 }
 
-// Check reports whether a DER SubjectPublicKeyInfo is listed, or its [Twin] or a customary form is.
+// Check reports whether a DER SubjectPublicKeyInfo is listed, or its [revocation.Twin] or a customary form is.
 func (b Blocklist) Check(spki []byte) error {
 	if len(b) == 0 {
 		return nil
@@ -76,7 +78,7 @@ func (b Blocklist) Check(spki []byte) error {
 	if b.has(Fingerprint(spki)) || b.has(sha256.Sum256(spki)) {
 		return errBlocked
 	}
-	if twin := Twin(spki); twin != nil && b.has(sha256.Sum256(twin)) {
+	if twin := revocation.Twin(spki); twin != nil && b.has(sha256.Sum256(twin)) {
 		return errBlocked
 	}
 	if algorithm, key, _ := splitKey(spki); algorithm == algorithmRSA && b.hasCustomary(key) {

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 func loadText(t *testing.T, text string) (Blocklist, error) {
@@ -79,7 +81,7 @@ func TestAKeyHashBarsItsKeyInAnotherForm(t *testing.T) {
 	list, err := loadText(t, fmt.Sprintf("%x\n%x\n", sha256.Sum256(usual), sha256.Sum256(point)))
 	expect(t, "loading", err, "")
 	expect(t, "another exponent", list.Check(unusual), "weak or leaked")
-	expect(t, "the negated point", list.Check(Twin(point)), "weak or leaked")
+	expect(t, "the negated point", list.Check(revocation.Twin(point)), "weak or leaked")
 }
 
 func FuzzBlocklist(f *testing.F) {

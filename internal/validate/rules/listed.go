@@ -4,13 +4,14 @@ import (
 	"crypto/sha256"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
-// AnyListed reports whether one of some keys has been revoked as compromised, itself or as its [Twin].
+// AnyListed reports whether one of some keys has been revoked as compromised, itself or as its [revocation.Twin].
 // listed answers for a hash. Its error is returned only if no key is known to be listed.
 func AnyListed(listed func(mtc.Hash) (bool, error), spkis ...[]byte) (_ bool, doubt error) {
 	for _, spki := range spkis {
-		for _, form := range [][]byte{spki, Twin(spki)} {
+		for _, form := range [][]byte{spki, revocation.Twin(spki)} {
 			if form == nil {
 				continue
 			}
