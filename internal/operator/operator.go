@@ -93,8 +93,6 @@ type Operator struct {
 	proven   *recent.Map[mtc.Hash, struct{}]
 	lookups  *source.Turns // the cores that answer status calls
 
-	askingGrants chan struct{} // has room for grantCalls
-
 	changed   signal // a request's status may have
 	confirmed signal // the core has passed another barrier
 	amended   signal // the policy, or which is in force, may have changed
@@ -120,7 +118,6 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 		config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry(), parts: with.orDefaults(), keys: id.Keyring(),
 		started: make(chan struct{}), tickets: newTickets(),
 		proven: recent.New[mtc.Hash, struct{}](provenKept), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
-		askingGrants: make(chan struct{}, grantCalls),
 	}
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {

@@ -32,7 +32,6 @@ func (o *Operator) peerCalls() http.Handler {
 	mux := http.NewServeMux()
 	o.upgrade.Register(mux)
 	mux.Handle("GET "+api.PathNotice, o.board)
-	mux.HandleFunc("POST "+pathGrants, o.serveGrants)
 	return mux
 }
 

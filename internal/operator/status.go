@@ -41,7 +41,7 @@ func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*a
 
 // Statuses implements frontdoor.Issuer.
 func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
-	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.Current, elsewhere: o.revokedElsewhere}.all(ctx, ids)
+	return lookup{status: o.status, queue: o.inPublicTurn, barrier: o.Current}.all(ctx, ids)
 }
 
 // status is what the log says of a request, or else this operator's doors. A status that a slice or a
@@ -93,8 +93,6 @@ type lookup struct {
 	status  func(context.Context, request.ID) (*api.Status, error)
 	queue   func(context.Context, func()) error
 	barrier func(context.Context) error
-	// elsewhere has the last word on those that are past the horizon.
-	elsewhere func(context.Context, []request.ID) map[request.ID]*api.Status
 }
 
 type described struct {
@@ -113,9 +111,8 @@ func (a described) afterBarrier(refusal error) described {
 // all calls a request unknown, expired, pending, short or rejected only after the barrier, for which it waits once.
 func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
-		var waited, asked bool
+		var waited bool
 		var refusal error
-		var known map[request.ID]*api.Status
 		for rest := ids; len(rest) > 0; {
 			for _, a := range l.turn(ctx, rest) {
 				if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
@@ -124,14 +121,6 @@ func (l lookup) all(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status
 						break
 					}
 					a = a.afterBarrier(refusal)
-				}
-				if errors.Is(a.err, slicehost.ErrNeverEntered) {
-					if !asked {
-						asked, known = true, l.elsewhere(ctx, rest)
-					}
-					if status := known[rest[0]]; status != nil {
-						a = described{status: status}
-					}
 				}
 				if rest = rest[1:]; !yield(a.status, a.err) {
 					return

@@ -113,7 +113,6 @@ func TestAnOperatorThatIsCutOffGivesOnlyStatusesThatProveThemselves(t *testing.T
 				status: func(_ context.Context, id request.ID) (*api.Status, error) {
 					return provisional(id, known.status, known.err)
 				},
-				elsewhere: func(context.Context, []request.ID) map[request.ID]*api.Status { return nil },
 			}
 			want := known
 			if refusal != nil && !given {

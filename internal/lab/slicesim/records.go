@@ -2,6 +2,7 @@ package slicesim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
@@ -18,6 +19,14 @@ func (o origins) Gap() apply.Gap { return o.gap }
 func (o origins) Fill(was, left apply.Gap, page *apply.Page) error {
 	return o.write(indexing, func() {
 		o.run.count("pages of records copied")
+		if run := page.Grants; was.LacksOnlyGrants() {
+			o.run.count("pages of grants copied")
+			if !slices.Equal(run.Grants, o.run.grantsOf(was.To - 1)[run.Before.Count:was.Grants.Count]) {
+				o.run.violate("whole", "operator %d stores false grants of batch %d", o.number, was.To-1)
+			}
+		} else if left.To < was.To && len(o.run.grantsOf(left.To)) > 0 {
+			o.run.violate("whole", "operator %d passes over the grants of batch %d", o.number, left.To)
+		}
 		for _, record := range page.Records {
 			if e := o.run.entries[record.Index]; e == nil || !bytes.Equal(marshal(record), marshal(e.record)) {
 				o.run.violate("whole", "operator %d stores a false record of entry %d", o.number, record.Index)
@@ -86,6 +95,22 @@ func (o origins) Tile(number uint64) (before mtc.Hash, records []apply.Record, _
 		}
 	}
 	return before, records, nil
+}
+
+// grantsOf returns those of a closed batch.
+func (r *run) grantsOf(batch uint64) (grants []apply.Grant) {
+	for s := r.closings[batch]; s != nil && s.head.Batch == batch; s = r.slice(s.head.Number - 1) {
+		grants = append(s.Change.Grants(), grants...)
+	}
+	return grants
+}
+
+func (o origins) Grants(batch, page uint64) (apply.GrantRun, error) {
+	grants, first := o.run.grantsOf(batch), page*apply.GrantsPerPage
+	if first >= uint64(len(grants)) || o.run.closings[batch].head.Number > o.indexed || o.gap.From <= batch && batch < o.gap.To {
+		return apply.GrantRun{}, nil
+	}
+	return apply.GrantRun{Before: apply.GrantChain{}.With(o.run.policy, grants[:first]...), Grants: grants[first:min(first+apply.GrantsPerPage, uint64(len(grants)))]}, nil
 }
 
 func (o origins) Opening(closed uint64) ([]byte, error) {

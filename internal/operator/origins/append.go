@@ -1,6 +1,7 @@
 package origins
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -132,7 +133,6 @@ func (c *commit) add(s Slice) error {
 		}
 		if r.Revoked != nil {
 			lists = append(lists, r.Revoked)
-			c.addGrant(r.ID, Grant{c.batch, c.last, len(r.Revoked.Keys()) > 0, r.Validators})
 		} else {
 			entered = append(entered, r)
 		}
@@ -141,12 +141,12 @@ func (c *commit) add(s Slice) error {
 		c.put(&c.recent, kindRevoked, mtc.Hash{}, list.Marshal())
 		c.revoked = c.revoked.with(c.batch, list)
 	}
-	if err := c.addRuns(entered); err != nil || !s.Head.Closes() {
+	if err := cmp.Or(c.addGrants(s.Change), c.addRuns(entered)); err != nil || !s.Head.Closes() {
 		return err
 	}
 	c.put(&c.requests, kindOpening, kindOpening.at(c.batch), s.Opening)
 	c.sealLoose()
-	return c.endTile(s.Head.Size, nil)
+	return cmp.Or(c.closeGrants(), c.endTile(s.Head.Size, nil))
 }
 
 // addRepeat notes an entry that is not its request's first. Its record names all the earlier ones,

@@ -17,7 +17,11 @@ func (o *Origins) Gap() apply.Gap { return o.standing().gap }
 func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 	batch := was.To - 1
 	// No Append writes these tiles, so none need wait for the lock meanwhile.
-	if err := o.storePage(was, page); err != nil && o.Gap() == was { // Otherwise the batch may have expired under it.
+	store := o.storePage
+	if was.LacksOnlyGrants() {
+		store = o.storeGrants
+	}
+	if err := store(was, page); err != nil && o.Gap() == was { // Otherwise the batch may have expired under it.
 		return err
 	}
 	o.writing.Lock()
@@ -34,6 +38,17 @@ func (o *Origins) Fill(was, left apply.Gap, page *apply.Page) error {
 	}
 	c.batch = c.open // The marks must outlast pruning.
 	return c.write()
+}
+
+// storeGrants stores a page's grants, and with the first of a batch its hash table.
+func (o *Origins) storeGrants(gap apply.Gap, page *apply.Page) error {
+	c := &commit{o: o, batch: gap.To - 1}
+	if c.putPage(c.putFullPages(page.Grants)); page.Grants.Before.Count == 0 {
+		if err := c.tabulateGrants(); err != nil {
+			return err
+		}
+	}
+	return o.requests.Commit(c.requests)
 }
 
 // storePage stores a page's tiles, and the segments that they complete. A tile may be filled by several, from its end.

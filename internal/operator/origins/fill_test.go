@@ -39,6 +39,9 @@ func (s *story) fill(o *origins.Origins, count int) error {
 	page := &apply.Page{
 		Opening: s.slices[w.Closing.Number-1].Opening, Before: apply.ChainEntries(s.Policy(), mtc.Hash{}, records[:first]...), Records: records[first:],
 	}
+	if gap.LacksOnlyGrants() {
+		page = &apply.Page{Opening: page.Opening, Grants: s.lackingGrants(gap, count)}
+	}
 	left, ok := gap.Less(s.Policy(), w, page)
 	if !ok {
 		s.Fatalf("a true page does not fit %+v", gap)
@@ -151,7 +154,7 @@ func TestOnlyATruePageFitsAGap(t *testing.T) {
 		"no progress":       func(p *apply.Page) { p.Before, p.Records = apply.ChainEntries(s.Policy(), p.Before, p.Records...), nil },
 	} {
 		page := &apply.Page{Opening: s.slices[5].Opening, Records: slices.Clone(records)}
-		if left, ok := gap.Less(s.Policy(), w, page); !ok || !left.IsEmpty() {
+		if left, ok := gap.Less(s.Policy(), w, page); !ok || !left.LacksOnlyGrants() {
 			t.Fatalf("the true page leaves %+v", left)
 		}
 		forge(page)

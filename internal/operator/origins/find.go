@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
-	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -29,24 +28,6 @@ type Found struct {
 	Entries []Entry // oldest first
 	Granted bool    // it is a revocation, and was granted
 	Grant   Grant
-}
-
-// A Grant says where a revocation was granted.
-type Grant struct {
-	Batch, Slice uint64
-	ListsKeys    bool
-	Validators   policy.Set
-}
-
-// A grant's value begins with true. One that begins with false is an earlier release's, for entries.
-func (g Grant) marshal() []byte {
-	var w wire.Writer
-	w.Bool(true)
-	w.U64(g.Batch)
-	w.U64(g.Slice)
-	w.Bool(g.ListsKeys)
-	w.U64(uint64(g.Validators))
-	return w
 }
 
 // Repeats returns the entries of a request that has several, for as long as one is valid, or else nil.
@@ -96,8 +77,8 @@ func (o *Origins) Repeated() (groups [][]uint64) {
 // Find returns all that the slices since the horizon did for a request. It fails with [ErrGap] only beside a Skip.
 func (o *Origins) Find(id request.ID) (Found, error) { return o.find(id, o.Whole(), math.MaxUint64) }
 
-// FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has the entries whose requests are kept,
-// and may have forgotten a revocation. It fails with [ErrGap] while it cannot tell. p is the newest policy.
+// FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has what the batches did whose
+// requests are kept. It fails with [ErrGap] while it cannot tell. p is the newest policy.
 func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
 	return o.FindThrough(id, id.Batch()+p.At(id.Batch()).Lifetime+1)
 }
@@ -113,7 +94,10 @@ func (o *Origins) FindThrough(id request.ID, last uint64) (Found, error) {
 		return Found{}, ErrGap
 	}
 	old, err := o.find(id, 0, last)
-	return Found{Entries: append(old.Entries, f.Entries...)}, err
+	if f.Entries = append(old.Entries, f.Entries...); len(f.Entries) == 0 && err == nil {
+		return o.oldGrant(id, last)
+	}
+	return f, err
 }
 
 // Entered reports whether a request has an entry before a batch. It fails with [ErrBehind] or [ErrGap] while it cannot tell.
@@ -126,13 +110,10 @@ func (o *Origins) Entered(id request.ID, before uint64) (bool, error) {
 }
 
 // find looks in the batches between two, both included.
-func (o *Origins) find(id request.ID, from, to uint64) (f Found, _ error) {
-	value, err := read(o.recent, kindGrant.key(id[:]))
-	if err != nil {
+func (o *Origins) find(id request.ID, from, to uint64) (Found, error) {
+	f, err := keyedGrant(o.recent, id)
+	if f.Granted || err != nil {
 		return f, err
-	}
-	if r := wire.NewReader(value); value != nil && r.Bool() {
-		return Found{Granted: true, Grant: Grant{r.U64(), r.U64(), r.Bool(), policy.Set(r.U64())}}, nil
 	}
 	candidates, err := o.candidates(id[:], max(from, id.Batch()), to)
 	for _, e := range candidates {

@@ -6,7 +6,7 @@
 //	recent    for a request's lifetime: each slice's head and change, the revocations,
 //	          and the records of an unfinished tile
 //	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
-//	          the indexes of each request that has several entries, the revocations, and the hash tables of IDs
+//	          the indexes of each request that has several entries, the grants, and the hash tables of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
 // request's lifetime grows with the number of slices.
@@ -40,32 +40,40 @@ var (
 
 // A table is a durable map whose values are dropped by batch, as a [wal.Log] is.
 type table interface {
+	reader
 	// Commit is atomic, and durable when it returns. A later value replaces an earlier.
 	Commit([]wal.Entry) error
-	// Read fails with wal.ErrNotFound if the key is absent, and never takes damage for that.
-	Read(key mtc.Hash) ([]byte, error)
 	Prune(below uint64) error
 	Close() error
+}
+
+type reader interface {
+	// Read fails with wal.ErrNotFound if the key is absent, and never takes damage for that.
+	Read(key mtc.Hash) ([]byte, error)
 }
 
 // A kind of value is its tag in a table, and the first byte of what its key hashes.
 type kind uint8
 
 const (
-	kindHead    kind = iota + 1 // by slice
-	kindChange                  // by slice
-	kindOpening                 // by the batch that closed
-	kindGrant                   // by ID
-	kindRun                     // records within a tile, by the index of the first
-	kindTile                    // the chain of the records before, and runs, by entry tile
-	kindRevoked                 // a list; no key
-	kindLast                    // marks; no key
-	kindRepeats                 // a list of entries, by ID
-	kindEnd                     // the index after a closed batch whose segments may be missing, by batch
-	kindBucket                  // cells, by their segment's end and their bucket
-	kindWritten                 // as in marks, at zero
-	kindSegment                 // no key
-	kindFilter                  // by its segment's end
+	kindHead        kind = iota + 1 // by slice
+	kindChange                      // by slice
+	kindOpening                     // by the batch that closed
+	kindGrant                       // by ID
+	kindRun                         // records within a tile, by the index of the first
+	kindTile                        // the chain of the records before, and runs, by entry tile
+	kindRevoked                     // a list; no key
+	kindLast                        // marks; no key
+	kindRepeats                     // a list of entries, by ID
+	kindEnd                         // the index after a closed batch whose segments may be missing, by batch
+	kindBucket                      // cells, by their segment's end and their bucket
+	kindWritten                     // as in marks, at zero
+	kindSegment                     // no key
+	kindFilter                      // by its segment's end
+	kindOpenGrants                  // those after the last full page, by batch
+	kindGrantPage                   // by batch and number
+	kindGrantBucket                 // cells, by batch and bucket
+	kindGrantEnd                    // the end of a chain whose pages and cells are all stored, by batch
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -74,6 +82,10 @@ func (k kind) key(name []byte) mtc.Hash {
 }
 
 func (k kind) at(n uint64) mtc.Hash { return k.key(binary.BigEndian.AppendUint64(nil, n)) }
+
+func (k kind) in(group, n uint64) mtc.Hash {
+	return k.key(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), group), n))
+}
 
 // Origins is safe for concurrent use. After a write has failed, all others do until it is opened again.
 type Origins struct {
@@ -84,7 +96,6 @@ type Origins struct {
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
-	grants  grantCount
 
 	mu sync.RWMutex
 	marks
@@ -120,12 +131,16 @@ func (m marks) marshal() []byte {
 	}
 	w.Hash(m.gap.Chain)
 	w.Hash(m.chain)
+	m.gap.Grants.Write(&w)
 	return w
 }
 
 func parseMarks(data []byte) (marks, error) {
 	r := wire.NewReader(data)
 	m := marks{last: r.U64(), open: r.U64(), whole: r.U64(), written: r.U64(), gap: apply.Gap{From: r.U64(), To: r.U64(), End: r.U64(), Chain: r.Hash()}, chain: r.Hash()}
+	if r.More() { // An earlier release's end here.
+		m.gap.Grants = apply.ReadGrantChain(r)
+	}
 	if err := r.Done(); err != nil {
 		return m, damaged(err)
 	}
@@ -258,7 +273,7 @@ func (o *Origins) standing() marks {
 func (o *Origins) Close() error { return errors.Join(o.recent.Close(), o.requests.Close()) }
 
 // read returns nil if the key is absent.
-func read(t table, key mtc.Hash) ([]byte, error) {
+func read(t reader, key mtc.Hash) ([]byte, error) {
 	data, err := t.Read(key)
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, nil

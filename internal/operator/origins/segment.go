@@ -66,9 +66,7 @@ func (s *segment) match(found []Entry, cell, hash uint64) []Entry {
 
 func (s *segment) bucketOf(cell uint64) uint64 { return cell >> (64 - s.bucketBits) }
 
-func (s *segment) key(bucket uint64) mtc.Hash {
-	return kindBucket.key(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), s.end), bucket))
-}
+func (s *segment) key(bucket uint64) mtc.Hash { return kindBucket.in(s.end, bucket) }
 
 // seal stores a segment with its cells.
 func (c *commit) seal(s segment, cells []uint64) {

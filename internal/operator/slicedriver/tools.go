@@ -97,8 +97,9 @@ type Origins interface {
 	Change(slice uint64) ([]byte, error)
 	// Opening is that of the batch after the given one.
 	Opening(closed uint64) ([]byte, error)
-	// Tile is as in [slicer.Archive].
+	// Tile and Grants are as in [slicer.Archive].
 	Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error)
+	Grants(batch, page uint64) (apply.GrantRun, error)
 }
 
 // A Desk has the operator's own checks and its ACME orders. What it changes is

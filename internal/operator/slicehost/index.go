@@ -39,6 +39,10 @@ func (x index) Fill(was, left apply.Gap, page *apply.Page) error {
 
 func (x index) Tile(number uint64) (mtc.Hash, []apply.Record, error) { return x.origins.Tile(number) }
 
+func (x index) Grants(batch, page uint64) (apply.GrantRun, error) {
+	return x.origins.Grants(batch, page)
+}
+
 func (x index) Repeats(id request.ID) (*revocation.List, error) { return x.origins.Repeats(id) }
 
 func (x index) Last() uint64 {

@@ -24,7 +24,7 @@ import (
 // ErrUnsigned means that a decided slice has the request, and has yet to get a quorum's signatures.
 var ErrUnsigned = fmt.Errorf("%w: its slice is being signed", api.ErrUnknown)
 
-// ErrNeverEntered means that a request is past the horizon, and has no entry. It may be a revocation that was granted.
+// ErrNeverEntered means that a request is past the horizon, and no slice has it.
 var ErrNeverEntered = fmt.Errorf("%w", api.ErrExpired)
 
 // An indexError is one of the origins.
@@ -69,9 +69,6 @@ func (r Reading) DescribeHeld(id request.ID, held func(request.ID, uint64) (uint
 }
 
 func (r Reading) describe(id request.ID, found origins.Found, err error) (*api.Status, error) {
-	if err == nil && !found.Granted && len(found.Entries) == 0 && id.Batch() < r.origins.Whole() {
-		found, err = r.origins.OldGrant(id)
-	}
 	switch {
 	case err != nil:
 		return nil, indexError{err}
@@ -119,16 +116,11 @@ func (r Reading) revoked(id request.ID, g origins.Grant) (*api.Status, error) {
 	if !r.isClosed(g.Batch) && r.view.Signed() < g.Slice {
 		return nil, r.unsigned()
 	}
-	return Revoked(id, g), nil
-}
-
-// Revoked returns the status of a revocation whose grant is signed.
-func Revoked(id request.ID, g origins.Grant) *api.Status {
 	s := &api.Status{ID: id, State: api.Revoked, Verdicts: yeses(g.Validators), Batch: &g.Batch}
 	if s.Detail = fmt.Sprintf("The list of batch %d has the revocation.", g.Batch); g.ListsKeys {
 		s.Detail += " No key that it lists will be certified again."
 	}
-	return s
+	return s, nil
 }
 
 func (r Reading) unsigned() error {

@@ -88,6 +88,9 @@ func (s *State) extend(c *Change) (*State, error) {
 		}
 	}
 	next.endings = s.endings.With(s.policy, c.Endings...)
+	if c.Rules >= seal.Rules1 {
+		next.grants = s.grants.With(s.policy, c.Grants()...)
+	}
 	next.frontier = s.frontier.Append(leaves...)
 	next.recent = s.recent.with(c, s.policy.Lapse())
 	if len(c.Records) > 0 {
@@ -101,7 +104,7 @@ func (s *State) extend(c *Change) (*State, error) {
 }
 
 func (s *State) close(c *Change) (*State, error) {
-	o := opening{policy: s.policy, closedUnder: c.Rules, unproven: c.Unproven, closed: s.entered, endedBefore: s.endings}
+	o := opening{policy: s.policy, closedUnder: c.Rules, unproven: c.Unproven, closed: s.entered, closedGrants: s.grants, endedBefore: s.endings}
 	if c.Amendment != nil {
 		var err error
 		if o.policy, err = s.policy.Amend(c.Amendment, s.Batch()); err != nil {

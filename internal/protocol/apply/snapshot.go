@@ -33,6 +33,7 @@ func (o opening) writeAdded(w *wire.Writer) {
 		return
 	}
 	w.U8(int(o.closedUnder))
+	o.closedGrants.Write(w)
 	o.endedBefore.Write(w)
 }
 
@@ -43,6 +44,7 @@ func (o *opening) readAdded(r *wire.Reader) {
 	if o.closedUnder = seal.ReadRules(r); o.closedUnder == seal.Rules0 {
 		r.Fail("version 0 of the rules is never named")
 	}
+	o.closedGrants = ReadGrantChain(r)
 	o.endedBefore = ending.ReadChain(r)
 }
 
@@ -102,6 +104,7 @@ func (s *State) Marshal() []byte {
 	}
 	if s.rules >= seal.Rules1 {
 		w.U8(int(s.rules))
+		s.grants.Write(&w)
 		s.writeEndings(&w)
 		s.writeAdded(&w)
 	}
@@ -132,7 +135,7 @@ func ParseState(p *policy.Policy, body []byte) (*State, error) {
 		s.recent = append(s.recent, readTrace(r))
 	}
 	if r.More() {
-		s.rules = seal.ReadRules(r)
+		s.rules, s.grants = seal.ReadRules(r), ReadGrantChain(r)
 		s.readEndings(r)
 		s.readAdded(r)
 	}

@@ -36,6 +36,7 @@ type State struct {
 	requests    mtc.Hash // the chain of its records
 	entered     mtc.Hash // the chain of its entries' records alone
 	revocations mtc.Hash // the chain of what its slices have revoked
+	grants      GrantChain
 	revoked     pile
 	recent      recent
 	shares      shares
@@ -49,8 +50,9 @@ type opening struct {
 	closed   mtc.Hash // the chain of the records of the last batch's entries
 
 	// The rest is zero unless the window was made under [seal.Rules1] or later.
-	closedUnder seal.Rules
-	endedBefore ending.Chain // all the endings up to the window
+	closedUnder  seal.Rules
+	closedGrants GrantChain   // those of the last batch
+	endedBefore  ending.Chain // all the endings up to the window
 }
 
 func (o opening) state(edge mtc.Edge) *State {

@@ -52,6 +52,7 @@ const (
 	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
 	SliceRecords                   // *Records
 	SliceEndings                   // *Endings
+	SliceGrants                    // only the Kind of a *Recall
 )
 
 // IsBulk reports whether a message is one of those that votes and signatures must not wait behind.

@@ -24,6 +24,7 @@ const (
 //	SliceChanges  the changes of slices From up to To
 //	SliceOpening  the state in which batch From began
 //	SliceRecords  the records of the last entries below index To in the batch before From
+//	SliceGrants   the last of the first To grants of the batch before From, as SliceRecords
 //	SliceEndings  the endings To down to From, which count from 1
 //
 // An answer may stop early.
@@ -43,7 +44,7 @@ func (c *Recall) Marshal() []byte {
 func parseRecall(body []byte) (*Recall, error) {
 	r := wire.NewReader(body)
 	c := &Recall{Kind(r.U8()), r.Slice(), r.Slice()}
-	if !slices.Contains([]Kind{SliceHeads, SliceChanges, SliceOpening, SliceRecords, SliceEndings}, c.Kind) || c.From == 0 {
+	if !slices.Contains([]Kind{SliceHeads, SliceChanges, SliceOpening, SliceRecords, SliceGrants, SliceEndings}, c.Kind) || c.From == 0 {
 		r.Fail("nothing of kind %d can be recalled from %d", c.Kind, c.From)
 	}
 	return c, r.Done()
@@ -145,6 +146,7 @@ func (m *Records) Marshal() []byte {
 	w.Bytes(m.Asked.Marshal())
 	w.Bytes(m.Page.Opening)
 	w.Hash(m.Page.Before)
+	m.Page.Grants.Write(&w)
 	w.Bytes(apply.MarshalRecords(m.Page.Records))
 	return w
 }
@@ -155,7 +157,7 @@ func parseRecords(p *policy.Policy, body []byte) (*Records, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Records{*asked, apply.Page{Opening: r.Bytes(), Before: r.Hash()}}
+	m := &Records{*asked, apply.Page{Opening: r.Bytes(), Before: r.Hash(), Grants: apply.ReadGrantRun(r)}}
 	if m.Page.Records, err = apply.ParseRecords(p, r.Bytes()); err != nil {
 		return nil, err
 	}

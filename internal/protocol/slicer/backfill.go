@@ -9,7 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// backfill gets the records of the entries that a leap passed over, newest first and a page at a time.
+// backfill gets the records of the entries and the grants that a leap passed over, newest first and a page at a time.
 // The index keeps how far it has come, and a task checks each page, so the core only asks.
 type backfill struct {
 	*env
@@ -29,10 +29,13 @@ type offer struct {
 	page *apply.Page
 }
 
-// isDone reports whether the index has the record of every live entry.
+// isDone reports whether the index has the record of every live entry and grant.
 func (b *backfill) isDone() bool { return b.known && b.gap.IsEmpty() }
 
 func (b *backfill) wanted() message.Recall {
+	if b.gap.LacksOnlyGrants() {
+		return message.Recall{Kind: message.SliceGrants, From: b.gap.To, To: b.gap.Grants.Count}
+	}
 	return message.Recall{Kind: message.SliceRecords, From: b.gap.To, To: b.gap.End}
 }
 

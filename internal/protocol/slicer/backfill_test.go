@@ -128,3 +128,37 @@ func TestPagesOfLargeRecordsAreBoundedAndJoinUp(t *testing.T) {
 		t.Errorf("%d pages reach index %d", pages, end)
 	}
 }
+
+// paged has one batch's grants.
+type paged struct {
+	Archive
+	policy *policy.Policy
+	grants []apply.Grant
+}
+
+func (a paged) Grants(_, page uint64) (apply.GrantRun, error) {
+	first := int(page) * apply.GrantsPerPage
+	return apply.GrantRun{Before: apply.GrantChain{}.With(a.policy, a.grants[:first]...), Grants: a.grants[first:min(first+apply.GrantsPerPage, len(a.grants))]}, nil
+}
+
+func TestPagesOfGrantsAreBoundedAndJoinUp(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	a := paged{policy: p, grants: make([]apply.Grant, mostGrantsSent+300)}
+	pages := 0
+	for chain := (apply.GrantChain{}).With(p, a.grants...); chain.Count > 0; pages++ {
+		task := &Recall{policy: p, asked: (&backfill{gap: apply.Gap{To: 1, Grants: chain}}).wanted()}
+		err := task.readGrants(a, nil)
+		m, parsing := message.ParseSliced(p, task.answer)
+		if err = errors.Join(err, parsing); err != nil || len(task.answer) > pageSize {
+			t.Fatalf("a page of %d bytes: %v", len(task.answer), err)
+		}
+		run := m.Body.(*message.Records).Page.Grants
+		if len(run.Grants) == 0 || run.End(p) != chain {
+			t.Fatalf("the page before grant %d does not lead to the one after", chain.Count)
+		}
+		chain = run.Before
+	}
+	if pages != 2 {
+		t.Errorf("it takes %d pages", pages)
+	}
+}

@@ -79,6 +79,16 @@ func (a *actor) table() *ending.Log {
 	return l
 }
 
+// Grants has only a batch's first page, and only while its slices are kept.
+func (d *disk) Grants(batch, _ uint64) (run apply.GrantRun, _ error) {
+	for _, slice := range slices.Sorted(maps.Keys(d.steps)) {
+		if change := d.steps[slice].Change; change.Batch == batch {
+			run.Grants = append(run.Grants, change.Grants()...)
+		}
+	}
+	return run, nil
+}
+
 func (d *disk) Gap() apply.Gap                              { return d.gap }
 func (d *disk) Window(batch uint64) (*window.Signed, error) { return d.windows[batch], nil }
 

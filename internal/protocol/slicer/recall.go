@@ -15,6 +15,9 @@ import (
 // pageSize is the size that only one change or record of an answer may take it past.
 const pageSize = 2 << 20
 
+// mostGrantsSent take about half of that.
+const mostGrantsSent = 64 * apply.GrantsPerPage
+
 // An Archive has what [Append], [Publish] and [Follow] have stored, from the horizon on, and the closings
 // and tiles of every live batch. Each method returns nil, and no error, for what it lacks.
 type Archive interface {
@@ -26,6 +29,8 @@ type Archive interface {
 	// Tile returns the records of an entry tile that is full or ends its batch, or the last of them,
 	// and the [apply.ChainEntries] before those. The caller must not change them.
 	Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error)
+	// Grants returns a page of a closed batch's grants, by its number.
+	Grants(batch, page uint64) (apply.GrantRun, error)
 	// Endings is [ending.Log.Page]. No horizon bounds it.
 	Endings(from, to uint64, size int) (ending.Page, error)
 }
@@ -58,6 +63,8 @@ func (t *Recall) Run(a Archive) error {
 	case signed == nil || opening == nil:
 	case t.asked.Kind == message.SliceRecords:
 		return t.readRecords(a, min(t.asked.To, signed.Size), opening)
+	case t.asked.Kind == message.SliceGrants:
+		return t.readGrants(a, opening)
 	default:
 		t.answer = frame(message.SliceOpening, &message.Opening{Signed: signed, Body: opening})
 	}
@@ -84,6 +91,24 @@ func (t *Recall) readRecords(a Archive, end uint64, opening []byte) error {
 		page.Records = slices.Concat(records[first:last+1], page.Records)
 	}
 	t.answer = frame(message.SliceRecords, &message.Records{Asked: t.asked, Page: page})
+	return nil
+}
+
+// readGrants goes back from the page that has the last of those asked for.
+func (t *Recall) readGrants(a Archive, opening []byte) error {
+	var run apply.GrantRun
+	for end := t.asked.To; end > 0 && len(run.Grants) < mostGrantsSent; end = run.Before.Count {
+		page, err := a.Grants(t.asked.From-1, (end-1)/apply.GrantsPerPage)
+		if err != nil {
+			return err
+		} else if len(page.Grants) == 0 {
+			break
+		}
+		run = apply.GrantRun{Before: page.Before, Grants: slices.Concat(page.Grants, run.Grants)}
+	}
+	if len(run.Grants) > 0 {
+		t.answer = frame(message.SliceRecords, &message.Records{Asked: t.asked, Page: apply.Page{Opening: opening, Grants: run}})
+	}
 	return nil
 }
 
