@@ -257,7 +257,7 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	if awaited.Len() > s.newest.Faults() { // An honest one is among them. More parcels would only slow it further.
 		longest = max(longest, busyWait)
 	}
-	if gained == 0 && awaited != 0 && !s.mayChangeTheirMinds(k) && !s.due(k.sentAt.Add(longest)) {
+	if gained == 0 && awaited != 0 && s.mayBeEndorsed(k) && !s.mayChangeTheirMinds(k) && !s.due(k.sentAt.Add(longest)) {
 		return false // Those who are slow would be as slow with the next parcel.
 	}
 	s.noteReneging(k)
@@ -287,6 +287,12 @@ func (s *sealer) spareTheHopeless(k *pack) {
 			k.endorsements = slices.DeleteFunc(k.endorsements, func(e *seal.Endorsement) bool { return (k.needless & t.missing).Has(e.Operator) })
 		}
 	}
+}
+
+// mayBeEndorsed reports whether the final noes leave a quorum for any request of a parcel.
+func (s *sealer) mayBeEndorsed(k *pack) bool {
+	members := s.newest.At(k.Batch).Members()
+	return slices.ContainsFunc(k.tickets, func(t *ticket) bool { return (members &^ t.objectors()).Len() >= s.newest.Quorum })
 }
 
 // mayChangeTheirMinds reports whether those that have answered could get a request its entry in another parcel.
