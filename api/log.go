@@ -83,18 +83,10 @@ type Tip struct {
 	RetainedFrom uint64 `json:"retained_from"`
 	// OlderKept is how far before RetainedFrom the source has the entries of some batch.
 	OlderKept uint64 `json:"older_kept,omitempty"`
-	// Awaited says which entries before RetainedFrom are missing at the source, and not
-	// pruned. From ascends, and Hops descends.
-	Awaited []TipAwaited `json:"awaited,omitempty"`
+	// NotHeld is for how many batches before RetainedFrom the source lacks entries that its own setting would keep.
+	NotHeld uint64 `json:"not_held,omitempty"`
 	// Cosigned lists the cosignatures that the source's view carries.
 	Cosigned []TipCosignature `json:"cosigned,omitempty"`
-}
-
-// A TipAwaited says that a source waits for the entries that it lacks of batch From and later ones.
-type TipAwaited struct {
-	From uint64 `json:"from"`
-	// Hops is 1 if its own sources claim them, and one more for each mirror between.
-	Hops uint8 `json:"hops"`
 }
 
 // A TipCosignature says that a source has an operator's signature on the log at some

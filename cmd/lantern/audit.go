@@ -138,6 +138,9 @@ func (f *auditFlags) report(out io.Writer, r audit.Result) error {
 	if r.Verdict == audit.OK {
 		detail = fmt.Sprintf("checked %d of %d windows, %d entries and %d tiles", r.Windows, r.Published, r.Entries, r.Tiles)
 	}
+	if r.NotHeld > 0 {
+		detail += fmt.Sprintf("; the entries of %d expired batches are not held, though its setting would keep them", r.NotHeld)
+	}
 	if file != "" {
 		detail += "; evidence in " + file
 	}

@@ -43,6 +43,10 @@ and replaces the heads last. The mirror or operator, and the web server, may kee
 			o.Progress = func(level int, done, total uint64) {
 				progress("Tiles of level %d: %d%%", max(level, 0), 100*done/total)
 			}
+			o.NotHeld = func(batches []uint64) {
+				cmd.PrintErrf("Warning: the entries of %d expired batches, from %d to %d, are not held. The retention setting would keep them, and no source has served them so far.\n",
+					len(batches), batches[0], batches[len(batches)-1])
+			}
 			w, err := export.Run(cmd.Context(), store, o)
 			if err == nil {
 				cmd.Printf("%s holds the log up to window %d, with tree size %d.\n", o.Dir, w.Number, w.Size)

@@ -47,6 +47,7 @@ visitor for a local one. Run as root, the proxy adds that address to the loopbac
 	flags.StringVar(&c.From, "from", "", "the IP `address` from which to call it (default: 192.0.0.8 or 100:0:0:1::8, if it is on this machine)")
 	flags.StringVar(&c.HTTP, "http", "", "the `address`, such as :80, at which to answer challenges and redirect the rest to HTTPS (default: none)")
 	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics and /debug/pprof/, to anyone who can connect (default: none)")
+	flags.BoolVar(&c.KeepLocalRedirects, "keep-local-redirects", false, "leave alone a redirect to the very address of --to, since your site means the visitor's own machine by it")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	refuseEmpty(cmd)
 	return cmd

@@ -137,6 +137,8 @@ func (o Override) check() error {
 		return errors.New("a customer needs a key of at least 32 bytes in base64, as from: head -c 32 /dev/urandom | basenc --base64url | tr -d =")
 	case o.Customer == "" && o.Key != "":
 		return errors.New("only a customer has a key")
+	case o.Source.Addr().Is4In6():
+		return fmt.Errorf("source %v matches no caller: write an IPv4 range as such, as in \"192.0.2.0/24\"", o.Source)
 	case o.Domain != "" && rules.Syntax(o.Domain) != nil:
 		return fmt.Errorf("domain %q: %w", o.Domain, rules.Syntax(o.Domain))
 	}

@@ -129,32 +129,55 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 	if kind == typeServerInternal {
 		status = http.StatusInternalServerError
 	}
-	return newProblem(status, kind, "%s.", strings.Join(parts, ". "))
+	explained := newProblem(status, kind, "%s.", strings.Join(parts, ". "))
+	if kind == typeCompound {
+		for _, f := range byProblem(findings) {
+			explained.Subproblems = append(explained.Subproblems, badRequest(typeOf(f.verdict.Problem), "Reported by %s.", nameOperators(p, f.operators)))
+		}
+	}
+	return explained
+}
+
+// typeCompound is that of a failure on whose cause too few operators agree (RFC 8555, section 6.7).
+const typeCompound = "compound"
+
+// byProblem merges the findings that blame the site for the same kind of problem, the commonest first.
+func byProblem(findings []finding) []finding {
+	var noes []api.Verdict
+	for _, f := range findings {
+		for operator := range f.operators.All() {
+			if f.verdict.Problem != typeServerInternal {
+				noes = append(noes, api.Verdict{Operator: operator, Problem: f.verdict.Problem})
+			}
+		}
+	}
+	merged, _, _ := findingsOf(noes)
+	return merged
+}
+
+// typeOf gives a type to a problem that this release knows only by its number too.
+func typeOf(problem string) string {
+	if strings.HasPrefix(problem, "problem") {
+		return typeUnauthorized
+	}
+	return problem
 }
 
 // diagnose returns the problem's type and, where the pattern of results shows
 // more than any one of them, what to do about it.
 func diagnose(p *policy.Policy, findings []finding, passed policy.Set) (kind, hint string) {
-	// The commonest problem gives the type, so one liar cannot. Details differ more than problems do.
-	failed, blaming := 0, map[string]int{}
-	for _, f := range findings {
-		if problem := f.verdict.Problem; problem != typeServerInternal {
-			failed += f.operators.Len()
-			if blaming[problem] += f.operators.Len(); blaming[problem] > blaming[kind] {
-				kind = problem
-			}
-		}
+	problems, failed := byProblem(findings), 0 // Details differ more than problems do.
+	for _, f := range problems {
+		failed += f.operators.Len()
 	}
 	if failed <= p.Faults() {
 		return typeServerInternal, "Too few operators could check, which is the CA's fault: try again later"
 	}
-	switch {
-	case strings.HasPrefix(kind, "problem"): // a number that this release does not know
-		return typeUnauthorized, ""
-	case blaming[kind] <= p.Faults():
-		return kind, "Those that failed it did so for different reasons, and too few give any one to be sure of it"
-	case passed == 0:
-		return kind, ""
+	switch kind = problems[0].verdict.Problem; {
+	case problems[0].operators.Len() <= p.Faults(): // Liars could have chosen it.
+		return typeCompound, "Those that failed it did so for different reasons, and too few give any one to be sure of it"
+	case passed == 0 || typeOf(kind) != kind:
+		return typeOf(kind), ""
 	case kind == request.RejectedIdentifier.String():
 		return kind, "That is those operators' own decision, and no fault of the site's"
 	case kind == request.Connection.String() || kind == request.TLS.String():

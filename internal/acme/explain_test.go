@@ -1,11 +1,9 @@
 package acme
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/policy"
@@ -29,10 +27,18 @@ func TestTwoLiarsChooseNoAdvice(t *testing.T) {
 	}
 }
 
-func TestKnownBugTwoLiarsChooseAProblemsType(t *testing.T) {
-	var failure error
-	if p := besideTwoLiars(); p.Type != errorNamespace+request.CAA.String() {
-		failure = errors.New(p.Type)
+func TestAProblemIsCompoundUnlessThreeAgreeOnItsType(t *testing.T) {
+	got := besideTwoLiars()
+	if subs := got.Subproblems; got.Type != errorNamespace+"compound" || len(subs) != 2 ||
+		subs[0].Type != errorNamespace+"unauthorized" || subs[1].Type != errorNamespace+"caa" || !strings.Contains(subs[1].Detail, "by 5 (") {
+		t.Errorf("beside two liars it is %s, of %+v", got.Type, subs)
 	}
-	knownbug.Shows(t, failure)
+	p, _ := policytest.New(policy.Policy{}, 7)
+	var results []order.OperatorResult
+	for n, kind := range []request.Problem{request.Unauthorized, request.Unauthorized, request.CAA, request.CAA, request.CAA} {
+		results = append(results, order.OperatorResult{Operator: n + 1, Verdict: request.Refusal(kind, 0, strings.Repeat("x", max(n, 1)))})
+	}
+	if got := explain(p, "a.test", results); got.Type != errorNamespace+"caa" || got.Subproblems != nil {
+		t.Errorf("if three agree it is %s, of %+v", got.Type, got.Subproblems)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -200,6 +201,7 @@ func TestConfigCheck(t *testing.T) {
 		"negative":    {Limits: Limits{Domain: -1}},
 		"per_hour":    {Overrides: []Override{{Domain: "example.com"}}},
 		"thumbprint":  {Overrides: []Override{{Account: "x", PerHour: 1}}},
+		"IPv4 range":  {Overrides: []Override{{Source: netip.MustParsePrefix("::ffff:192.0.2.0/120"), PerHour: 1}}},
 		"exactly one": {Overrides: []Override{{PerHour: 1}}},
 	} {
 		if err := c.Check(); err == nil || !strings.Contains(err.Error(), want) {

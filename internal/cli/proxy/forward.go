@@ -25,7 +25,7 @@ var proxysHeader = regexp.MustCompile(`(?i)^x[\W_](real[\W_]ip$|forwarded[\W_])`
 var parentSegment = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
 
 // newForwarder passes calls on with the visitor's Host, and X-Forwarded headers of its own.
-func newForwarder(target *url.URL, from source, isSite func(host string) bool, log *slog.Logger) http.Handler {
+func newForwarder(target *url.URL, from source, keepLocal bool, isSite func(host string) bool, log *slog.Logger) http.Handler {
 	complaints := &rate.Sometimes{Interval: 10 * time.Second}
 	forwarder := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -41,7 +41,9 @@ func newForwarder(target *url.URL, from source, isSite func(host string) bool, l
 			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
-			relocate(answer, target, isSite)
+			if to, err := answer.Location(); !keepLocal || err != nil || to.Host != target.Host {
+				relocate(answer, target, isSite)
+			}
 			return nil
 		},
 		Transport: &http.Transport{

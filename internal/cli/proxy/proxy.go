@@ -38,6 +38,10 @@ type Config struct {
 	Listen string
 	HTTP   string // optional, for challenges and redirects
 	Admin  string // optional, for metrics and profiles
+	// KeepLocalRedirects leaves alone a redirect to the very address of To. That is off, since such a redirect mostly means
+	// the web server itself. It is for a site that sends visitors to their own machines at that port, which has the same bytes.
+	// See journal/bugs/owners/proxy-passed-on-a-private-port.md.
+	KeepLocalRedirects bool
 }
 
 // Run runs a proxy until ctx ends.
@@ -76,7 +80,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	registry := prometheus.NewRegistry()
 	m := newMetrics(registry, sites)
-	web := newForwarder(target, from, sites.Has, log)
+	web := newForwarder(target, from, c.KeepLocalRedirects, sites.Has, log)
 	log.Info("proxy is serving", "address", secure.Addr().String(), "to", target.String())
 
 	tasks, ctx := errgroup.WithContext(ctx)

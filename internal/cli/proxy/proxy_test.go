@@ -3,7 +3,6 @@ package proxy_test
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/cli/proxy"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/sitetest"
@@ -60,7 +58,7 @@ type world struct {
 
 func newWorld(t *testing.T) *world { return newWorldWith(t, "", "") }
 
-func newWorldWith(t *testing.T, path, from string) *world {
+func newWorldWith(t *testing.T, path, from string, edits ...func(*proxy.Config)) *world {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/plain")
@@ -88,7 +86,11 @@ func newWorldWith(t *testing.T, path, from string) *world {
 	w, dir := &world{T: t, ca: sitetest.NewCA(t), web: httptest.NewServer(mux)}, t.TempDir()
 	t.Cleanup(w.web.Close)
 	sitetest.Write(t, filepath.Join(dir, "a/ordinary.pem"), w.ca.Issue(t, "a.test"))
-	w.Config = start(t, proxy.Config{Policy: policytest.NewCA(policy.Policy{}).Policy, Sites: []string{dir}, To: w.web.URL + path, From: from})
+	c := proxy.Config{Policy: policytest.NewCA(policy.Policy{}).Policy, Sites: []string{dir}, To: w.web.URL + path, From: from}
+	for _, edit := range edits {
+		edit(&c)
+	}
+	w.Config = start(t, c)
 	w.transport = &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: w.ca.Roots}, ForceAttemptHTTP2: true, DisableKeepAlives: true,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -325,15 +327,11 @@ func TestARedirectToAnotherSiteAtThatPortLeadsToTheProxyToo(t *testing.T) {
 	}
 }
 
-// It has the same bytes as a web server's redirect to itself.
-func TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten(t *testing.T) {
-	var failure error
-	if got := newWorld(t).get("https://a.test/move?http://127.0.0.1:PORT/callback", ""); !strings.Contains(got, "301 ") {
-		t.Fatal(got)
-	} else if !strings.Contains(got, "301 http://127.0.0.1:") {
-		failure = errors.New(got)
-	}
-	knownbug.Shows(t, failure)
+// It has the same bytes as a web server's redirect to itself, so only the owner can tell.
+func TestAnOwnerCanKeepARedirectToTheVisitorsOwnMachine(t *testing.T) {
+	w := newWorldWith(t, "", "", func(c *proxy.Config) { c.KeepLocalRedirects = true })
+	w.expect("https://a.test/move?http://127.0.0.1:PORT/callback", "301 "+w.web.URL+"/callback")
+	w.expect("https://a.test/move?http://a.test:PORT/docs/", "301 https://a.test/docs/")
 }
 
 func TestAnOddByteLeavesAPathsEscapesAlone(t *testing.T) {

@@ -1,23 +1,23 @@
 package watch
 
 import (
-	"errors"
 	"io"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 )
 
-// No place means the oldest live batch, which moves on until a run can read the log.
-func TestKnownBugARunThatAddsADomainAndFailsForgetsItsPlace(t *testing.T) {
-	s := &state{dir: t.TempDir(), live: 10, open: 5}
-	s.From = new(uint64(4))
-	_, _, err := s.resume([]string{"b.test"}, nil, io.Discard)
-	logtest.Must(t, err)
-	var failure error
-	if s.From == nil {
-		failure = errors.New("batch 4 is unsearched, and the state no longer says so")
+func TestARunThatAddsADomainAndFailsKeepsAPlace(t *testing.T) {
+	for _, from := range []*uint64{nil, new(uint64(1000))} {
+		s := &state{dir: t.TempDir(), live: 10, open: 25}
+		s.From = new(uint64(24))
+		place, _, err := s.resume([]string{"b.test"}, from, io.Discard)
+		logtest.Must(t, err)
+		if place.From != nil {
+			t.Errorf("this run starts at batch %d, and not at the oldest that is live", *place.From)
+		}
+		if s.From == nil || *s.From != 14 {
+			t.Errorf("the live batches are unsearched, and the state's place is %v", s.From)
+		}
 	}
-	knownbug.Shows(t, failure)
 }

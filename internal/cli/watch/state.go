@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -120,8 +121,10 @@ func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logse
 	text, _ := os.ReadFile(s.path(domainsFile)) // Without it, all are new.
 	searched := strings.Fields(string(text))
 	isNew := func(domain string) bool { _, found := slices.BinarySearch(searched, domain); return !found }
+	var oldest *uint64 // no later than the oldest live batch
 	if i := slices.IndexFunc(domains, isNew); i >= 0 && s.From != nil {
 		_, _ = fmt.Fprintf(notes, "The last search was not for %s, so this one starts again. It lists only what is new.\n", domains[i])
+		oldest = new(*s.From - min(*s.From, s.live))
 		s.Place = s.rewound(from)
 	} else if s.From == nil {
 		s.Place = logsearch.Place{From: from, Skipped: s.Skipped}
@@ -133,6 +136,7 @@ func (s *state) resume(domains []string, from *uint64, notes io.Writer) (_ logse
 	if s.From == from && from != nil && *from > s.open { // It is kept only once the log has come so far.
 		s.From = nil
 	}
+	s.From = cmp.Or(s.From, oldest) // No place means the oldest live batch, which moves on if this run fails.
 	return place, valid, nil
 }
 

@@ -276,7 +276,11 @@ func (o *orderer) acknowledge() ticket {
 // reject counts an invalid order. ACME gives only the commonest of the reasons.
 func (o *orderer) reject(err error) {
 	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && o.roster.has(o.door) {
-		o.doubt(o.Serial, api.Verdict{Problem: problem.Kind(), Detail: problem.Detail})
+		kind := problem.Kind()
+		if kind == "compound" && len(problem.Subproblems) > 0 {
+			kind = problem.Subproblems[0].Kind()
+		}
+		o.doubt(o.Serial, api.Verdict{Problem: kind, Detail: problem.Detail})
 	}
 	o.rejected(&o.Site, cause(o.step, err), err.Error())
 }

@@ -74,6 +74,9 @@ type Result struct {
 	Entries uint64 `json:"entries"`
 	Tiles   uint64 `json:"tiles"`
 
+	// NotHeld is for how many expired batches the source says that it lacks entries which it has not pruned.
+	NotHeld uint64 `json:"not_held,omitempty"`
+
 	Evidence *Evidence `json:"-"` // if the verdict is Wrong
 }
 
@@ -111,7 +114,7 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 	exams.SetLimit(parallelSources)
 	for i, c := range sources {
 		exams.Go(func() (err error) {
-			e := &exam{Options: &o, client: c, known: known, subject: subject}
+			e := &exam{Options: &o, client: c, references: references, known: known, subject: subject}
 			results[i], err = e.run(live)
 			return err
 		})

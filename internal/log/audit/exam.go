@@ -20,9 +20,10 @@ import (
 // An exam is the audit of one source.
 type exam struct {
 	*Options
-	client  *logclient.Client
-	known   *knowledge
-	subject *subject
+	client     *logclient.Client
+	references []*logclient.Client
+	known      *knowledge
+	subject    *subject
 
 	// Set by checkHeads.
 	view         window.View
@@ -282,6 +283,7 @@ func (e *exam) checkTip(ctx context.Context) error {
 		return stalef("its tip does not list its newest window, %d", e.top.Number)
 	}
 	e.retainedFrom = min(tip.RetainedFrom, e.top.First()) // live batches must be there
+	e.result.NotHeld = tip.NotHeld
 	return e.checkTipCosigners(tip)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -141,6 +142,9 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	if err := e.note(e.checkEdge(ctx, w, b)); err != nil {
 		return err
 	}
+	if err := e.note(e.checkNotHeld(ctx, b)); err != nil {
+		return err
+	}
 	if err := e.checkEntries(ctx, tree, w, b, count, wanted); err != nil || count != everyBundle || e.SkipTiles || b.Head.Size() == 0 {
 		return err
 	}
@@ -185,6 +189,25 @@ func (e *exam) checkEntries(ctx context.Context, tree *tree, w *window.Signed, b
 		return nil
 	}
 	return err
+}
+
+// checkNotHeld calls a source stale if it lacks entries that it has not pruned, and a reference serves them.
+// It tries only the newest such batch, which is the last that others prune.
+func (e *exam) checkNotHeld(ctx context.Context, b *logclient.Batch) error {
+	if e.result.NotHeld == 0 || b.Number+1 != e.retainedFrom || b.Head.Size() == 0 || e.serves(ctx, b, 0) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	fetch := func(ctx context.Context, c *logclient.Client) error {
+		return new(logclient.Reader).Bundles(ctx, c, b, 0, 1, func(int, []byte, *bundle.Contents) error { return nil })
+	}
+	for c, err := range pace.Hedge(ctx, e.references, e.Timeout/15, fetch) {
+		if err == nil {
+			return stalef("the entries of batch %d are not held, and %s serves them", b.Number, c.URL())
+		}
+	}
+	return nil
 }
 
 // checkRemains checks whichever of some bundles a source still serves, in either form, of a batch that it calls pruned.

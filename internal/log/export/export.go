@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -49,6 +50,8 @@ type Options struct {
 	// Gzip writes entry tiles compressed, as NAME.gz. The web server must then
 	// serve those as NAME, with Content-Encoding: gzip.
 	Gzip bool
+	// NotHeld, if set, is told of the expired batches whose entries the export lacks, though the store has not pruned them.
+	NotHeld func(batches []uint64)
 	// Progress, if set, is told how far each level of tiles has come.
 	Progress func(level int, done, total uint64)
 }
@@ -269,14 +272,14 @@ func (x *exporter) trusts(path string) bool {
 		uint64(crc32.ChecksumIEEE([]byte(path)))%rereadBatches != x.latest.Number%rereadBatches
 }
 
-// once writes or mends a file that never changes, unless it was pruned.
+// once writes or mends a file that never changes, unless its entries are pruned or not held.
 func (x *exporter) once(path string, contents func() ([]byte, error)) {
 	if x.trusts(path) {
 		return
 	}
 	x.files.Go(func() error {
 		data, err := x.fromStore(contents)
-		if errors.Is(err, logstore.ErrPruned) {
+		if errors.Is(err, logstore.ErrNoEntries) {
 			return nil
 		}
 		if err != nil {
@@ -289,6 +292,13 @@ func (x *exporter) once(path string, contents func() ([]byte, error)) {
 // tip is the store's, with the older entries that earlier runs wrote before the store pruned them.
 func (x *exporter) tip() ([]byte, error) {
 	tip := x.store.Tip()
+	notHeld := slices.DeleteFunc(x.store.NotHeld(), func(n uint64) bool {
+		g, _ := x.store.Gap(n)
+		return x.hasEntry(g.Head.End - 1)
+	})
+	if tip.NotHeld = uint64(len(notHeld)); len(notHeld) > 0 && x.NotHeld != nil {
+		x.NotHeld(notHeld)
+	}
 	for n := range tip.RetainedFrom - tip.OlderKept {
 		w, err := x.window(n)
 		if err != nil {

@@ -23,8 +23,8 @@ import (
 var (
 	// ErrMissing means that the source does not have it, or not yet.
 	ErrMissing = errors.New("not held by the source")
-	// ErrPruned means that the source has dropped the entries for their age.
-	ErrPruned = errors.New("pruned by the source")
+	// ErrPruned means that the source lacks the entries of an expired batch. It has pruned them, or no source has served them to it.
+	ErrPruned = errors.New("expired, and not held by the source")
 	// ErrBusy means that the source asked the reader to come back later.
 	ErrBusy = errors.New("the source is busy")
 

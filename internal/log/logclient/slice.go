@@ -24,6 +24,12 @@ var (
 	ErrClosed = errors.New("it has closed meanwhile")
 )
 
+// A ClosedError is an [ErrClosed], with the batch of that slice.
+type ClosedError struct{ Open uint64 }
+
+func (ClosedError) Error() string { return ErrClosed.Error() }
+func (ClosedError) Unwrap() error { return ErrClosed }
+
 // A SliceQuery asks for the newest slice of a batch.
 type SliceQuery struct {
 	Policy *policy.Policy // with the amendments of the window before the batch
@@ -65,7 +71,7 @@ func (q SliceQuery) Newest(ctx context.Context, sources []*Client) (newest *wind
 			}
 			continue
 		case a.Batch > q.Batch:
-			closed = ErrClosed
+			closed = ClosedError{Open: a.Batch}
 		case a.Batch == q.Batch && a.Size > known.Load() && !a.Closes():
 			newest, at = a.SignedSlice, source
 			known.Store(a.Size)

@@ -66,7 +66,13 @@ func TestABatchThatClosesDuringAWatchIsSearched(t *testing.T) {
 }
 
 func TestAnOldFirstViewHidesNoOpenBatch(t *testing.T) {
-	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-2*time.Hour - time.Second).Truncate(time.Second), Instant: true}, 3)
+	t.Run("with a right clock", func(t *testing.T) { searchFromAnOldView(t, -time.Second) })
+	t.Run("with one that is slow", func(t *testing.T) { searchFromAnOldView(t, time.Minute) })
+}
+
+// searchFromAnOldView has the newest batch close at some time from now, by the reader's clock.
+func searchFromAnOldView(t *testing.T, closes time.Duration) {
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(closes - 2*time.Hour).Truncate(time.Second), Instant: true}, 3)
 	behind := l.Fork()
 	l.Append(3, logtest.Everyone)
 	l.Grow(5, logtest.Everyone)

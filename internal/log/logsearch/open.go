@@ -128,8 +128,8 @@ func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Sig
 	if !l.hasOpen(before) {
 		return before, nil, stale
 	}
-	for began := time.Now(); ; {
-		latest, unread, stale := l.since(ctx, before, search(before))
+	for began := (&outset{at: time.Now()}); ; {
+		latest, unread, stale := l.since(ctx, before, began.note(search(before)))
 		if !l.wasBehind(before, latest, began) || errors.As(stale, new(*verify.ConflictError)) {
 			return latest, unread, stale
 		}
@@ -137,10 +137,25 @@ func (l *Log) openThenLatest(ctx context.Context, search func(latest *window.Sig
 	}
 }
 
+// An outset is what shows how far the log had come when a search began.
+type outset struct {
+	at   time.Time
+	open uint64 // the first later batch of which a source has shown a signed slice, or zero
+}
+
+// note takes the error of a search of the open batch, and returns it.
+func (o *outset) note(failure error) error {
+	if closed, ok := errors.AsType[logclient.ClosedError](failure); ok && o.open == 0 {
+		o.open = closed.Open
+	}
+	return failure
+}
+
 // wasBehind reports whether a search began with an old window, so that the batch which is open now may have had entries even then.
-func (l *Log) wasBehind(before, latest *window.Signed, began time.Time) bool {
+// A signed slice tells that at any clock. The clock tells it of sources that were behind in their slices too.
+func (l *Log) wasBehind(before, latest *window.Signed, began *outset) bool {
 	searched, _ := logclient.Before(before)
-	return latest != nil && latest.Number >= searched && l.policy.Close(latest.Number).Before(began)
+	return latest != nil && latest.Number >= searched && (searched < began.open || l.policy.Close(latest.Number).Before(began.at))
 }
 
 // since is the part of openThenLatest that follows the search of the batch after a window.

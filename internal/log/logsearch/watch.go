@@ -117,7 +117,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		expired := false
 		if latest != nil || founded {
 			fresh := err == nil || founded
-			err := l.round(ctx, &w, latest, waited, time.Now())
+			err := l.round(ctx, &w, latest, waited, &outset{at: time.Now()})
 			if err == nil {
 				err = w.move(fresh)
 			}
@@ -151,7 +151,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 }
 
 // round searches all that is new as of a window, which is nil before the first.
-func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait, began time.Time) error {
+func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited wait, began *outset) error {
 	if latest == nil {
 		w.From = new(uint64)
 	} else if err := l.catchUp(ctx, w, latest, waited); err != nil {
@@ -164,7 +164,7 @@ func (l *Log) round(ctx context.Context, w *Watch, latest *window.Signed, waited
 		return err
 	}
 	// There is no next round, and sources say nothing of an open batch that has closed meanwhile.
-	newer, err, stale := l.since(ctx, latest, err)
+	newer, err, stale := l.since(ctx, latest, began.note(err))
 	if _, fork := errors.AsType[*verify.ConflictError](stale); fork {
 		return stale
 	} else if stale != nil {

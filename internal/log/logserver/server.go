@@ -109,7 +109,7 @@ func (s *Server) fail(w http.ResponseWriter, err error) {
 		status = http.StatusBadRequest
 	case errors.Is(err, errNotFound), errors.Is(err, logstore.ErrNoEdge):
 		status = http.StatusNotFound
-	case errors.Is(err, logstore.ErrPruned):
+	case errors.Is(err, logstore.ErrNoEntries):
 		status = http.StatusGone
 	case errors.Is(err, errBusy):
 		status = http.StatusTooManyRequests

@@ -192,7 +192,6 @@ func (c *Copy) Commit() error {
 		return err
 	}
 	s.remove(path + outlineSuffix)
-	s.remove(s.copyPath(c.number, c.head.Hash) + awaitedSuffix)
 	return s.installed(c.number, c.head.Hash, holdsEntries)
 }
 

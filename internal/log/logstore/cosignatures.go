@@ -191,7 +191,7 @@ func (s *Store) proveCosigned(c cosigned) cosigned {
 			return cosigned{Cosignature: with, window: view[0].Number}
 		}
 	}
-	if !c.ahead && !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrPruned) {
+	if !c.ahead && !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrNoEntries) {
 		s.log.Error("cannot prove a cosignature", "operator", c.Operator, "size", c.Size, "error", err)
 	}
 	return c

@@ -101,7 +101,7 @@ func (s *Store) LacksHistory() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for n := s.complete; n < s.count(); n++ {
-		if g := s.gap(n); g.Window || g.Outline || g.Edge || g.Entries && (s.records[n].hops > 0 || s.records[n].claimed) {
+		if g := s.gap(n); g.Window || g.Outline || g.Edge || g.Entries && !s.records[n].unobtainable {
 			return true
 		}
 	}
@@ -133,12 +133,5 @@ func (s *Store) gap(n uint64) Gap {
 	}
 }
 
-// retainedFrom counts back from the newest window that is served, so that no
-// batch which that window lists is ever pruned.
-func (s *Store) retainedFrom() uint64 {
-	if s.config.RetainBatches == 0 || len(s.view) == 0 {
-		return 0
-	}
-	served := s.view[0].Number + 1
-	return served - min(served, s.config.RetainBatches)
-}
+// retainedFrom returns the first batch whose entries are wanted. A snapshot wants all.
+func (s *Store) retainedFrom() uint64 { return s.firstOf(s.config.RetainBatches) }

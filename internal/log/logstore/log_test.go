@@ -390,9 +390,12 @@ func TestAGrownBatchIsPrunedOnAFullDisk(t *testing.T) {
 	logtest.Must(t, err)
 	full = true
 	logtest.Must(t, s.Prune())
-	s, _ = mustOpenLog(t, dir, p)
 	if _, err := s.OpenBatch(0); !errors.Is(err, logstore.ErrPruned) {
 		t.Errorf("the batch gave %v", err)
+	}
+	s, _ = mustOpenLog(t, dir, p)
+	if _, err := s.OpenBatch(0); !errors.Is(err, logstore.ErrNotHeld) {
+		t.Errorf("with no retention setting, the batch gave %v", err)
 	}
 	_, err = s.Outline(0)
 	logtest.Must(t, err)

@@ -51,6 +51,7 @@ func Open(dir string, p *policy.Policy, config Config, log *slog.Logger) (*Store
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("log store %s: %w", dir, err)
 	}
+	s.saveRetention()
 	return s, s.clearIncoming()
 }
 
@@ -58,7 +59,7 @@ func Open(dir string, p *policy.Policy, config Config, log *slog.Logger) (*Store
 // process may be writing to it.
 func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error) {
 	s := newStore(dir, p, Config{}, log)
-	s.readOnly = true
+	s.readOnly, s.retention = true, s.savedRetention()
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("log store %s: %w", dir, err)
 	}
@@ -68,7 +69,7 @@ func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error
 func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *Store {
 	proofMemory := cmp.Or(config.ProofMemory, bundleCacheSize)
 	s := &Store{
-		dir: dir, policy: p, config: config, log: log,
+		dir: dir, policy: p, config: config, retention: config.RetainBatches, log: log,
 		indexes:      newCache[*batchIndex](indexCacheSize),
 		outlines:     newCache[bundle.Outline](indexCacheSize / 2),
 		pages:        newCache[*page](indexCacheSize / 4),
@@ -102,7 +103,7 @@ func (s *Store) prepare() error {
 	fresh := errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(s.dir) // what matters of its errors recurs below
 	for _, f := range files {
-		if fresh && !slices.Contains(folders, f.Name()) && !slices.Contains([]string{cosignaturesFile, slicesFile, "lost+found", "names"}, f.Name()) {
+		if fresh && !slices.Contains(folders, f.Name()) && !slices.Contains([]string{cosignaturesFile, slicesFile, retentionFile, "lost+found", "names"}, f.Name()) {
 			return fmt.Errorf("it is neither empty nor a log store: it holds %q", f.Name())
 		}
 	}
@@ -259,14 +260,12 @@ func (s *Store) loadWindow(n uint64, outlines map[uint64]bool) error {
 	return nil
 }
 
-// clearIncoming removes what a crash left, except the copies still wanted and the marks of awaited batches.
+// clearIncoming removes what a crash left, except the copies still wanted.
 func (s *Store) clearIncoming() error {
 	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
 	for _, f := range files {
-		if n, _, ok := parseBatchName(strings.TrimSuffix(f.Name(), awaitedSuffix)); !ok || s.record(n).holding == holdsEntries {
+		if n, _, ok := parseBatchName(f.Name()); !ok || s.record(n).holding == holdsEntries {
 			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
-		} else if strings.HasSuffix(f.Name(), awaitedSuffix) {
-			s.setHops(n, 1, true) // until the sources are heard
 		}
 	}
 	return err

@@ -29,6 +29,7 @@ func (s *Store) batchFailed(n uint64, r record, err error) error {
 	defer s.mu.Unlock()
 	if s.readOnly && r.holding == holdsEntries && s.isPruned(n, r) {
 		s.setHolding(n, holdsOutline)
+		s.records[n].prunedSince = true
 		return fmt.Errorf("batch %d: %w", n, ErrPruned)
 	}
 	if s.records[n].revision == r.revision {

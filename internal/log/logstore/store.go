@@ -44,8 +44,12 @@ var (
 	// ErrNotYet means to try later or elsewhere: the data is unpublished, not
 	// copied yet, or damaged and being fetched again.
 	ErrNotYet = errors.New("not held yet")
-	// ErrPruned means that the entries were dropped by the retention setting.
-	ErrPruned = errors.New("entries pruned")
+	// ErrNoEntries means that only the outline of an expired batch is here. It is one of the next two.
+	ErrNoEntries = errors.New("only its outline is here")
+	// ErrPruned means that the entries were dropped by the store's own retention setting.
+	ErrPruned = fmt.Errorf("entries pruned: %w", ErrNoEntries)
+	// ErrNotHeld means that no source has served them so far. The store cannot tell whether any has them.
+	ErrNotHeld = fmt.Errorf("entries not held: %w", ErrNoEntries)
 	// ErrConflict means that a quorum signed a window which contradicts one
 	// already held. The store keeps what it had.
 	ErrConflict = errors.New("the log has forked")
@@ -64,12 +68,14 @@ type Config struct {
 
 // A Store is one copy of the log.
 type Store struct {
-	dir      string
-	policy   *policy.Policy
-	config   Config
-	log      *slog.Logger
-	readOnly bool
-	damaged  []string // the paths of the files that were found so on opening
+	dir    string
+	policy *policy.Policy
+	config Config
+	// retention is the RetainBatches of the writer, which a snapshot reads from the disk.
+	retention uint64
+	log       *slog.Logger
+	readOnly  bool
+	damaged   []string // the paths of the files that were found so on opening
 
 	indexes  *cache[*batchIndex]    // by batch
 	outlines *cache[bundle.Outline] // by batch
@@ -118,12 +124,12 @@ type record struct {
 	list     mtc.Hash  // of its revocations
 	known    bool      // head and list come from a signed window
 	holding  holding
-	hops     uint8  // as last given to SetAwaited
-	claimed  bool   // likewise
 	revision uint32 // counts changes of holding, to tell stale readers from damage
 	borrowed string // the batch's file, if a snapshot has it from elsewhere
 
-	lacksEdge bool
+	lacksEdge    bool
+	unobtainable bool // as last given to SetObtainable
+	prunedSince  bool // by the store's writer, since a snapshot listed it
 
 	hasWindow  bool
 	awaitsList bool       // the window names a revocation list that is missing
@@ -195,7 +201,6 @@ func (s *Store) Tip() *api.Tip {
 	if len(s.view) == 0 {
 		return tip
 	}
-	// A batch that every source had pruned is as good as pruned here.
 	oldest := s.count()
 	for n := tip.RetainedFrom; n < s.count(); n++ {
 		switch r := &s.records[n]; {
@@ -206,7 +211,7 @@ func (s *Store) Tip() *api.Tip {
 		}
 	}
 	tip.OlderKept = tip.RetainedFrom - min(oldest, tip.RetainedFrom)
-	tip.Awaited = s.awaited()
+	tip.NotHeld = uint64(len(s.notHeld()))
 	list := func(n uint64) {
 		if r := &s.records[n]; r.visible() && r.signers != 0 {
 			tip.Windows = append(tip.Windows, api.TipWindow{Number: n, Hash: r.windowHash, Signers: r.signers})

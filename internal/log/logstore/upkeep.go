@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -65,7 +64,7 @@ func (s *Store) cutToOutline(n uint64, r record) error {
 func (s *Store) removeCopiesBefore(batch uint64) error {
 	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
 	for _, f := range files {
-		if n, _, ok := parseBatchName(strings.TrimSuffix(f.Name(), awaitedSuffix)); ok && n < batch {
+		if n, _, ok := parseBatchName(f.Name()); ok && n < batch {
 			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
 		}
 	}

@@ -37,9 +37,7 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 		if whole, err := f.store.Salvage(g, batch.Outline); whole || err != nil {
 			return err
 		}
-		if err := f.noteAwaited(g); err != nil {
-			return err
-		}
+		f.noteClaims(g.Number)
 		return f.store.KeepOutline(g, batch.Outline)
 	}
 	if f.open.Load().finish(ctx, batch) {
@@ -49,7 +47,7 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 		return err
 	}
 	err = f.copyEntries(ctx, g, batch)
-	// An outline alone may be served as pruned, and one fault can fail all the copies under way.
+	// An outline alone is served as not held, and one fault can fail all the copies under way.
 	if expired && err == nil {
 		f.refusals.Store(0)
 	} else if expired && errors.Is(err, errNoSource) && f.refusals.Add(1) > parallelGaps+1 {

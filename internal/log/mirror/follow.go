@@ -51,7 +51,6 @@ type Follower struct {
 	store   *logstore.Store
 	roster  *logclient.Sources
 	sources *sourceSet
-	named   bool // the sources are the keeper's choice, and not the operators
 	options Options
 	log     *slog.Logger
 
@@ -75,7 +74,7 @@ func New(store *logstore.Store, urls []string, options Options) (*Follower, erro
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*store.Policy().Period)
 	workshop := logclient.NewWorkshop()
 	f := &Follower{
-		store: store, options: options, log: options.Logger, named: len(urls) > 0,
+		store: store, options: options, log: options.Logger,
 		roster: roster, sources: &sourceSet{timeout: options.Timeout, log: options.Logger},
 		turn:    make(chan struct{}, 1),
 		readers: sync.Pool{New: func() any { return workshop.NewReader() }},

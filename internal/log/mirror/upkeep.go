@@ -64,6 +64,6 @@ func (f *Follower) prune(ctx context.Context) {
 		if err := f.store.ScrubDoubted(func(int) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
 			f.log.Warn("cannot check a stored batch", "error", err)
 		}
-		f.reviewAwaited()
+		f.reviewClaims()
 	}
 }

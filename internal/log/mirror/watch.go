@@ -37,10 +37,6 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows) || !slices.Equal(tip.Earlier, last.Earlier) || !slices.Equal(tip.Cosigned, last.Cosigned)) {
 			next = time.Now().Add(newsInterval)
 		}
-		if f.named && tip != nil && last != nil && !slices.Equal(tip.Awaited, last.Awaited) { // so that a loop soon counts to maxHops
-			next = time.Now().Add(newsInterval)
-			f.reviewAwaited()
-		}
 		if tip != nil {
 			if last, err = tip, f.takeNews(ctx, s, tip); err == nil {
 				err = f.takeCosignatures(ctx, s, tip)

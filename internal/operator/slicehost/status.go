@@ -168,7 +168,7 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		}
 	}
 	switch {
-	case errors.Is(err, logstore.ErrPruned):
+	case errors.Is(err, logstore.ErrNoEntries):
 		s.Detail = "The certificate has expired, and this operator no longer keeps its entry."
 	case err != nil:
 		return nil, err

@@ -66,7 +66,7 @@ func (u *Upgrade) lastPunctual(before uint64) (uint64, error) {
 	for ; n > first; n-- {
 		opened, unopened := u.Log.Window(n - 1)
 		closed, unclosed := u.Log.Window(n)
-		if err := cmp.Or(unopened, unclosed); errors.Is(err, logstore.ErrPruned) { // Any entry from before it has expired.
+		if err := cmp.Or(unopened, unclosed); errors.Is(err, logstore.ErrNoEntries) { // Any entry from before it has expired.
 			break
 		} else if err != nil {
 			return 0, err

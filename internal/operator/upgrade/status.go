@@ -58,7 +58,7 @@ func (u *Upgrade) granted(id request.ID, r *request.Request) (*api.Status, error
 	}
 	end := u.published()
 	switch batch, err := u.revokedBy(r.Revocation.List, end); {
-	case errors.Is(err, logstore.ErrPruned):
+	case errors.Is(err, logstore.ErrNoEntries):
 		return nil, api.ErrExpired
 	case err != nil:
 		return nil, errFetching()
@@ -145,7 +145,7 @@ func (u *Upgrade) settled(r *request.Request, results []archive.Result, open boo
 	})
 	for i, o := range results {
 		switch err := u.addEntry(s, o, r.Key, i >= preferred); {
-		case errors.Is(err, logstore.ErrPruned):
+		case errors.Is(err, logstore.ErrNoEntries):
 			pruned = true
 		case err != nil:
 			return nil, errFetching()

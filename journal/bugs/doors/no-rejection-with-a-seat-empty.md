@@ -12,3 +12,5 @@ It now stays pending for ten minutes, with both reasons, which `lantern request`
 **Tests.** `TestWithASeatEmptyADoorWaitsForTheThirdNo`.
 
 **Cost.** None. The owner of such a request still waits until its client gives up.
+
+**Fixed since.** Once all six have answered, two final noes give `rejected` with `so_far`, at once. [The decision](../../decisions/answers-that-do-not-guess.md) says why that is true even if both lie.

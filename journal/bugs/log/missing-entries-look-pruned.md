@@ -49,3 +49,7 @@ The bound was eight, since a loop gained one hop at each review, and those were 
 
 Two honest operators that keep a batch and fail to serve it send a mirror the same bytes as two liars that claim a batch which nobody has. So one answer must do for both.
 A threshold of one was coded. It cured `TestKnownBugEntriesThatTwoOperatorsFailToServeLookPruned`, and failed `TestTwoOperatorsCannotMakePrunedEntriesMissing`: liars could stop every export. It was not kept.
+
+## Fixed, by not guessing
+
+A mirror now says "pruned" only by its own setting, and otherwise "not held". The marks, the hops and the tests above are gone: [the decision](../../decisions/answers-that-do-not-guess.md) has their successors.

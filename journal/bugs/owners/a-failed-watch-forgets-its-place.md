@@ -4,8 +4,8 @@
 
 **Cause.** A new domain rewinds the place to "the oldest live batch", which is saved at once as no number. Since 59c0feb3, a `--from` beyond the log does that too.
 
-**Not fixed.** No cure was tried. One would keep the old place on disk until the search first moves, or save the oldest live batch as a number.
+**Fix.** The run still starts at the oldest live batch, and saves a number: its old place less a window's length. No live batch is older, whatever the clock says.
 
-**Test.** `TestKnownBugARunThatAddsADomainAndFailsForgetsItsPlace`.
+**Test.** `TestARunThatAddsADomainAndFailsKeepsAPlace`.
 
-**Cost.** Only entries that have expired by the next good run are missed.
+**Cost.** After a run that failed, the next may search some batches that have expired.

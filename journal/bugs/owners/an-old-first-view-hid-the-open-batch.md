@@ -8,6 +8,6 @@
 
 **Test.** `TestAnOldFirstViewHidesNoOpenBatch` failed for a watch and for a key. The finder's script then had no wrong answer in 40.
 
-**Limit.** It goes by the reader's clock, so one that is slow can still miss the entries of as many seconds.
+**A slow clock** could still miss the entries of as many seconds. That is fixed: a signed slice of a later batch now has the search repeated until it has reached that batch. The test's second case failed before. The clock stays as a second sign, for a source that is behind in its slices too.
 
 **Cost.** One more batch is read, if the first view was old.

@@ -12,3 +12,5 @@
 Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes: `TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten`.
 
 **A sibling.** A model-run test found that nginx's `server_name_in_redirect` names another of the site's names, and that a `Location` with no path was missed. Any of the proxy's sites at the explicit port of `--to` is now mended too: `TestARedirectToAnotherSiteAtThatPortLeadsToTheProxyToo`.
+
+**Fixed since.** Only the owner can tell the two apart, so `--keep-local-redirects` says which is meant. It is off by default, since a web server that names itself is far commoner. `TestAnOwnerCanKeepARedirectToTheVisitorsOwnMachine` replaces the test of the known bug.

@@ -10,3 +10,5 @@ A check for each door from the start would have multiplied the visits to every s
 **Tests.** `TestADoorDoesNotWaitInAnothersTurn`. It was not staged on real processes.
 
 **Cost.** A slow site whose owner has tried several doors gets that many visits from each operator.
+
+**Replaced.** That cost was a regression: see [one check in several turns](../../decisions/one-check-in-several-turns.md).

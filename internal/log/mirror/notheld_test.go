@@ -1,20 +1,19 @@
 package mirror_test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/export"
@@ -49,35 +48,47 @@ func openFirst(t *testing.T, c *logtest.Copy) error {
 	return err
 }
 
-func TestEntriesThatKeepFailingAreMissingUntilNoSourceHasThem(t *testing.T) {
+// exported returns the folder of an export of c, and the batches that it reports as not held.
+func exported(t *testing.T, c *logtest.Copy) (dir string, notHeld []uint64) {
+	snapshot, err := logstore.OpenSnapshot(c.Dir, c.Policy(), logtest.Logger(t))
+	logtest.Must(t, err)
+	dir = t.TempDir()
+	_, err = export.Run(t.Context(), snapshot, export.Options{Dir: dir, NotHeld: func(batches []uint64) { notHeld = batches }})
+	logtest.Must(t, err)
+	return dir, notHeld
+}
+
+func TestAnExportAndAnAuditTellEntriesThatAreNotHeldFromPrunedOnes(t *testing.T) {
 	t.Parallel()
 	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
-	var source atomic.Pointer[http.Handler]
-	source.Store(new(failing(l)))
-	c := emptyCopy(t, l)
-	follow(t, c, mirror.Options{}, logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "wait=50", "wait=1", 1)
-		(*source.Load()).ServeHTTP(w, r)
-	})))
-	exportIt := func() error {
-		snapshot, err := logstore.OpenSnapshot(c.Dir, l.Policy(), logtest.Logger(t))
+	lacking, pruned := emptyCopy(t, l), prunedCopy(t, l)
+	follow(t, lacking, mirror.Options{}, logtest.Serve(t, failing(l)))
+	if lacks, prunes := openFirst(t, lacking), openFirst(t, pruned); !errors.Is(lacks, logstore.ErrNotHeld) || !errors.Is(prunes, logstore.ErrPruned) {
+		t.Fatalf("opening gives %q and %q", lacks, prunes)
+	}
+	for _, c := range []struct {
+		*logtest.Copy
+		reference string
+		notHeld   []uint64
+		verdict   audit.Verdict
+	}{
+		{pruned, l.URL, nil, audit.OK},
+		{lacking, l.URL, []uint64{0}, audit.Stale},
+		{lacking, pruned.URL, []uint64{0}, audit.OK},
+		{lacking, logtest.Serve(t, failing(l)), []uint64{0}, audit.OK}, // A claim alone may be a lie.
+	} {
+		dir, notHeld := exported(t, c.Copy)
+		if !slices.Equal(notHeld, c.notHeld) {
+			t.Errorf("an export reports %v as not held, want %v", notHeld, c.notHeld)
+		}
+		sources := []string{c.URL, logtest.Serve(t, http.FileServer(http.Dir(dir)))}
+		results, err := audit.Run(t.Context(), audit.Options{Policy: l.Policy(), Sources: sources, References: []string{c.reference}, Grace: time.Millisecond})
 		logtest.Must(t, err)
-		_, err = export.Run(t.Context(), snapshot, export.Options{Dir: t.TempDir()})
-		return err
-	}
-	verdict := func() audit.Verdict {
-		results, err := audit.Run(t.Context(), audit.Options{Policy: l.Policy(), Sources: []string{c.URL}, Grace: time.Millisecond})
-		logtest.Must(t, err)
-		return results[0].Verdict
-	}
-	if opened, exported, got := openFirst(t, c), exportIt(), verdict(); !errors.Is(opened, logstore.ErrNotYet) || exported == nil || got != audit.Stale {
-		t.Errorf("while a source has them, opening gives: %v; an export: %v; an audit: %s", opened, exported, got)
-	}
-
-	source.Store(&prunedCopy(t, l).Handler)
-	logtest.Eventually(t, "they count as pruned", func() bool { return errors.Is(openFirst(t, c), logstore.ErrPruned) })
-	if exported, got := exportIt(), verdict(); exported != nil || got != audit.OK {
-		t.Errorf("once none has, an export gives: %v; an audit: %s", exported, got)
+		for _, r := range results {
+			if r.Verdict != c.verdict || r.NotHeld != uint64(len(c.notHeld)) {
+				t.Errorf("an audit gives %+v, want %s with %v not held", r, c.verdict, c.notHeld)
+			}
+		}
 	}
 }
 
@@ -107,109 +118,50 @@ func mirrorOfClaimants(t *testing.T, claimants int) *logtest.Copy {
 	return c
 }
 
-func TestKnownBugEntriesThatTwoOperatorsFailToServeLookPruned(t *testing.T) {
+func TestNoCountOfClaimsHasEntriesCalledPrunedOrStopsAnExport(t *testing.T) {
 	t.Parallel()
-	err := openFirst(t, mirrorOfClaimants(t, 2))
-	if errors.Is(err, logstore.ErrNotYet) {
-		err = nil
-	}
-	knownbug.Shows(t, err)
-}
-
-func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
-	t.Parallel()
-	for claimants, want := range map[int]error{2: logstore.ErrPruned, 7: logstore.ErrNotYet} {
+	for _, claimants := range []int{0, 2, 7} {
 		c := mirrorOfClaimants(t, claimants)
-		logtest.Eventually(t, fmt.Sprintf("%d claims give %q", claimants, want), func() bool { return errors.Is(openFirst(t, c), want) })
+		if err := openFirst(t, c); !errors.Is(err, logstore.ErrNotHeld) {
+			t.Errorf("with %d claims, opening gives: %v", claimants, err)
+		}
+		logtest.Eventually(t, "the live log has come", func() bool { g, _ := c.Gap(0); return c.LiveGaps() == 0 && !g.Window && !g.Edge })
+		if _, notHeld := exported(t, c); !slices.Equal(notHeld, []uint64{0}) {
+			t.Errorf("with %d claims, an export reports %v as not held", claimants, notHeld)
+		}
 	}
 }
 
-func TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits(t *testing.T) {
+func TestAMirrorOfAMirrorGetsWhatThatOneDidNotHold(t *testing.T) {
 	t.Parallel()
 	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
 	first, second := emptyCopy(t, l), emptyCopy(t, l)
 	_, stop := follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
-	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotYet) {
+	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotHeld) {
 		t.Fatalf("the first mirror gives: %v", err)
 	}
 	follow(t, second, mirror.Options{}, first.URL)
-	if err := openFirst(t, second); !errors.Is(err, logstore.ErrNotYet) {
+	if err := openFirst(t, second); !errors.Is(err, logstore.ErrNotHeld) {
 		t.Fatalf("the second mirror gives: %v", err)
 	}
 
 	stop()
 	follow(t, first, mirror.Options{}, l.URL)
 	awaitWhole(t, second, l)
-	if tip := first.Tip(); len(tip.Awaited) > 0 {
-		t.Errorf("a whole mirror awaits %v", tip.Awaited)
+	if tip := second.Tip(); tip.NotHeld > 0 {
+		t.Errorf("a whole mirror does not hold %d batches", tip.NotHeld)
 	}
 }
 
-// behindAChain returns what a mirror makes of entries that its source awaits from so many hops away.
-func behindAChain(t *testing.T, hops uint8) error {
-	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
-	last, c := prunedCopy(t, l), emptyCopy(t, l)
-	follow(t, c, mirror.Options{}, logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != api.PathTip {
-			last.Handler.ServeHTTP(w, r)
-			return
-		}
-		tip := *last.Tip()
-		tip.Awaited = []api.TipAwaited{{Hops: hops}}
-		_ = json.NewEncoder(w).Encode(tip)
-	})))
-	return openFirst(t, c)
-}
-
-func TestTheNinthMirrorOfAChainAwaitsToo(t *testing.T) {
-	t.Parallel()
-	for _, before := range []uint8{8, 63} {
-		if err := behindAChain(t, before); !errors.Is(err, logstore.ErrNotYet) {
-			t.Errorf("after %d mirrors it gives: %v", before, err)
-		}
-	}
-}
-
-func TestKnownBugThe65thMirrorOfAChainCallsMissingEntriesPruned(t *testing.T) {
-	t.Parallel()
-	err := behindAChain(t, 64)
-	if !errors.Is(err, logstore.ErrPruned) {
-		err = nil
-	}
-	knownbug.Shows(t, err)
-}
-
-func TestTwoMirrorsDoNotKeepEachOtherWaiting(t *testing.T) {
+func TestAnEarlierReleasesMarkOfAMissingBatchIsRemoved(t *testing.T) {
 	t.Parallel()
 	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
-	first, second := emptyCopy(t, l), emptyCopy(t, l)
-	_, stop := follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
-	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotYet) {
-		t.Fatalf("the first mirror gives: %v", err)
-	}
-	follow(t, second, mirror.Options{}, first.URL)
-	if err := openFirst(t, second); !errors.Is(err, logstore.ErrNotYet) {
-		t.Fatalf("the second mirror gives: %v", err)
-	}
-
-	stop()
-	follow(t, first, mirror.Options{}, second.URL)
-	logtest.Eventually(t, "both call them pruned", func() bool {
-		return errors.Is(openFirst(t, first), logstore.ErrPruned) && errors.Is(openFirst(t, second), logstore.ErrPruned)
-	})
-}
-
-func TestARestartedMirrorSaysWhatItAwaitsAtOnce(t *testing.T) {
-	t.Parallel()
-	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
-	c := emptyCopy(t, l)
-	_, stop := follow(t, c, mirror.Options{}, logtest.Serve(t, failing(l)))
-	if err := openFirst(t, c); !errors.Is(err, logstore.ErrNotYet) {
-		t.Fatalf("the mirror gives: %v", err)
-	}
-	stop()
-	if got := logtest.Open(t, c.Dir, l.Policy(), logstore.Config{}).Tip().Awaited; !slices.Equal(got, []api.TipAwaited{{From: 0, Hops: 1}}) {
-		t.Errorf("its tip awaits %v", got)
+	dir := prunedCopy(t, l).Dir
+	mark := filepath.Join(dir, "incoming", "0-"+strings.Repeat("0", 64)+".awaited")
+	logtest.Must(t, os.WriteFile(mark, nil, 0o644))
+	c := logtest.Open(t, dir, l.Policy(), logstore.Config{})
+	if _, err := os.Stat(mark); err == nil || !errors.Is(openFirst(t, c), logstore.ErrNotHeld) || !c.LacksHistory() {
+		t.Errorf("the mark gives %v, and opening %v", err, openFirst(t, c))
 	}
 }
 
