@@ -96,7 +96,7 @@ func TestMissingFoldersComeBack(t *testing.T) {
 	id, victim := submit(t, lab, "missing.test"), lab.Operator(1)
 	issued := awaitCompact(t, lab, 1, id)
 	must(t, victim.Stop())
-	for _, folder := range []string{"log", "acme", "observations", "recent", "requests"} {
+	for _, folder := range []string{"log", "acme", "observations", "recent", "requests", "endings"} {
 		must(t, os.RemoveAll(filepath.Join(victim.Data, folder)))
 	}
 	must(t, victim.Start())

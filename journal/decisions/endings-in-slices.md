@@ -7,7 +7,7 @@ two accounts could get one key, and five yeses outlived a deactivation by minute
 
 | Option | Why, or why not |
 |---|---|
-| A new method in the public `request` format | Twenty callers of `request.Parse` would have had to refuse it, and the format would have changed |
+| A new method in the public `request` format | Over a dozen callers of `request.Parse` would have had to refuse it, and the format would have changed |
 | An item with no request | Tickets, parcels, seals, repacking and the debts all read the request. Each would have got a second path |
 | **A request that only a parcel can parse** | Chosen. A flag of the item selects its parser. The door gained three cases, and the sealer a class |
 
@@ -42,7 +42,7 @@ The gap is filled from its end, so each page is checked as it comes, and one hon
 | Store | Why, or why not |
 |---|---|
 | In the index of requests | That is pruned by batch, and is thrown away whole when damaged |
-| A map in memory over `wal` | A liar could add 2 million deactivations a day |
+| A map in memory over `wal` | A liar could add over 2 million deactivations a day |
 | **Pebble, through `kv`** | Chosen. With a million endings, a key in use takes 9 µs to look up and an ended one 56 µs, on four busy cores (`BenchmarkAMillionEndings`). A log with no endings reads nothing |
 
 The first test of damage passed without reaching the code that it was for, twice. First `kv` mended the table from its twin, and then the start met the damage before any look-up did. The planted bug showed the second.
@@ -50,7 +50,7 @@ The first test of damage passed without reaching the code that it was for, twice
 ## Room
 
 Endings are kept for ever, so the share that honest owners need is also what a liar can add each hour. The first guess was 4 MiB for a door. An address may store 100 KiB an hour, so about 41 addresses could then have stopped every deactivation at a door.
-It is now 16 MiB, below the 28 MB an hour that a liar could add to the old store. Changes may fill only 12. The rest holds about 25,000 deactivations, each of which needs a new account.
+It is now 16 MiB, below the 28 MB an hour that a liar could add to the old store. Changes may fill only 12. The rest holds about 21,000 deactivations with P-256 keys, each of which needs a new account.
 
 Still open: about 125 addresses can use up one door's key changes for an hour, and a liar can add 16 MiB an hour without end. `kv` keeps each byte twice.
 

@@ -56,7 +56,7 @@ func (p *past) check(l *ending.Log, count int) (told bool) {
 		if errors.Is(err, ending.ErrNotCopied) && errors.Is(again, ending.ErrNotCopied) {
 			return false
 		}
-		if p.must(errors.Join(err, again)); (ended != nil) != (n < count) || (took != nil) != (n < count) || n < count && !(r.Same(ended) && r.Same(took)) {
+		if p.must(errors.Join(err, again)); (ended != nil) != (n < count) || (took != nil) != (n < count) || n < count && (!r.Same(ended) || !r.Same(took)) {
 			p.Fatalf("as of %d endings, number %d is found as %v and %v", count, n, ended, took)
 		}
 	}
