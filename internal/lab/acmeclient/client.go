@@ -66,6 +66,7 @@ type Manner struct {
 	Timeout     time.Duration // of each call; default: 30 s
 	Redirects   time.Duration // if it is set, bounds a call with its redirects, and each of those has the Timeout
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
+	NonceTries  int           // of a message that gets badNonce; default: 5
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
 	// HeldBack, if it is set, is told of each 429 and 503.
@@ -241,7 +242,7 @@ func (a *Account) Post(ctx context.Context, url string, payload, out any) (*Resp
 			resp, err = a.Send(ctx, http.MethodPost, url, signed)
 		}
 		p, refused := errors.AsType[*Problem](err)
-		if refused && p.Kind() == "badNonce" && try < nonceTries && !mannerOf(ctx).FreshNonces {
+		if refused && p.Kind() == "badNonce" && try < cmp.Or(mannerOf(ctx).NonceTries, nonceTries) && !mannerOf(ctx).FreshNonces {
 			continue
 		}
 		if err != nil && (!refused || p.Status >= http.StatusInternalServerError) && retries > 0 && pace.For(ctx, retryPause) {

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/balance"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
@@ -112,7 +113,7 @@ func tlsTemplates(p *Placement) (root, leaf *x509.Certificate) {
 	}
 	leaf = &x509.Certificate{
 		Subject: pkix.Name{CommonName: "localhost"}, NotBefore: from, NotAfter: until,
-		DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		DNSNames: []string{"localhost", nameservice.Name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	p = cmp.Or(p, new(Placement))

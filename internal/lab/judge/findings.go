@@ -88,6 +88,9 @@ type Load struct {
 	FalseReasons Violation `json:"false_reasons,omitzero"`
 	// Setbacks has an example of each cause of Losses.
 	Setbacks map[string]string `json:"setbacks,omitempty"`
+	// InvalidBy has the causes of LostOrders.
+	InvalidBy Causes    `json:"invalid_by,omitempty"`
+	FirstRuns FirstRuns `json:"first_runs,omitzero"`
 	Flow
 }
 
@@ -181,6 +184,8 @@ func (l *Load) merge(other Load) {
 		l.NoteLoss(cause, count, other.Setbacks[cause])
 	}
 	l.Flow.merge(other.Flow)
+	l.FirstRuns.merge(other.FirstRuns)
+	l.InvalidBy.merge(other.InvalidBy)
 	l.OnTime += other.OnTime
 	l.Spare += other.Spare
 	l.Moved += other.Moved

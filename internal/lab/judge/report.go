@@ -91,12 +91,14 @@ type Report struct {
 	CrossChecked            int                  `json:"cross_checked"` // outcomes compared with a second operator's
 	Followed                int                  `json:"followed"`      // outcomes compared with a real client's
 	Losses                  map[string]int       `json:"losses,omitempty"`
-	Setbacks                map[string]string    `json:"setbacks,omitempty"` // an example of each cause of Losses
+	Setbacks                map[string]string    `json:"setbacks,omitempty"`   // an example of each cause of Losses
+	InvalidBy               Causes               `json:"invalid_by,omitempty"` // the causes of LostOrders
 	Classes                 map[string]*Outcomes `json:"classes"`
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Revoked                 []Revoked            `json:"revoked,omitempty"`
 	Log
 	FlowReport
+	*FirstTryReport // only with load.one_name
 
 	failed int // good requests that were not issued
 }
@@ -127,6 +129,7 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	}
 	r := &Report{Version: Version, Scenario: s.Name, Seed: s.Seed, Revoked: f.Revoked}
 	r.countRequests(s, f.Load)
+	r.measureFirstTry(s, f.Load.FirstRuns)
 	r.countUsage(usage)
 	r.measureFlow(s, &f.Load.Flow)
 	if f.Log == nil {
@@ -142,6 +145,7 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	r.checkRequests(s.Bounds, &violations)
 	r.checkDeadlines(s.Bounds, &violations)
 	r.checkSpeed(s, &violations)
+	r.checkFirstTry(s.Bounds, &violations)
 	if r.FalseReasons > s.Bounds.FalseReasons {
 		violations.add(Violation{Rule: FalseReason, Count: r.FalseReasons, Examples: f.Load.FalseReasons.Examples})
 	}
@@ -163,7 +167,7 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 		r.OnTime = 1 - ratio(float64(good.Offered-load.OnTime), float64(good.Offered-load.Spare))
 	}
 	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
-	r.Lapsed, r.LapsedInOutage = load.Lapsed, load.LapsedInOutage
+	r.Lapsed, r.LapsedInOutage, r.InvalidBy = load.Lapsed, load.LapsedInOutage, load.InvalidBy
 	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
 	r.Wait, r.SoundWait, r.Finalize = load.Wait.Spread(), load.SoundWait.Spread(), load.Finalize.Spread()
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()

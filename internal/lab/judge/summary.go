@@ -1,11 +1,8 @@
 package judge
 
 import (
-	"cmp"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -25,12 +22,14 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off (%d turned away), %d deferred, %d moved door",
 		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.TurnedAway, r.Deferred, r.Moved)
+	r.summarizeFirstTry(line)
 	line(r.Lapsed > 0, "%d good requests expired after their turn, %d of them in an outage", r.Lapsed, r.LapsedInOutage)
 	if len(r.Losses) > 0 {
 		line(true, "lost, with %d names: %s", r.LostNames, r.losses())
 	}
 	line(true, "on time %.3f%%; usable in %v %.3f%%; %d of %d orders invalid; %d of %d reasons false; %d repeated entries",
 		100*r.OnTime, scenario.UsableWithin, 100*r.Usable, r.LostOrders, r.Orders, r.FalseReasons, r.Reasons, r.Repeats)
+	line(len(r.InvalidBy) > 0, " invalid: %s", pairs(r.InvalidBy))
 	line(r.WaitingCalls+r.OrderCalls > 0, "calls to a receipt: %.1f if put off, %.1f for an order (%.1f to its end)", r.WaitingCalls, r.OrderCalls, r.AllOrderCalls)
 	line(r.Overload > 0, "at %.1f times the best rate of good requests: %.1f%% of that rate issued", r.Overload, 100*r.Goodput)
 	line(len(r.Batches) > 1 && len(r.Batches) <= 16, "good issued in each batch: %v", r.goodIssued())
@@ -92,7 +91,7 @@ func spreads(list ...named) (text string) {
 
 // losses gives the commonest causes, and an example of each.
 func (r *Report) losses() string {
-	causes := slices.SortedFunc(maps.Keys(r.Losses), func(a, b string) int { return cmp.Or(r.Losses[b]-r.Losses[a], strings.Compare(a, b)) })
+	causes := Causes(r.Losses).commonest()
 	var counted, examples []string
 	for _, cause := range causes[:min(len(causes), summaryCauses)] {
 		counted = append(counted, fmt.Sprintf("%s: %d", cause, r.Losses[cause]))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -37,16 +38,28 @@ type orderer struct {
 	unanswered   error  // of its last call that had no answer
 	step         string // that it has got to
 	stepBegan    time.Time
+
+	// The rest is for an owner who has only the consortium's URL.
+	session      *session
+	reached      atomic.Int32 // the door that its client tried last
+	firstRunOver bool
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, &l.Scenario.Consortium), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
+	if l.internet != nil {
+		o.habits = o.withOneName(e.Client)
+	}
 	o.Calls, o.HeldBack = &e.calls, o.heldBack
 	defer o.enter("")
 	defer o.awaitTurn()()
 	ctx = acmeclient.With(ctx, o.Manner)
-	if o.obedient {
+	if l.internet != nil {
+		var end func()
+		ctx, end = o.openSession(ctx)
+		defer end()
+	} else if o.obedient {
 		ctx = over(ctx, l.providers)
 	} else if l.Scenario.Consortium.TLS {
 		own := &connections{trusted: &l.trusted, single: e.Client == scenario.Dehydrated} // which runs curl for each call
@@ -55,16 +68,30 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	}
 	o.recordAttempt(&o.Site)
 	if err := o.place(ctx); err != nil {
+		o.endFirstRun(err)
 		o.unplaced(ctx, err)
 		return
 	}
 	free()
+	o.finish(ctx)
+}
+
+var errFalseCertificate = errors.New("its certificate does not verify")
+
+// finish follows an order from the answer to its finalize, and counts its outcome.
+func (o *orderer) finish(ctx context.Context) {
+	l, e := o.Load, o.errand
 	t := o.acknowledge()
 	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 	der, err := o.collect(ctx, o.door, overdue)
 	if err == nil && !l.roster.has(o.door) && !o.verifies(ctx, &t, der) {
-		o.countGood(func() { l.counts.Moved++ })
-		der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
+		if der, err = nil, errFalseCertificate; l.internet == nil {
+			o.countGood(func() { l.counts.Moved++ })
+			der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
+		}
+	}
+	if err != nil {
+		o.endFirstRun(err)
 	}
 	o.countGood(func() { l.counts.AllOrderCalls.Add(int(e.calls.Load())) })
 	l.recordObtained(e.Serial, e.Attempt, der, err)
@@ -75,7 +102,10 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 		o.endedInvalid(&t, err)
 	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
 		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
-		l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
+		// With one name, first_try counts an owner whose door had a fault. Nobody takes its order elsewhere.
+		if l.internet == nil || l.roster.has(o.door) && o.latestEvent(o.door, int(o.reached.Load())) < 0 {
+			l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
+		}
 	default:
 		l.left(&e.Site, "processing at the end")
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)
@@ -87,8 +117,10 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 func (o *orderer) take(ctx context.Context, t *ticket, der []byte) {
 	c, ok := o.receive(ctx, o.door, &o.Site, t, der)
 	if !ok {
+		o.endFirstRun(errFalseCertificate)
 		return
 	}
+	o.endFirstRun(nil)
 	if c.Batch > t.batch+1 && o.roster.has(o.acknowledger) {
 		o.violations.Addf(judge.Unsettled, "%s was finalized by batch %d, and its entry is in batch %d", o.Base(), t.batch, c.Batch)
 	}
@@ -100,7 +132,7 @@ func (o *orderer) take(ctx context.Context, t *ticket, der []byte) {
 
 // endedInvalid counts an order that became invalid after it was acknowledged. No bound excuses that for a good one.
 func (o *orderer) endedInvalid(t *ticket, err error) {
-	o.lose()
+	o.lose(err)
 	o.reject(err)
 	if !o.roster.has(o.door) {
 		return
@@ -131,6 +163,7 @@ func (o *orderer) unplaced(ctx context.Context, err error) {
 // The steps of an order.
 const (
 	stepTurn      = "own limit" // of a provider that has all its orders open
+	stepDirectory = "directory"
 	stepAccount   = "newAccount"
 	stepOrder     = "newOrder"
 	stepChallenge = "challenge"
@@ -182,7 +215,7 @@ func (o *orderer) place(ctx context.Context) error {
 		if err := o.finalize(ctx); err != nil || o.placed.order.Status != "invalid" {
 			return err
 		}
-		o.lose()
+		o.lose(o.placed.order.Err())
 		return verdictOrOutage(o.placed.order.Err())
 	})
 }
@@ -226,21 +259,32 @@ func (o *orderer) race(ctx context.Context) bool {
 // validate makes an order and has its challenges tried.
 func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	key := o.Population.Account(&o.Site).Key
-	o.enter(stepAccount)
-	o.door, o.home = door, door
-	if o.account, err = o.stock.account(ctx, door, key); err != nil {
+	if o.internet != nil {
+		o.home = 0
+		o.account, err = o.accountByName(ctx, key)
+	} else {
+		o.enter(stepAccount)
+		o.door, o.home = door, door
+		o.account, err = o.stock.account(ctx, door, key)
+	}
+	if err != nil {
 		return err
 	}
 	o.enter(stepOrder)
 	o.began = time.Now()
 	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
+		if o.internet != nil {
+			o.home = int(o.reached.Load())
+			o.door = o.home
+			o.noteTaken()
+		}
 		o.recordOrder(&o.Site)
 		o.countGood(func() { o.counts.Orders++ })
 		o.enter(stepChallenge)
 		err = o.solve(ctx)
 	}
 	if errors.Is(err, acmeclient.ErrInvalid) {
-		o.lose()
+		o.lose(err)
 	}
 	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.Kind() == "accountDoesNotExist" { // the door has lost its disk
 		o.stock.accounts.Delete(stockAccount{door, key})
@@ -256,7 +300,17 @@ func verdictOrOutage(err error) error {
 	return err
 }
 
-func (o *orderer) lose() { o.countGood(func() { o.counts.LostOrders++ }) }
+// lose counts an order that has become invalid, by where and by whose fault.
+func (o *orderer) lose(err error) {
+	why := "no reason"
+	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok {
+		why = problem.Kind()
+	}
+	o.countGood(func() {
+		o.counts.LostOrders++
+		o.counts.InvalidBy.Add(fmt.Sprintf("%s at %s, door %d", why, o.step, o.door), 1)
+	})
+}
 
 func (o *orderer) countGood(update func()) {
 	if good(&o.Site) {
@@ -295,19 +349,30 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
 		}
-		if err := o.pollOrder(ctx); err != nil {
-			return err
+		began, repeats := time.Now(), o.repeatsPolls && o.placed.order.Status == "processing"
+		for {
+			der, err = o.download(ctx, began)
+			if err == nil || !repeats || errors.Is(err, acmeclient.ErrInvalid) || o.maxProcessing > 0 && time.Since(began) > o.maxProcessing || !pace.For(ctx, o.ownPace) {
+				return err
+			}
 		}
-		if o.placed.order.Status == "valid" {
-			o.enter(stepDownload)
-		}
-		chain, err := o.account.Collect(ctx, o.placed.order)
-		if err == nil {
-			der = chain[0]
-		}
-		return err
 	})
 	return der, err
+}
+
+// download waits for a finalized order, which its client began to poll at the given time, and fetches its certificate.
+func (o *orderer) download(ctx context.Context, began time.Time) ([]byte, error) {
+	if err := o.pollOrder(ctx, began); err != nil {
+		return nil, err
+	}
+	if o.placed.order.Status == "valid" {
+		o.enter(stepDownload)
+	}
+	chain, err := o.account.Collect(ctx, o.placed.order)
+	if err != nil {
+		return nil, err
+	}
+	return chain[0], nil
 }
 
 // verifies checks what a lying door has handed out, as the manual tells owners to. An honest

@@ -119,7 +119,7 @@ func TestHowLongEachClientWaitsForAnOrder(t *testing.T) {
 			}
 			o.account, o.placed.order = &acmeclient.Account{Client: server, Key: o.Population.Account(&o.Site).Key}, &acmeclient.Order{Status: "processing"}
 			o.finalized = began.Add(-20 * time.Second)
-			if err := o.pollOrder(ctx); (time.Since(began) - want).Abs() > time.Second {
+			if err := o.pollOrder(ctx, began); (time.Since(began) - want).Abs() > time.Second {
 				t.Errorf("%s ended after %v: %v", client, time.Since(began), err)
 			}
 		})

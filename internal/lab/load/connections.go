@@ -26,6 +26,9 @@ const (
 type connections struct {
 	trusted *sync.Map // by trust
 	single  bool      // each takes only one call
+	// internet, if it is set, resolves the consortium's name, and reach then has the client's patience.
+	internet *internet
+	reach    reach
 
 	mu    sync.Mutex
 	spare []*connection
@@ -34,6 +37,7 @@ type connections struct {
 type connection struct {
 	net.Conn
 	tcp     *net.TCPConn
+	host    string // as URLs have it
 	address string
 }
 
@@ -51,13 +55,19 @@ func (all *connections) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if all.internet != nil {
+		all.internet.noteReached(ctx, c.address)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, all.reach.answer)
+		defer cancel()
+	}
 	unwatch := context.AfterFunc(ctx, func() { c.tcp.Close() })
 	resp, err := c.call(r, all.single)
 	if !unwatch() || err != nil || resp.Close || all.single || !all.keep(c) {
 		c.Close()
 	}
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), err)
+		return nil, cmp.Or(ctx.Err(), all.internet.awaitPower(ctx, c.address), err)
 	}
 	return resp, nil
 }
@@ -65,20 +75,46 @@ func (all *connections) RoundTrip(r *http.Request) (*http.Response, error) {
 // take returns a spare connection that its server has not closed, or else a new one.
 func (all *connections) take(ctx context.Context, r *http.Request) (*connection, error) {
 	for c := all.takeSpare(r.URL.Host); c != nil; c = all.takeSpare(r.URL.Host) {
-		if c.quiet() {
+		if all.seemsOpen(c) {
 			return c, nil
 		}
 		c.tcp.Close()
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", r.URL.Host)
+	conn, address, err := all.dial(ctx, r.URL.Host)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{conn, conn.(*net.TCPConn), r.URL.Host}
+	c := &connection{conn, conn.(*net.TCPConn), r.URL.Host, address}
 	if r.URL.Scheme == "https" {
 		c.Conn = tls.Client(conn, all.config(r.URL.Hostname()))
 	}
 	return c, nil
+}
+
+func (all *connections) dial(ctx context.Context, host string) (conn net.Conn, address string, err error) {
+	if all.internet != nil {
+		return all.internet.dial(ctx, host, all.reach)
+	}
+	conn, err = dialer.DialContext(ctx, "tcp", host)
+	return conn, host, err
+}
+
+// seemsOpen reports whether a client would take a spare connection to be good. A machine that loses power closes none.
+func (all *connections) seemsOpen(c *connection) bool {
+	return all.internet.isDark(c.address) || c.quiet()
+}
+
+// dropClosed closes the spare connections that their servers have closed.
+func (all *connections) dropClosed() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.spare = slices.DeleteFunc(all.spare, func(c *connection) bool {
+		open := all.seemsOpen(c)
+		if !open {
+			c.tcp.Close()
+		}
+		return !open
+	})
 }
 
 // config has a whole handshake made each time, but the path to the root checked only once.
@@ -92,11 +128,11 @@ func (all *connections) config(host string) *tls.Config {
 	}}
 }
 
-func (all *connections) takeSpare(address string) *connection {
+func (all *connections) takeSpare(host string) *connection {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for i, c := range slices.Backward(all.spare) {
-		if c.address == address {
+		if c.host == host {
 			all.spare = slices.Delete(all.spare, i, i+1)
 			return c
 		}

@@ -179,9 +179,9 @@ func (l *Load) waits(site *population.Site) []*judge.Waits {
 	return []*judge.Waits{&l.counts.Wait, &l.group(site).Wait}
 }
 
-// sound reports whether a front door is honest, and is named by no event.
+// sound reports whether a front door is honest, and is named by no event. With one name, every door must be as good.
 func (l *Load) sound(door int) bool {
-	return l.roster.has(door) && !slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool { return slices.Contains(e.Operators, door) })
+	return l.internet != nil || l.roster.has(door) && !slices.ContainsFunc(l.Scenario.Events, func(e scenario.Event) bool { return slices.Contains(e.Operators, door) })
 }
 
 // issued counts a request's first certificate, which a door gave; 0 stands for any.

@@ -26,6 +26,9 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 			return err
 		}
 		failed, back := door, time.Now()
+		if o.internet != nil {
+			failed = int(o.reached.Load())
+		}
 		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
 			o.putOff.Store(true)
 			o.turnedAway.Store(true)
@@ -33,7 +36,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 		}
 		var wait time.Duration
 		switch {
-		case o.changesDoor(door, err), slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
+		case o.changesDoor(door, err), o.internet == nil && slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
 			if away == nil {
 				away = make(map[int]time.Time)
 			}
@@ -41,8 +44,12 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 			door = o.stock.soonest(failed, away, o.Scenario.Load.Scatter)
 			wait = max(stockBackoff, time.Until(away[door])) + rand.N(stockBackoff)
 		case o.obedient && back.After(time.Now()):
+			if o.home != 0 { // To wait for a turn is part of one run, but to order again is not.
+				o.endFirstRun(err)
+			}
 			wait = time.Until(back) + rand.N(stockBackoff)
 		case len(o.again) > 0:
+			o.endFirstRun(err)
 			wait, o.again = o.again[0], o.again[1:]
 		default:
 			return fmt.Errorf("at operator %d: %w", failed, err)
@@ -56,9 +63,10 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 // changesDoor reports whether the owner goes on elsewhere after a failure at a
 // door. A stock client never does. But nothing can help it at a door that the
 // scenario has taken out, so its owner then moves it by hand, and that is counted.
+// An owner who has only the consortium's URL knows of no other door.
 func (o *orderer) changesDoor(door int, err error) bool {
-	if o.patient {
-		return true
+	if o.patient || o.internet != nil {
+		return o.patient
 	}
 	o.noteFailure(err)
 	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, err, o.unanswered) })
@@ -109,6 +117,8 @@ func cause(step string, err error) string {
 	switch {
 	case errors.Is(err, errOutOfPatience):
 		return "out of polls at " + step
+	case errors.Is(err, errFalseCertificate):
+		return "false certificate"
 	case errors.Is(err, acmeclient.ErrInvalid):
 		return "invalid at " + step
 	case errors.Is(err, acmeclient.ErrExpired):

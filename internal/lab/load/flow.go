@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,7 +48,8 @@ func (o *orderer) enter(step string) {
 
 // heldBack counts a 429 or 503 that a good order got from a door that is not out. No door can finalize the order of one that is.
 func (o *orderer) heldBack(status int) {
-	if o.isOut(o.door, scenario.Event.Disables) || o.isOut(o.home, scenario.Event.Disables) {
+	door := cmp.Or(int(o.reached.Load()), o.door)
+	if o.isOut(door, scenario.Event.Disables) || o.isOut(cmp.Or(o.home, door), scenario.Event.Disables) {
 		return
 	}
 	o.countGood(func() {

@@ -44,6 +44,13 @@ type habits struct {
 	patient bool
 	// obedient is a provider's, which stays at its door and comes back when Retry-After says.
 	obedient bool
+
+	// The rest is for owners who have only the consortium's URL.
+	reach reach
+	// resident clients are servers, which keep their directory and connections from one order to the next.
+	resident bool
+	// repeatsPolls clients go on after any error while their order is processing, for as long as they would wait.
+	repeatsPolls bool
 }
 
 // habitsOf returns a client's defaults. If orders wait for the close, its owner has raised its timeout as docs/owners/acme.md says.
@@ -58,8 +65,9 @@ func habitsOf(c scenario.Client, table *scenario.Consortium) habits {
 	return h
 }
 
+const certbotsRead = 45 * time.Second
+
 func defaultHabits(c scenario.Client) habits {
-	const certbotsRead = 45 * time.Second
 	switch c {
 	case scenario.Certbot:
 		return habits{
@@ -244,8 +252,7 @@ func (o *orderer) pollTask(ctx context.Context, t task) (authz acmeclient.Author
 }
 
 // pollOrder polls a finalized order for as long as it is processing.
-func (o *orderer) pollOrder(ctx context.Context) error {
-	began := time.Now()
+func (o *orderer) pollOrder(ctx context.Context, began time.Time) error {
 	if o.fromFinalize {
 		began = o.finalized
 	}

@@ -51,6 +51,8 @@ type Load struct {
 	flooding   *http.Client
 	stock      *stock
 	providers  *connections
+	internet   *internet     // nil unless owners have only the consortium's URL
+	sessions   sync.Map      // by sessionKey: *session
 	trusted    sync.Map      // by trust
 	waiting    chan struct{} // a slot for each owner
 	open       sync.Map      // by ACME provider: chan struct{}, with a slot for each order
@@ -87,6 +89,11 @@ func New(o Options) (*Load, error) {
 	l.flooding = l.newHTTPClient(floodPool, noOwner)
 	l.stock = &stock{policy: p, http: l.newHTTPClient(ownersPool(o.Scenario.Load.ACME), l.heldUp)}
 	var err error
+	if o.Scenario.Load.OneName {
+		if l.internet, err = newInternet(o.Scenario, p); err != nil {
+			return nil, err
+		}
+	}
 	l.roster, err = newRoster(p, o.Scenario.Lying(), &http.Client{Transport: l.newProxy(auditPool, noOwner)})
 	return l, err
 }
@@ -113,6 +120,7 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	}
 	background.Go(func() { l.timeCatchUps(alive) })
 	background.Go(func() { process.WatchLag(alive, l.heldUp) })
+	background.Go(func() { l.keepSessions(alive) })
 	background.Go(func() { l.workers.Watch(alive) })
 	background.Go(func() { l.presenter.run(alive, l.Sites) })
 	background.Go(func() {

@@ -28,6 +28,7 @@ type stock struct {
 
 	clients  sync.Map // by door: *acmeclient.Client
 	accounts sync.Map // by stockAccount: *acmeclient.Account
+	urls     sync.Map // by key: its account's URL, if owners have only the consortium's
 }
 
 type stockAccount struct {

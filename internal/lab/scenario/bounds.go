@@ -59,6 +59,13 @@ type Bounds struct {
 	// [UsableWithin] of their batch's publication.
 	Usable float64 `toml:"usable"`
 
+	// FirstTry is the least share of good owners whose client must succeed in its first run, of those that no sudden
+	// fault excuses. LostWithDoor, if it is set, is the most that may be excused. Both need Load.OneName.
+	FirstTry     float64 `toml:"first_try"`
+	LostWithDoor *int    `toml:"lost_with_door"`
+	// KnownMisses is how many owners short of FirstTry are a known issue, and count only as a miss of speed.
+	KnownMisses int `toml:"known_misses"`
+
 	// These are no bounds if they are zero.
 	Calls        float64           `toml:"calls"`         // before its receipt, on average, for a native request that had to wait
 	MemoryMiB    float64           `toml:"memory_mib"`    // of any operator
@@ -76,7 +83,7 @@ type Bounds struct {
 	// OnlyProvidersWait allows a door that is not out to answer 429 or 503 only to ACME providers, before their orders are taken.
 	OnlyProvidersWait bool `toml:"only_providers_wait"`
 
-	// These are for the owners whose front door is honest, and is struck by no event.
+	// These are for the owners whose front door is honest, and is struck by no event. With Load.OneName they are for all.
 	WaitP50     tomlfile.Duration `toml:"wait_p50"` // from the first byte to a certificate
 	WaitP99     tomlfile.Duration `toml:"wait_p99"`
 	FinalizeP50 tomlfile.Duration `toml:"finalize_p50"` // from finalize to a certificate
@@ -94,13 +101,13 @@ func (b Bounds) check(batches int) error {
 	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration,
 		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration, b.SmallWaitP99.Duration, b.CatchUp.Duration, b.HeldUp.Duration)
 	switch {
-	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
+	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued, b.KnownMisses) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	case outside(b.Overloaded, batches+1) || b.Goodput > 0 && len(b.Overloaded) == 0:
 		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches)
 	}
 	return checkShares(map[string]float64{
 		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff, "turned_away": b.TurnedAway,
-		"lost_orders": b.LostOrders, "lapsed": b.Lapsed, "lapsed_in_outage": b.LapsedInOutage, "goodput": b.Goodput, "usable": b.Usable,
+		"lost_orders": b.LostOrders, "lapsed": b.Lapsed, "lapsed_in_outage": b.LapsedInOutage, "goodput": b.Goodput, "usable": b.Usable, "first_try": b.FirstTry,
 	})
 }

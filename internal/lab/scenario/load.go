@@ -62,6 +62,9 @@ type Load struct {
 	// Scatter has the ACME owners of a door that is out go to any other, and not all to the next.
 	Scatter bool `toml:"scatter"`
 
+	// OneName gives owners only the consortium's URL. Its DNS chooses their doors, in place of Operators, and nobody moves them.
+	OneName bool `toml:"one_name"`
+
 	P256Accounts float64 `toml:"p256_accounts"` // the others are Ed25519
 	RSAAccounts  float64 `toml:"rsa_accounts"`  // of ACME owners; the others are P-256
 	// JunkAccounts is the share of failing requests that come from accounts

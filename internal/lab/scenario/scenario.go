@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -72,7 +73,7 @@ func Parse(data []byte, changes ...string) (*Scenario, error) {
 			return nil, fmt.Errorf("[[brownout]] %d: %w", i+1, err)
 		}
 	}
-	if err := s.checkRevocations(); err != nil {
+	if err := errors.Join(s.checkRevocations(), s.checkOneName()); err != nil {
 		return nil, err
 	}
 	if err := s.Bounds.check(s.Load.Batches); err != nil {
@@ -101,6 +102,10 @@ func (s *Scenario) Scale(factor float64) error {
 	}
 	scale(&s.Load.ACMEProviders.Open)
 	scale(&s.Bounds.Issued)
+	scale(&s.Bounds.KnownMisses)
+	if s.Bounds.LostWithDoor != nil {
+		scale(s.Bounds.LostWithDoor)
+	}
 	s.Bounds.Rate *= factor
 	s.Bounds.BatchEntries = uint64(float64(s.Bounds.BatchEntries) * factor)
 	return s.Load.check(s.Consortium)

@@ -1,0 +1,92 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// aftermath is how long after its end an event is still named in the cause of a loss.
+const aftermath = 30 * time.Second
+
+// noteTaken counts a good owner's first order towards what each sudden fault of its door may cost.
+func (o *orderer) noteTaken() {
+	if o.internet == nil || o.firstRunOver {
+		return
+	}
+	for i, e := range o.Scenario.Events {
+		ahead := time.Until(e.Due(o.policy, o.Scenario.Load.First))
+		if e.IsSudden(o.policy.Faults()) && slices.Contains(e.Operators, o.home) && ahead > 0 && ahead <= scenario.Excused {
+			o.countGood(func() { o.counts.FirstRuns.Struck(i, o.home).Allowed++ })
+		}
+	}
+}
+
+// endFirstRun counts the end of a good owner's first run: with a certificate that verifies, or with
+// an error. Whatever its client does afterwards changes nothing.
+func (o *orderer) endFirstRun(err error) {
+	if o.internet == nil || o.firstRunOver {
+		return
+	}
+	o.firstRunOver = true
+	o.countGood(func() {
+		runs := &o.counts.FirstRuns
+		if err == nil {
+			runs.Succeeded++
+			return
+		}
+		doors, why := []int{int(o.reached.Load()), o.home}, cause(o.step, err)
+		if event, door, ok := o.suddenFault(doors); ok && !errors.Is(verdictOrOutage(err), acmeclient.ErrInvalid) {
+			runs.Struck(event, door).Lost.Add(o.describe(event)+": "+why, 1)
+			return
+		}
+		why = o.circumstances(doors) + ": " + why
+		runs.Miss(why, 1, fmt.Sprintf("%s (%s, %s, %d names), at door %d: %.1000v", o.Base(), o.Class.Name, o.Client, o.Names, doors[0], err))
+	})
+}
+
+// suddenFault returns the event that may excuse a run which has just failed at one of the doors. It must
+// have struck during the run, or so little before it that the door was still out and the DNS could not know.
+func (o *orderer) suddenFault(doors []int) (event, door int, ok bool) {
+	for i, e := range slices.Backward(o.Scenario.Events) {
+		s := spanOf(e, o.policy, o.Scenario.Load.First)
+		for _, door := range doors {
+			if e.IsSudden(o.policy.Faults()) && slices.Contains(e.Operators, door) && s.overlaps(o.started, time.Now()) && o.started.Sub(s.from) <= scenario.Excused {
+				return i, door, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// latestEvent returns the last event to begin of those that bear on the owner's run so far, or -1. It must
+// have struck one of the doors, if any are given.
+func (o *orderer) latestEvent(doors ...int) int {
+	latest, began := -1, time.Time{}
+	for i, e := range o.Scenario.Events {
+		s := spanOf(e, o.policy, o.Scenario.Load.First)
+		struck := len(doors) == 0 || slices.ContainsFunc(doors, func(door int) bool { return slices.Contains(e.Operators, door) })
+		if struck && s.overlaps(o.started.Add(-aftermath), time.Now()) && s.from.After(began) {
+			latest, began = i, s.from
+		}
+	}
+	return latest
+}
+
+// circumstances names the fault that a run met at the doors, or else the one that others had meanwhile.
+func (o *orderer) circumstances(doors []int) string {
+	if event := o.latestEvent(doors...); event >= 0 {
+		return o.describe(event)
+	}
+	if event := o.latestEvent(); event >= 0 {
+		return "beside " + o.describe(event)
+	}
+	return "no fault"
+}
+
+func (l *Load) describe(event int) string { return judge.NameEvent(l.Scenario, event) }
