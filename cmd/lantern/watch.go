@@ -48,7 +48,7 @@ A key of --key counts for every domain. Each line of --keys-file has a domain to
 watch, and then the keys that count only for it, as hashes or files. --site knows
 the key of each certificate and unfinished request, for its names. Once a
 certificate is revoked it knows only that entry, so a stranger's for a key that
-you have retired shows. With --follow, both are read again as it goes.
+you have retired shows. With --follow, all are read again as it goes.
 
 An entry with any other key is a surprise. --webhook or --exec is given each as
 JSON, and is called again until it takes it. With --state that holds across

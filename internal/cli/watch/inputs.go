@@ -29,39 +29,35 @@ func (in Inputs) hasKeys() bool { return len(in.Keys)+len(in.Sites)+len(in.KeysF
 
 // read returns the domains, sorted, and a function that returns the keys as they are then.
 func (in Inputs) read(p *policy.Policy) (domains []string, keys func() ([]logsearch.Key, error), err error) {
-	var fixed []logsearch.Key
+	inputs := []*input{{path: in.KeysFile, load: loadKeysFile}, {path: in.NamesFile, load: loadNamesFile}}
 	for _, word := range in.Keys {
-		more, err := readKeys(word, "", "")
-		if err != nil {
+		inputs = append(inputs, &input{path: word, load: loadKeys})
+	}
+	for _, i := range inputs {
+		if err := i.refresh(); err != nil {
 			return nil, nil, err
 		}
-		fixed = append(fixed, more...)
+		domains = append(domains, i.domains...)
 	}
-	table := &keysFile{path: in.KeysFile}
-	if err := table.refresh(); err != nil {
-		return nil, nil, err
-	}
-	if domains, err = in.readDomains(table.domains); err != nil {
+	if domains, err = in.withTypedDomains(domains); err != nil {
 		return nil, nil, err
 	}
 	return domains, func() ([]logsearch.Key, error) {
-		held, unread := owner.Holdings(p, in.Sites)
-		err := table.refresh()
-		for _, domain := range table.domains {
-			if _, watched := slices.BinarySearch(domains, domain); !watched && err == nil {
-				err = fmt.Errorf("%s now has %s: restart the watch to search for that", table.path, domain)
+		keys, unread := owner.Holdings(p, in.Sites)
+		for _, i := range inputs {
+			err := i.refresh()
+			for _, domain := range i.domains {
+				if _, watched := slices.BinarySearch(domains, domain); !watched && err == nil {
+					err = fmt.Errorf("%s now has %s: restart the watch to search for that", i.path, domain)
+				}
 			}
+			keys, unread = append(keys, i.keys...), errors.Join(unread, err)
 		}
-		return slices.Concat(fixed, held, table.keys), errors.Join(unread, err)
+		return keys, unread
 	}, nil
 }
 
-func (in Inputs) readDomains(tied []string) (domains []string, err error) {
-	if in.NamesFile != "" {
-		if domains, err = userfile.Load(in.NamesFile, userfile.Names); err != nil {
-			return nil, err
-		}
-	}
+func (in Inputs) withTypedDomains(domains []string) ([]string, error) {
 	for _, typed := range in.Domains {
 		domain, err := userfile.Name(typed)
 		if err != nil {
@@ -69,7 +65,7 @@ func (in Inputs) readDomains(tied []string) (domains []string, err error) {
 		}
 		domains = append(domains, domain)
 	}
-	if domains = append(domains, tied...); len(domains) == 0 {
+	if len(domains) == 0 {
 		return nil, errors.New("name at least one domain to watch")
 	}
 	slices.Sort(domains)
@@ -92,33 +88,52 @@ func readKeys(word, dir, domain string) (keys []logsearch.Key, _ error) {
 	return keys, err
 }
 
-// A keysFile is that file as it last was when it could be read.
-type keysFile struct {
-	path    string
+// An input is a file as it last was when it could be read. Renewals and edits replace it.
+type input struct {
+	path   string
+	load   func(path string) (contents, error)
+	loaded bool
+	contents
+}
+
+type contents struct {
 	domains []string
 	keys    []logsearch.Key
 }
 
-func (f *keysFile) refresh() error {
-	if info, err := os.Stat(f.path); f.path == "" || f.domains != nil && err == nil && !info.Mode().IsRegular() { // A pipe is read once.
+func (i *input) refresh() error {
+	if info, err := os.Stat(i.path); i.path == "" || i.loaded && err == nil && !info.Mode().IsRegular() { // A pipe is read once.
 		return nil
 	}
-	next, err := userfile.Load(f.path, f.parse)
+	next, err := i.load(i.path)
 	if err == nil {
-		*f = next
+		i.contents, i.loaded = next, true
 	}
 	return err
 }
 
-func (f *keysFile) parse(data []byte) (next keysFile, err error) {
-	next.path = f.path
+func loadKeys(word string) (contents, error) {
+	keys, err := readKeys(word, "", "")
+	return contents{keys: keys}, err
+}
+
+func loadNamesFile(path string) (contents, error) {
+	domains, err := userfile.Load(path, userfile.Names)
+	return contents{domains: domains}, err
+}
+
+func loadKeysFile(path string) (contents, error) {
+	return userfile.Load(path, func(data []byte) (contents, error) { return parseKeysFile(data, filepath.Dir(path)) })
+}
+
+func parseKeysFile(data []byte, dir string) (next contents, err error) {
 	last, domain := 0, ""
 	for line, word := range userfile.Words(data) {
 		var more []logsearch.Key
 		if line != last {
 			domain, err = userfile.Name(word)
 			last, next.domains = line, append(next.domains, domain)
-		} else if more, err = readKeys(word, filepath.Dir(f.path), strings.TrimPrefix(domain, "*.")); errors.Is(err, os.ErrNotExist) {
+		} else if more, err = readKeys(word, dir, strings.TrimPrefix(domain, "*.")); errors.Is(err, os.ErrNotExist) {
 			err = fmt.Errorf("%.80q is neither a key's hash, of 64 hexadecimal digits, nor a file", word)
 		}
 		if err != nil {

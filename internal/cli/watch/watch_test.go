@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/revocation"
@@ -360,4 +362,26 @@ func TestAFirstBatchThatDoesNotExistPassesNoNewDomainOffAsSearched(t *testing.T)
 	w.want("batch 0")
 	w.From, w.Domains = new(uint64(2049)), append(w.Domains, "b.test")
 	w.want("www.b.test")
+}
+
+func TestKeyFilesAndTheNamesFileAreReadAgain(t *testing.T) {
+	w := newWorld(t)
+	asPEM := func(key int) []byte {
+		return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: ordertest.NewKey(fmt.Sprint(key)).SPKI})
+	}
+	w.Keys, w.NamesFile = []string{w.file(string(asPEM(0)))}, w.file("a.test")
+	_, keys, err := w.read(w.Policy)
+	logtest.Must(t, err)
+	expect := func(path string, text []byte, key int, warning string) {
+		t.Helper()
+		logtest.Must(t, os.WriteFile(path, text, 0o600))
+		got, err := keys()
+		if len(got) != 1 || !bytes.Equal(got[0].Whole, ordertest.NewKey(fmt.Sprint(key)).SPKI) || !strings.Contains(fmt.Sprint(err), warning) {
+			t.Errorf("want only key %d and %q, got %d keys and %v", key, warning, len(got), err)
+		}
+	}
+	expect(w.Keys[0], asPEM(1), 1, "<nil>")
+	expect(w.Keys[0], []byte("half written"), 1, w.Keys[0])
+	expect(w.Keys[0], asPEM(2), 2, "<nil>")
+	expect(w.NamesFile, []byte("a.test b.test"), 2, "now has b.test: restart")
 }
