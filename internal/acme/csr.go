@@ -2,6 +2,7 @@ package acme
 
 import (
 	"cmp"
+	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
@@ -21,7 +22,15 @@ import (
 // maxRSAKeySize fits a 4096-bit key, and so bounds the cost of checking a CSR's signature.
 const maxRSAKeySize = 600
 
-var errKeyAlgorithm = errors.New("the algorithm of the CSR's key is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+var errKeyAlgorithm = errors.New("the algorithm of the CSR's key is not supported; use RSA (not RSA-PSS), P-256, P-384, Ed25519 or ML-DSA")
+
+// signatureSchemes says how each kind of key may sign a CSR.
+var signatureSchemes = map[x509.PublicKeyAlgorithm]string{
+	x509.RSA:                       "PKCS #1 v1.5 with SHA-256, or RSA-PSS with SHA-256 for the message and for MGF1, and a salt of 32 bytes",
+	x509.ECDSA:                     "ECDSA with SHA-256 or SHA-384",
+	x509.Ed25519:                   "pure Ed25519, with no hash",
+	x509.UnknownPublicKeyAlgorithm: "pure ML-DSA, with no hash, and the key's own parameter set",
+}
 
 // VerifyFinalize checks that a finalize call is signed by a key, and has a good CSR for an order's names.
 // It returns the key to certify. It is what a checking worker does for [Options.Checked].
@@ -54,11 +63,15 @@ func verifyCSR(csr *x509.CertificateRequest) error {
 	if csr.PublicKeyAlgorithm == x509.RSA && len(csr.RawSubjectPublicKeyInfo) > maxRSAKeySize {
 		return errors.New("the CSR's key is too large: RSA keys have at most 4096 bits")
 	}
+	if key, ok := csr.PublicKey.(*rsa.PublicKey); ok && key.N.BitLen() < 1024 { // crypto/rsa checks no signature by it
+		return fmt.Errorf("the CSR's RSA key has %d bits; use 2048, 3072 or 4096", key.N.BitLen())
+	}
+	scheme, supported := signatureSchemes[csr.PublicKeyAlgorithm]
 	switch err := checkPossession(csr); {
-	case errors.Is(err, errKeyAlgorithm):
-		return err
+	case !supported || errors.Is(err, errKeyAlgorithm):
+		return errKeyAlgorithm
 	case errors.Is(err, x509.ErrUnsupportedAlgorithm) || errors.As(err, new(x509.InsecureAlgorithmError)):
-		return errors.New("the algorithm of the CSR's signature is not supported; use SHA-256 as its hash")
+		return errors.New("the algorithm of the CSR's signature is not supported; sign it by " + scheme)
 	case err != nil:
 		return fmt.Errorf("the CSR is not signed by its own key: %w", err)
 	}
@@ -122,8 +135,15 @@ func checkPossession(csr *x509.CertificateRequest) error {
 		return errKeyAlgorithm
 	}
 	key, err := scheme.UnmarshalBinaryPublicKey(info.Key.Bytes)
-	if err == nil && !scheme.Verify(key, csr.RawTBSCertificateRequest, csr.Signature, nil) {
-		err = errors.New("the ML-DSA signature does not verify")
+	if err != nil || scheme.Verify(key, csr.RawTBSCertificateRequest, csr.Signature, nil) {
+		return err
 	}
-	return err
+	var outline struct {
+		Signed    asn1.RawValue
+		Algorithm pkix.AlgorithmIdentifier
+	}
+	if _, err := asn1.Unmarshal(csr.Raw, &outline); err == nil && !outline.Algorithm.Algorithm.Equal(info.Algorithm.Algorithm) {
+		return x509.ErrUnsupportedAlgorithm
+	}
+	return errors.New("the ML-DSA signature does not verify")
 }

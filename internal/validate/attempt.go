@@ -141,10 +141,13 @@ func (p *Prober) checkCAA(session *resolver.Session, s *Step, r *Result) *challe
 	if err == nil {
 		return nil
 	}
-	if set.Owner != host {
-		err = fmt.Errorf("at %.80s: %w", set.Owner, err)
+	failure := &challenge.Failure{Problem: request.CAA, Detail: err.Error()}
+	if holder := strings.TrimSuffix(set.Records[0].Hdr.Name, "."); holder != set.Owner {
+		failure = failure.AtTarget(holder)
+	} else if holder != host {
+		failure.Detail = fmt.Sprintf("at %.80s: %v", holder, err)
 	}
-	return (&challenge.Failure{Problem: request.CAA, Detail: err.Error()}).FromCache(time.Until(set.Expires))
+	return failure.FromCache(time.Until(set.Expires))
 }
 
 // firsts has the CAA answers of some recent requests' first names, whose parents

@@ -32,6 +32,7 @@ func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answ
 		claim              = caa.Claim{Account: s.Account, Thumbprint: s.Thumbprint, Until: time.Now().Add(persistAhead)}
 		unanswered         *challenge.Failure
 		ownMiss, otherMiss string
+		target             string // of an alias at one of the levels
 		cached             time.Duration
 	)
 	for owner := range session.AsAnswered(persistOwners(host, cmp.Or(s.Domain, host)), dns.TypeTXT) {
@@ -39,6 +40,7 @@ func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answ
 		if cached = max(cached, answer.Cached); err != nil {
 			unanswered = cmp.Or(unanswered, challenge.LookupFailure(err))
 		}
+		target = max(target, answer.Target())
 		claim.Domain = strings.TrimPrefix(owner, persistLabel)
 		claim.Below = wildcard || claim.Domain != host
 		for i, rr := range answer.Records {
@@ -47,7 +49,11 @@ func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answ
 				answer.Records = answer.Records[i : i+1]
 				return answer, nil
 			}
-			if miss := fmt.Sprintf("the TXT record at %.100s does not count: %v", owner, err); errors.Is(err, caa.ErrNoDigest) {
+			where := owner
+			if answer.Target() != "" {
+				where = "that name"
+			}
+			if miss := persistFailure(answer.Target(), fmt.Sprintf("the TXT record at %.100s does not count: %v", where, err)).Detail; errors.Is(err, caa.ErrNoDigest) {
 				otherMiss = max(otherMiss, miss)
 			} else if !errors.Is(err, caa.ErrOthers) {
 				ownMiss = max(ownMiss, miss) // All operators then give one reason, in whatever order the answers came.
@@ -55,8 +61,13 @@ func (p *Prober) checkPersist(session *resolver.Session, s *Step) (resolver.Answ
 		}
 	}
 	// It suggests no value, since the owner would have that on one operator's word.
-	const missing = "_validation-persist lacks the TXT record with this CA's identity and the account's accountdigest"
-	return resolver.Answer{}, cmp.Or(unanswered, (&challenge.Failure{Problem: request.Unauthorized, Detail: cmp.Or(ownMiss, otherMiss, missing)}).FromCache(cached))
+	missing := persistFailure(target, "_validation-persist lacks the TXT record with this CA's identity and the account's accountdigest")
+	missing.Detail = cmp.Or(ownMiss, otherMiss, missing.Detail)
+	return resolver.Answer{}, cmp.Or(unanswered, missing.FromCache(cached))
+}
+
+func persistFailure(target, detail string) *challenge.Failure {
+	return (&challenge.Failure{Problem: request.Unauthorized, Detail: detail}).AtTarget(target)
 }
 
 // persistOwners returns where a host's records may be. The top comes first, since a silent zone takes those below it along.

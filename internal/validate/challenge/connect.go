@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -37,10 +39,12 @@ func (c *Client) Locate(s *resolver.Session, host string, attempt int) ([]netip.
 	case len(all) > 1:
 	case err != nil:
 		return nil, LookupFailure(err)
-	case len(found) == 0:
-		return nil, final(request.DNS, "the name has no A or AAAA record")
 	default:
-		return nil, final(request.Connection, "the name has only private or reserved addresses, such as %v", found[0])
+		answer, _ := s.Get(host, dns.TypeA) // It has come already.
+		if len(found) == 0 {
+			return nil, final(request.DNS, "the name has no A or AAAA record").AtTarget(answer.Target())
+		}
+		return nil, final(request.Connection, "the name has only private or reserved addresses, such as %v", found[0]).AtTarget(answer.Target())
 	}
 	slices.SortFunc(all, netip.Addr.Compare)
 	six, four := families(all)

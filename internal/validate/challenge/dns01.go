@@ -18,8 +18,12 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 	if err != nil {
 		return answer, LookupFailure(err)
 	}
+	here := " at _acme-challenge"
+	if answer.Target() != "" {
+		here = ""
+	}
 	if len(answer.Records) == 0 {
-		return answer, final(request.DNS, "there is no TXT record at _acme-challenge; has it reached every name server?").FromCache(answer.Cached)
+		return answer, final(request.DNS, "there is no TXT record%s; has it reached every name server?", here).AtTarget(answer.Target()).FromCache(answer.Cached)
 	}
 	want := request.TXTValue(keyAuthorization)
 	for i, rr := range answer.Records {
@@ -28,8 +32,8 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 			return answer, nil
 		}
 	}
-	return answer, final(request.IncorrectResponse, "no TXT record at _acme-challenge has the right value; found %d, such as %.50q",
-		len(answer.Records), TXTValue(answer.Records[0])).FromCache(answer.Cached)
+	return answer, final(request.IncorrectResponse, "no TXT record%s has the right value; found %d, such as %.50q",
+		here, len(answer.Records), TXTValue(answer.Records[0])).AtTarget(answer.Target()).FromCache(answer.Cached)
 }
 
 // TXTValue joins the strings of a TXT record. The library gives them with a zone file's escapes, which only packing undoes.

@@ -56,6 +56,15 @@ func (f *Failure) FromCache(ttl time.Duration) *Failure {
 	return f
 }
 
+// AtTarget says that a failure rests on the records of a CNAME's target, unless that is empty. Its owner
+// could not mend them at the name itself, which can have no other record.
+func (f *Failure) AtTarget(target string) *Failure {
+	if target != "" {
+		f.Detail = fmt.Sprintf("at %.80s, a CNAME's target: %s", target, f.Detail)
+	}
+	return f
+}
+
 func (f *Failure) Error() string { return f.Problem.String() + ": " + f.Detail }
 
 func final(problem request.Problem, format string, args ...any) *Failure {

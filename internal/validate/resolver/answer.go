@@ -49,6 +49,14 @@ type Answer struct {
 	unfinished bool
 }
 
+// Target returns the name at the end of the chain of CNAMEs, or "" if there is none.
+func (a Answer) Target() string {
+	if len(a.Aliases) == 0 {
+		return ""
+	}
+	return strings.TrimSuffix(a.Aliases[len(a.Aliases)-1], ".")
+}
+
 // Size returns about the memory that the records of an Answer take.
 func Size(records []dns.RR) (size int) {
 	const record, text = 96, 16

@@ -54,7 +54,7 @@ func Key(spki []byte) error {
 	case algorithmMLDSA87:
 		return checkSize("ML-DSA-87", key, 2592)
 	}
-	return errors.New("the key's algorithm is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+	return errors.New("the key's algorithm is not supported; use RSA (not RSA-PSS), P-256, P-384, Ed25519 or ML-DSA")
 }
 
 func splitKey(input cryptobyte.String) (algorithm string, key []byte, ok bool) {
