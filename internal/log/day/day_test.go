@@ -62,7 +62,7 @@ func TestAnOutageIsRememberedByThoseWhoStayedAndThoseWhoWereDown(t *testing.T) {
 			defer cancel()
 			r := Open(path, p, time.Now)
 			r.Run(ctx, func() api.Health {
-				return api.Health{Published: published, Peers: []api.Peer{{Operator: 2}, {Operator: 3, Up: true}}}
+				return api.Health{Published: published, Peers: []api.Peer{{Operator: 2}, {Operator: 3, Up: true}, {Operator: 4, Up: true}}}
 			})
 			return r.report
 		}

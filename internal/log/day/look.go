@@ -1,8 +1,10 @@
 package day
 
 import (
+	"bytes"
 	"context"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2/maybe"
@@ -15,44 +17,71 @@ import (
 
 const lookSeconds = 3
 
-// Run looks at the peers and saves the report, until ctx ends. The file's date is that of the last look.
+// saveBurst is how many changes in a row are each saved at once. After that there is one save for each look.
+const saveBurst = 10
+
+// Run looks at the peers and saves the report, until ctx ends.
 func (r *Recorder) Run(ctx context.Context, health func() api.Health) {
 	if info, err := os.Stat(r.path); err == nil {
 		r.noteDown(info.ModTime(), r.now())
 	}
-	// Others tell of a disk that fails.
-	save, date := func() { _ = maybe.WriteFile(r.path, r.encode(), 0o600) }, func() { _ = os.Chtimes(r.path, time.Time{}, r.now()) }
-	defer date()
-	defer save()
-	saves := rate.Sometimes{Interval: time.Minute}
-	for slice := uint64(0); pace.For(ctx, lookSeconds*time.Second); date() {
+	var saving sync.WaitGroup // apart, since a disk can hang
+	defer saving.Wait()
+	saving.Go(func() { r.keepSaved(ctx) })
+	for slice, last := uint64(0), time.Now(); pace.For(ctx, lookSeconds*time.Second); last = time.Now() {
 		h := health()
-		r.look(h, slice)
+		if gap, now := time.Since(last), r.now(); gap > 2*lookSeconds*time.Second {
+			r.noteDown(now.Add(-gap), now) // It was paused, and has yet to hear its peers again.
+		} else {
+			r.look(h, slice)
+		}
 		slice = h.Slice
 		r.encode()
-		saves.Do(save)
 	}
 }
 
-// noteDown shares the time for which the operator was not running among the day's spans.
+// keepSaved saves each change. The file's date says until when the operator ran. Others tell of a disk that fails.
+func (r *Recorder) keepSaved(ctx context.Context) {
+	var saved []byte
+	saves := rate.NewLimiter(rate.Every(lookSeconds*time.Second), saveBurst)
+	for ended := false; !ended; {
+		select {
+		case <-r.changed:
+		case <-ctx.Done():
+			ended = true
+		}
+		if !bytes.Equal(r.encode(), saved) {
+			pace.For(ctx, saves.Reserve().Delay())
+			if encoded := r.encode(); maybe.WriteFile(r.path, encoded, 0o600) == nil {
+				saved = encoded
+			}
+		}
+		_ = os.Chtimes(r.path, time.Time{}, r.now())
+	}
+}
+
+// noteDown shares a time for which the operator saw nothing among the day's spans.
 func (r *Recorder) noteDown(from, to time.Time) {
 	for n := 0; n < Spans && to.After(from) && to.After(r.policy.Start); n++ {
 		last := to.Add(-1)
 		start := r.policy.Opening(SpanAt(r.policy, last))
-		r.change(last, func(s *Span) { s.Down += uint32(min(to.Sub(from), to.Sub(start)) / time.Second) })
+		r.change(last, func(s *Span) { s.addDown(max(from.Unix(), start.Unix()), to.Unix()) })
 		to = start
 	}
 }
 
 // look takes this operator's health, and its newest slice at the last look.
 func (r *Recorder) look(h api.Health, slice uint64) {
+	if now := r.now(); h.Recovering {
+		r.noteDown(now.Add(-lookSeconds*time.Second), now)
+		return
+	}
 	r.change(r.now(), func(s *Span) {
-		if h.Recovering {
-			s.Down += lookSeconds
-			return
-		}
-		var absent policy.Set
+		var absent, heard policy.Set
 		for _, peer := range h.Peers {
+			if peer.Up {
+				heard = heard.With(peer.Operator)
+			}
 			if !peer.TakesPart() {
 				s.Absent[peer.Operator], absent = s.Absent[peer.Operator]+lookSeconds, absent.With(peer.Operator)
 			} else if peer.Slice < slice {
@@ -62,7 +91,10 @@ func (r *Recorder) look(h api.Health, slice uint64) {
 		if h.Active().Len() >= r.policy.Quorum {
 			return
 		}
-		s.Stopped += lookSeconds
+		if s.Stopped += lookSeconds; heard.Len() < r.policy.Faults() {
+			s.Alone += lookSeconds
+			return
+		}
 		if due := r.policy.OpenBatch(r.now().Add(-Overdue(r.policy))); due > h.Published && s.HeldUp[due-1] == 0 {
 			if s.HeldUp == nil {
 				s.HeldUp = map[uint64]policy.Set{}

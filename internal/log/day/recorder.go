@@ -27,10 +27,11 @@ type Recorder struct {
 	path     string
 	now      func() time.Time
 	attempts *recent.Map[[8]byte, *attempt]
+	changed  chan struct{} // holds a token while a change may be unsaved
 
 	mu      sync.Mutex
 	report  Report
-	encoded []byte // as of the last look
+	encoded []byte // as of the last look or save
 }
 
 // An attempt is a native request, or an ACME order. The recorder's lock guards it.
@@ -41,7 +42,7 @@ type attempt struct {
 
 // Open returns a recorder that goes on from the report at path, if that can be read.
 func Open(path string, p *policy.Policy, now func() time.Time) *Recorder {
-	r := &Recorder{policy: p, path: path, now: now, attempts: recent.New[[8]byte, *attempt](remembered)}
+	r := &Recorder{policy: p, path: path, now: now, attempts: recent.New[[8]byte, *attempt](remembered), changed: make(chan struct{}, 1)}
 	if r.encoded, _ = os.ReadFile(path); json.Unmarshal(r.encoded, &r.report) != nil || r.report == nil {
 		r.report, r.encoded = Report{}, []byte("{}")
 	}
@@ -95,6 +96,10 @@ func (r *Recorder) change(at time.Time, f func(*Span)) {
 	}
 	f(&s)
 	r.report[first] = s
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
 }
 
 // prune needs the lock.

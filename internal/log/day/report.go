@@ -37,16 +37,35 @@ type Span struct {
 	Rejected uint32 `json:"rejected"`
 	Sample   Sample `json:"rejected_sample,omitempty"`
 	Waits    Waits  `json:"waits"`
-	// Down has the seconds for which it was not running or was recovering, and so saw nothing.
-	// Stopped has those for which it saw less than a quorum take part.
-	Down    uint32 `json:"down,omitempty"`
+	// Down has the seconds for which it was not running, was paused or was recovering, and so saw nothing.
+	// DownAt has the first of those times.
+	Down   uint32     `json:"down,omitempty"`
+	DownAt []Interval `json:"down_at,omitempty"`
+	// Stopped has the seconds for which it saw less than a quorum take part. Alone has those of them for which it
+	// heard so few peers that it may have been the one that was cut off.
 	Stopped uint32 `json:"stopped,omitempty"`
+	Alone   uint32 `json:"alone,omitempty"`
 	// HeldUp has the peers that took no part when a batch became overdue for want of a quorum.
 	HeldUp map[uint64]policy.Set `json:"held_up,omitempty"`
 	// Absent has the seconds for which each peer took no part, and Behind those for
 	// which it lacked a slice that was some seconds old. Both leave out zeros.
 	Absent map[int]uint32 `json:"absent"`
 	Behind map[int]uint32 `json:"behind"`
+}
+
+// An Interval is a start and an end, in Unix seconds.
+type Interval [2]int64
+
+const maxIntervals = 32 // of one span
+
+func (s *Span) addDown(from, to int64) {
+	s.Down += uint32(to - from)
+	switch last := len(s.DownAt) - 1; {
+	case last >= 0 && from <= s.DownAt[last][1]+lookSeconds:
+		s.DownAt[last][1] = max(s.DownAt[last][1], to)
+	case len(s.DownAt) < maxIntervals:
+		s.DownAt = append(s.DownAt, Interval{from, to})
+	}
 }
 
 // Waits counts certificates by how long their owners waited: at k, up to 2^(k/4) seconds.

@@ -296,3 +296,26 @@ func TestLongAnswerFollowsAndKeepsItsAge(t *testing.T) {
 	b.await("Issuance has stopped")
 	b.see("followed", many[99])
 }
+
+func TestAMirrorSendsALongCertificateOnInBrowser(t *testing.T) {
+	onScreens(t, func(b *browser) {
+		operator := httptest.NewUnstartedServer(nil)
+		defer operator.Close()
+		f := newFixture(b.T, policy.Policy{Operators: []policy.Operator{{URL: "http://" + operator.Listener.Addr().String()}}})
+		world := &consortium{Issuer: f.Issuer}
+		operator.Config.Handler = world.page(f.Store, 1)
+		operator.Start()
+		var many []string
+		for i := range request.MaxNames {
+			many = append(many, fmt.Sprintf("%s%03d.test", strings.Repeat("a", 50), i))
+		}
+		ca := policytest.NewCA(policy.Policy{Start: f.Policy.Start})
+		ca.Issue()
+		large := ca.Issue(policytest.Subject{Key: f.issued.Key, Names: many, Validators: everyone})[0]
+		do(b, chromedp.Navigate(logtest.Serve(b.T, world.page(copyOf(b.T, f.Store, 0), 0))))
+		b.lookUp(asPEM("CERTIFICATE", large))
+		b.see("long", "This mirror is behind", "Ask an operator:")
+		b.follow("#result .elsewhere button")
+		b.see("sent-on", "Lantern operator-1", many[99])
+	})
+}

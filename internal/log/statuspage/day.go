@@ -109,8 +109,9 @@ func newDayRow(now *situation, first uint64, reports map[int]day.Report) dayRow 
 	for _, span := range spans {
 		row.Known, row.waits = true, append(row.waits, span.Waits)
 	}
-	row.Rejected, row.Stopped = spans.Rejected(), time.Duration(spans.Stopped())*time.Second
-	row.noteLapse("Issuance stopped for", spans.Stopped())
+	stopped := spans.Stopped(now.newest.At(first))
+	row.Rejected, row.Stopped = spans.Rejected(), time.Duration(stopped)*time.Second
+	row.noteLapse("Issuance stopped for", stopped)
 	for number := range now.newest.At(first).Members().All() {
 		row.noteLapse(now.nameOf(number)+" absent", spans.Absent(number))
 		row.noteLapse(now.nameOf(number)+" behind", spans.Behind(number))
@@ -132,11 +133,13 @@ func (s *Page) dayReports(now *situation) map[int]day.Report {
 	return s.days.get(s.Now, dayLife, time.Time{}, func() map[int]day.Report { return s.askDay(now) })
 }
 
-// stoppedFrom returns for how long issuance has been stopped in the spans from a batch's on.
-func (s *Page) stoppedFrom(now *situation, batch uint64) (total time.Duration) {
+// stoppedDuring returns for how long issuance was stopped in the spans of the lifetime of a request from a batch.
+func (s *Page) stoppedDuring(now *situation, batch uint64) (total time.Duration) {
 	length, newest := day.SpanLength(now.policy), day.SpanAt(now.policy, now.time)
 	for back := uint64(0); back <= newest && back < day.Spans*length && newest-back+length > batch; back += length {
-		total += time.Duration(witnessesOf(newest-back, s.dayReports(now)).Stopped()) * time.Second
+		if first := newest - back; first < batch+now.policy.Lifetime {
+			total += time.Duration(witnessesOf(first, s.dayReports(now)).Stopped(now.newest.At(first))) * time.Second
+		}
 	}
 	return total
 }

@@ -1,8 +1,10 @@
 package statuspage
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,5 +76,20 @@ func TestAValidatorThatSignedOnlyASliceCountsUpToThere(t *testing.T) {
 		wantText(t, submit(page, asking(fmt.Sprint(w.Size-1))), 200, "Not usable yet")
 		wantText(t, submit(page, asking("short0.test")), 200, "!not usable yet")
 		wantText(t, submit(page, asking("short1.test")), 200, "not usable yet")
+	})
+}
+
+func TestALongCertificateIsPostedOnToAnOperator(t *testing.T) {
+	logtest.EachDense(t, []int{3}, func(t *testing.T, l *logtest.Log) {
+		long, operator := l.Standalone(l.Latest().Number, 0), l.Policy().Operator(1).URL
+		w := submit(mirrorOf(l), asking(asPEM("CERTIFICATE", long)))
+		wantText(t, w, 200, "Ask an operator: operator-1")
+		posted := `name="certificate" value="` + base64.RawURLEncoding.EncodeToString(long) + `"`
+		if body := w.Body.String(); !strings.Contains(body, posted) || !strings.Contains(body, `formaction="`+operator+`/"`) {
+			t.Error("the operator is not asked about the certificate")
+		}
+		if _, targets, _ := strings.Cut(w.Header().Get("Content-Security-Policy"), "form-action"); !strings.Contains(targets, " "+strings.Join(strings.Split(operator, "/")[:3], "/")) {
+			t.Errorf("a browser may post only to%s", targets)
+		}
 	})
 }

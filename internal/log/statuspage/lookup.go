@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"math"
 	"net/http"
@@ -60,11 +61,14 @@ func (l *lookUp) cannotTell(r *result, why string) *result {
 
 // elsewhere returns links to the same look-up at the operators.
 func (l *lookUp) elsewhere() []link {
-	link := l.query.link()
-	if len(link) > maxLinkSize {
-		link = ""
+	if link := l.query.link(); len(link) <= maxLinkSize {
+		return l.now.elsewhere(link)
 	}
-	return l.now.elsewhere(link)
+	links := l.now.elsewhere("")
+	for i := range links {
+		links[i].Certificate = base64.RawURLEncoding.EncodeToString(l.query.certificate)
+	}
+	return links
 }
 
 func (l *lookUp) name(ctx context.Context) *result {

@@ -80,9 +80,9 @@ func TestAStopShowsItsAgeAndNoCountdown(t *testing.T) {
 		f := newFixture(t, policy.Policy{})
 		world := &consortium{Issuer: f.Issuer, down: issuertest.Set(3, 4, 5)}
 		page := world.page(f.Store, 0)
-		for range 10 {
+		for range 60 {
 			submit(page, nil)
-			time.Sleep(30 * time.Second)
+			time.Sleep(followFront * time.Second)
 		}
 		wantText(t, submit(page, nil), 200, "stopped for at least 5 minutes", "!The next closes")
 		world.set(&world.down)
@@ -156,4 +156,58 @@ func TestASignatureWellAfterTheQuorumsIsMarked(t *testing.T) {
 		wantText(t, submit(operatorPage(f.Issuer), nil), 200,
 			"operator-6 up signed Batches 0 to 0, held up Batches 1 to 1 100%", "operator-7 up signed Batches 0 to 0, held up Batches 1 to 1, late 100%")
 	})
+}
+
+func TestASecondStopHasItsOwnAge(t *testing.T) {
+	for unwatched, noQuorum := range map[time.Duration]time.Duration{40 * time.Second: 0, 5 * time.Second: 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, policy.Policy{})
+			world := &consortium{Issuer: f.Issuer, down: issuertest.Set(3, 4, 5)}
+			page := world.page(f.Store, 0)
+			for range 4 {
+				submit(page, nil)
+				time.Sleep(followFront * time.Second)
+			}
+			wantText(t, submit(page, nil), 200, "stopped for at least 20 seconds")
+			time.Sleep(unwatched) // It resumes, and stops again.
+			world.noQuorum = noQuorum
+			wantText(t, submit(page, nil), 200, "stopped for at least "+about(noQuorum))
+		})
+	}
+}
+
+// refusing is an operator that has rejected every request, with some noes.
+type refusing struct {
+	member
+	noes []request.Verdict
+}
+
+func (r refusing) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	status := &api.Status{ID: ids[0], State: api.Rejected, SoFar: true, Names: []string{"a.test"}}
+	for i, no := range r.noes {
+		status.Verdicts = append(status.Verdicts, api.NewVerdict(i+1, no, status.Names))
+	}
+	return []*api.Status{status}, []error{nil}
+}
+
+func TestAnOutageExcusesOnlyWhatItCanCause(t *testing.T) {
+	f := newFixture(t, policy.Policy{})
+	id := f.rejected.ID(f.Policy)
+	world := withDays{&consortium{Issuer: f.Issuer}, map[int]day.Report{1: {id.Batch(): {Stopped: 45}}}}
+	caa := request.Refusal(request.CAA, 0, "CAA records do not allow this CA")
+	gone := request.Refusal(request.Unauthorized, 0, "the site answered with status 404, not 200")
+	login := request.Refusal(request.Unauthorized, 0, "the site answered with status 401, not 200")
+	for _, c := range []struct {
+		noes []request.Verdict
+		want string
+	}{
+		{[]request.Verdict{caa, caa, caa}, "!needs no fix"},
+		{[]request.Verdict{caa, caa, caa, gone}, "!needs no fix"},
+		{[]request.Verdict{login, login, login}, "!needs no fix"},
+		{[]request.Verdict{gone, gone, gone}, "needs no fix"},
+		{[]request.Verdict{gone, gone, caa}, "needs no fix"},
+	} {
+		page := New(Options{Store: f.Store, Operator: refusing{member{world.consortium, 1}, c.noes}, HTTP: &http.Client{Transport: world}, Now: time.Now})
+		wantText(t, submit(page, asking(id.String())), 200, "Rejected so far", "!not tried again", "To fix", c.want)
+	}
 }

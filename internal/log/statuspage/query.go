@@ -116,14 +116,17 @@ func parseEntry(text string) query {
 	return query{entry: &index}
 }
 
-// entryNumber matches a number, alone or as the page prints it.
-var entryNumber = regexp.MustCompile(`^(?i:entry\s+)?(\d+)(?:, in batch \d+)?$`)
+const serialLabel = `serial(?:\s+number)?(?: \(hex\))?\s*[:=]?\s*`
 
-// hexSerial matches a serial number as OpenSSL and browsers show it.
-var hexSerial = regexp.MustCompile(`^(?:serial=|0x)?(01(?::?[[:xdigit:]]{2}){6})$`)
+var (
+	// entryNumber matches a number, alone or as the page or OpenSSL prints it.
+	entryNumber = regexp.MustCompile(`(?i)^(?:entry\s+|` + serialLabel + `)?(\d+)(?:, in batch \d+|\s+\(0x[[:xdigit:]]+)?$`)
+	// hexSerial matches a serial number in hexadecimal, as OpenSSL, GnuTLS and browsers show it.
+	hexSerial = regexp.MustCompile(`(?i)^(?:` + serialLabel + `)?(?:0x)?(0?1(?:[: ]?[[:xdigit:]]{2}){6})$`)
+)
 
 func parseHexSerial(text string) query {
-	serial, _ := strconv.ParseUint(strings.ReplaceAll(hexSerial.FindStringSubmatch(text)[1], ":", ""), 16, 64) // It has matched.
+	serial, _ := strconv.ParseUint(strings.NewReplacer(":", "", " ", "").Replace(hexSerial.FindStringSubmatch(text)[1]), 16, 64) // It has matched.
 	return parseEntry(strconv.FormatUint(serial, 10))
 }
 

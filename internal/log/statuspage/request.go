@@ -81,6 +81,9 @@ func (l *lookUp) outcome(a account) *result {
 			r.Next = append(r.Next, needsReceipt)
 		}
 	}
+	if status.SoFar && r.State.Text == "Rejected" {
+		r.State.Text, r.Next = "Rejected so far", append(r.Next, "That is final only once the request has expired. You can send a new one now.")
+	}
 	if r.Proof == nil {
 		r.Facts = []fact{{Label: "Names", Value: strings.Join(status.Names, ", ")}}
 		if status.Batch != nil {
@@ -128,14 +131,17 @@ func (l *lookUp) nextForRejected(status *api.Status) []string {
 	next := fixes(status.Verdicts)
 	if len(next) == 0 {
 		next = []string{"Too few operators gave a verdict in time. None found a fault with the site."}
-	} else if stopped := l.stoppedFrom(l.now, status.ID.Batch()); stopped > 0 {
+	} else if stopped := l.stoppedDuring(l.now, status.ID.Batch()); stopped > 0 && mayBeTakenDown(l.now.policy, status.Verdicts) {
 		next = slices.Insert(next, 0, fmt.Sprintf("Issuance was stopped for %s around the time of this request. "+
 			"If your client took its challenge responses down meanwhile, that outage is the cause, and the site needs no fix. Otherwise:", about(stopped)))
 	}
 	if status.Revokes {
 		next = append(next, "Nothing was revoked: the certificate is as valid as it was.")
 	}
-	return slices.Concat([]string{status.Detail}, next, []string{"Then send a new request. This one is not tried again."})
+	if !status.SoFar {
+		next = append(next, "Then send a new request. This one is not tried again.")
+	}
+	return append([]string{status.Detail}, next...)
 }
 
 func nextForUnusable(status *api.Status) string {

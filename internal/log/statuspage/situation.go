@@ -290,7 +290,10 @@ func (now *situation) lag() string {
 	return fmt.Sprintf("%s has %s, and batch %d has closed.", now.self(), has, now.policy.OpenBatch(now.time)-1)
 }
 
-type link struct{ Text, URL string }
+type link struct {
+	Text, URL   string
+	Certificate string // to post there, if it is too long for an address
+}
 
 // elsewhere returns links to a page at the other operators: those that have just answered, and of them
 // those that are up, if any is. If none has answered, the fault may be in this server's own network.
@@ -302,7 +305,7 @@ func (now *situation) elsewhere(query string) (links []link) {
 	best := cmp.Or(others&now.answered&now.those(up, impaired), others&now.answered, others)
 	for _, op := range now.policy.Operators {
 		if best.Has(op.Number) {
-			links = append(links, link{op.Name, strings.TrimSuffix(op.URL, "/") + "/" + query})
+			links = append(links, link{Text: op.Name, URL: strings.TrimSuffix(op.URL, "/") + "/" + query})
 		}
 	}
 	return links

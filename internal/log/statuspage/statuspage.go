@@ -17,6 +17,8 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -81,7 +83,7 @@ type Page struct {
 	http.Handler
 
 	template *template.Template
-	allowed  string // the content security policy
+	allowed  string // the content security policy, which ends with the targets of forms
 	lookUps  *rate.Limiter
 	history  *history
 	searcher *searcher
@@ -97,7 +99,7 @@ func New(o Options) *Page {
 		Options:  o,
 		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*.html")),
 		allowed: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
-			"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
+			"base-uri 'none'; frame-ancestors 'none'; form-action 'self'", hashSource(style), hashSource(script)),
 		lookUps:  limit.LookUps.Bucket(),
 		history:  &history{store: o.Store},
 		searcher: newSearcher(o),
@@ -129,6 +131,16 @@ func (s *Page) held() uint64 {
 func hashSource(text string) string {
 	hash := sha256.Sum256([]byte(text))
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+}
+
+// originsOf lists the operators for a content security policy, each after a space.
+func originsOf(p *policy.Policy) (origins string) {
+	for _, op := range p.Operators {
+		if u, err := url.Parse(op.URL); err == nil && !strings.ContainsAny(u.Host, ";,'") {
+			origins += " " + u.Scheme + "://" + u.Host
+		}
+	}
+	return origins
 }
 
 // A document is all that the templates are given. It has an overview or a result.
@@ -178,6 +190,9 @@ func (s *Page) serve(w http.ResponseWriter, r *http.Request) {
 	default:
 		p := s.resultPage(r.Context(), q)
 		code, body = p.Result.code, s.render(p)
+		if p.Form != "" { // It may be posted on to an operator.
+			h.Set("Content-Security-Policy", s.allowed+originsOf(p.Policy))
+		}
 	}
 	h.Set("Content-Type", "text/html; charset=utf-8")
 	w.WriteHeader(code)
@@ -208,7 +223,8 @@ func (s *Page) resultPage(ctx context.Context, q query) *document {
 	now := s.survey(since)
 	now.unconfirmed = unconfirmed
 	p := s.newPage(now)
-	p.Result = (&lookUp{Page: s, now: now, query: q}).answer(ctx)
+	l := &lookUp{Page: s, now: now, query: q}
+	p.Result = l.answer(ctx)
 	if q.mistake == "" {
 		p.Follow = followResult
 	}
@@ -216,7 +232,9 @@ func (s *Page) resultPage(ctx context.Context, q query) *document {
 		p.Form = link[len("?"):]
 	}
 	if now.stopped() || now.stall > 0 || now.forked {
-		p.Headline = now.headline()
+		if p.Headline = now.headline(); p.Headline.Elsewhere != nil {
+			p.Headline.Elsewhere = l.elsewhere()
+		}
 	}
 	return p
 }

@@ -52,7 +52,7 @@ function swap(part, next) {
 
 /** Puts text that was not understood back in the box. It may be a secret, so the server never returns it. */
 function keepTypos() {
-  const box = document.querySelector("input");
+  const box = /** @type {HTMLInputElement | null} */ (document.querySelector("input[name=q]"));
   if (!box) return;
   box.form?.addEventListener("submit", () => box.value.length < 300 && sessionStorage.setItem("typed", box.value));
   if (location.search === "?mistake=not-understood") box.value = sessionStorage.getItem("typed") ?? "";
