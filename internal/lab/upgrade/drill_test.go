@@ -28,6 +28,7 @@ const (
 	third  = "0c3b93cb3a8829db709d624472bf498b27ca07da"
 	fourth = "7b43e8ed374999570e636150fa2e958fd0c8d5b3"
 	fifth  = "3e43c57d99b0acab257310c60035e80d139b4469" // the first with slices
+	sixth  = "dae1485834f0d9a3f2faded5ba11bb528824b15c"
 )
 
 const (
@@ -39,7 +40,7 @@ const (
 
 func TestUpgrade(t *testing.T) {
 	dir, slots := t.TempDir(), make(chan struct{}, atOnce)
-	current := buildAll(t, dir, first, second, third, fourth, fifth)
+	current := buildAll(t, dir, first, second, third, fourth, fifth, sixth)
 	var drills sync.WaitGroup
 	defer drills.Wait()
 	for _, d := range []struct {
@@ -50,7 +51,11 @@ func TestUpgrade(t *testing.T) {
 		{"one is late", third, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
 		{"one is late", second, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
 		{"one is late", first, func(b builds, t *testing.T) { b.carryOver(t, 4) }},
-		{"one by one", fifth, builds.roll},
+		{"accounts", sixth, builds.importAccounts},
+		{"together", sixth, builds.switchOver},
+		{"together", fifth, builds.switchOver},
+		{"a slice that is locked", sixth, builds.finishALockedSlice},
+		{"a short entry", sixth, builds.mendAShortOrder},
 		{"a short entry", fifth, builds.mendAShortOrder},
 		{"a long pause", fourth, builds.outlastAPause},
 		{"a stuck handover", second, builds.endAStuckHandover},
@@ -93,6 +98,11 @@ func buildRelease(t *testing.T, commit, dir string) {
 // builds are a release's commit, and the folders that hold each build's lantern and lantern-lab.
 type builds struct{ commit, release, current string }
 
+// of returns the builds for another release.
+func (b builds) of(commit string) builds {
+	return builds{commit, filepath.Join(filepath.Dir(b.release), commit), b.current}
+}
+
 // A consortium is founded and started by the release.
 type consortium struct {
 	*rig.Rig
@@ -103,7 +113,7 @@ type consortium struct {
 func (b builds) found(t *testing.T, text string) consortium {
 	s, err := scenario.Parse([]byte(text))
 	check(t, err)
-	if b.commit != fifth {
+	if b.commit != fifth && b.commit != sixth {
 		s.Consortium.Instant = new(false)
 	}
 	dir := t.TempDir()
@@ -136,6 +146,12 @@ func (c consortium) start(nodes ...*cluster.Node) {
 func (c consortium) stop(nodes ...*cluster.Node) {
 	for _, n := range nodes {
 		check(c.T, n.Stop())
+	}
+}
+
+func (c consortium) awaitReady(nodes ...*cluster.Node) {
+	for _, n := range nodes {
+		check(c.T, n.AwaitReady(c.Context()))
 	}
 }
 

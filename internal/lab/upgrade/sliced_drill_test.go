@@ -5,19 +5,17 @@ package upgrade
 import (
 	"encoding/base64"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
 )
 
-// roll upgrades a release that has slices, one operator at a time. A ready order, a revocation
-// and an amendment are under way, and both releases issue together at each step.
-func (b builds) roll(t *testing.T) {
+// switchOver upgrades a release that has slices. A ready order, a revocation and an amendment are
+// under way. A quorum upgrades and issues while the last operator still runs the release.
+func (b builds) switchOver(t *testing.T) {
 	c := b.found(t, `consortium = { operators = 4, period = "8s", lifetime = 48, mirrors = 1 }`)
 	o, site, view := c.newOwner(), t.TempDir(), filepath.Join(t.TempDir(), "view")
 	account := c.register(c.Operator(1), o.key)
@@ -30,11 +28,11 @@ func (b builds) roll(t *testing.T) {
 	check(t, err)
 
 	c.install(b.current)
-	for _, n := range slices.Concat(c.Operators, c.Mirrors) {
-		c.stop(n)
-		c.start(n)
-		check(t, n.AwaitReady(t.Context()))
-		for _, door := range []int{1, 4} {
+	for _, nodes := range [][]*cluster.Node{c.Operators[:3], c.Operators[3:], c.Mirrors} {
+		c.stop(nodes...)
+		c.start(nodes...)
+		c.awaitReady(nodes...)
+		for _, door := range []int{1, max(nodes[len(nodes)-1].Number, 2)} {
 			orders = append(orders, o.finalize(o.validate(c.register(c.Operator(door), o.key))))
 		}
 		o.verify(o.collect(orders[len(orders)-2:]...))
@@ -69,39 +67,4 @@ func (b builds) mendAShortOrder(t *testing.T) {
 	c.install(b.current)
 	c.start(c.Operators[1:]...)
 	o.verify(o.collect(short))
-}
-
-// Of just a quorum, one has lost its log. The rest have restarted, and still run the release.
-func TestKnownBugAnOperatorWithNoLogWaitsForRestartedPeersOfTheLastRelease(t *testing.T) {
-	dir := t.TempDir()
-	b := builds{fifth, filepath.Join(dir, fifth), buildAll(t, dir, fifth)}
-	c := b.found(t, `consortium = { operators = 4, period = "4s", history = 5, history_entries = 10, mirrors = 0 }`)
-	peers, last := c.Operators[:2], c.Operator(3)
-	for _, n := range c.Operators {
-		c.awaitWindow(n, c.FirstBatch+1)
-	}
-	c.stop(c.Operators...)
-	c.start(peers...)
-	for _, n := range peers {
-		c.await(func() error {
-			if health, err := n.Health(t.Context()); health.Published == 0 {
-				return fmt.Errorf("%s has not started: %w", n.Name, err)
-			}
-			return nil
-		})
-	}
-	check(t, os.RemoveAll(filepath.Join(last.Data, "log")))
-	c.install(b.current)
-	c.start(last)
-	due := c.Policy.OpenBatch(time.Now())
-	time.Sleep(3 * c.Policy.Period)
-	var failure error
-	if health, _ := last.Health(t.Context()); health.Published <= due {
-		failure = fmt.Errorf("a quorum is up, and publishes nothing: %v", health.Faults)
-	}
-	knownbug.Shows(t, failure)
-
-	c.stop(peers[0])
-	c.start(peers[0]) // which upgrades it
-	c.awaitWindow(last, due)
 }
