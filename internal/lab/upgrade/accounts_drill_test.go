@@ -3,7 +3,6 @@
 package upgrade
 
 import (
-	"context"
 	"crypto"
 	"encoding/json"
 	"errors"
@@ -13,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,8 +49,8 @@ func (h *history) update(door *cluster.Node, payload string) *history {
 	return h
 }
 
-// change has one of the keys ask for a new one.
-func (h *history) change(ctx context.Context, door *cluster.Node, from int) error {
+// change returns the call in which one of the keys asks for a new one.
+func (h *history) change(door *cluster.Node, from int) (send func() error) {
 	a, to := h.at(door, from), h.newKey()
 	h.keys = append(h.keys, to)
 	payload, err := json.Marshal(map[string]any{"account": a.URL, "oldKey": jose.JSONWebKey{Key: a.Key.Public()}})
@@ -59,12 +59,14 @@ func (h *history) change(ctx context.Context, door *cluster.Node, from int) erro
 	check(h.T, err)
 	inner, err := signer.Sign(payload)
 	check(h.T, err)
-	_, err = a.Post(ctx, a.Directory.KeyChange, json.RawMessage(inner.FullSerialize()), nil)
-	return err
+	return func() error {
+		_, err := a.Post(h.Context(), a.Directory.KeyChange, json.RawMessage(inner.FullSerialize()), nil)
+		return err
+	}
 }
 
 func (h *history) rotate(door *cluster.Node) *history {
-	check(h.T, h.change(h.Context(), door, len(h.keys)-1))
+	check(h.T, h.change(door, len(h.keys)-1)())
 	return h
 }
 
@@ -112,24 +114,20 @@ func servedBy(key int, contacts ...string) string {
 	return fmt.Sprintf("key %[1]d reads valid %[2]v; key %[1]d finds it: true", key, contacts)
 }
 
-// dispute has an account's first key name two successors, each at a door that is alone. The release stores both.
-func (c consortium) dispute(h *history) {
-	c.stop(c.Operators...)
-	for _, door := range c.Operators[:2] {
-		c.start(door)
-		c.await(func() error { _, err := acmeclient.Dial(c.Context(), http.DefaultClient, door.ACME); return err })
-		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
-		if h.change(ctx, door, 0) == nil {
-			c.Fatalf("%s has confirmed a change alone", door.Name)
-		}
-		cancel()
-		c.stop(door)
+// dispute has the account's first key name two successors at once, at doors whose disks are slow. The second release stores both, and closes the account.
+func (h *history) dispute(doors ...*cluster.Node) *history {
+	var calls sync.WaitGroup
+	for _, door := range doors {
+		door.SetSyncDelay(time.Second)
+		defer door.SetSyncDelay(0)
+		send := h.change(door, 0)
+		calls.Go(func() { _ = send() }) // Either may be refused.
 	}
-	c.start(c.Operators...)
-	c.awaitReady(c.Operators...)
+	calls.Wait()
+	return h
 }
 
-// importAccounts takes accounts through four releases, each of which changes some in its own way, and compares them before and after this build's import.
+// importAccounts takes accounts through three releases, each of which changes some in its own way, and compares them before and after this build's import.
 func (b builds) importAccounts(t *testing.T) {
 	const deactivate, contact = `{"status":"deactivated"}`, "mailto:owner@own.test"
 	const setContact = `{"contact":["` + contact + `"]}`
@@ -149,8 +147,7 @@ func (b builds) importAccounts(t *testing.T) {
 
 	upgrade(b.of(second).release)
 	add("changed long ago", c.newHistory(one).update(one, setContact).rotate(one), servedBy(1, contact))
-	add("disputed", c.newHistory(one), "")
-	c.dispute(accounts["disputed"])
+	add("disputed", c.newHistory(one).dispute(one, two), "")
 
 	upgrade(b.release)
 	add("plain", c.newHistory(two).update(two, setContact), servedBy(0, contact))
@@ -175,7 +172,7 @@ func (b builds) importAccounts(t *testing.T) {
 
 	accounts["changed twice"].rotate(absent)
 	want["changed twice"] = servedBy(3, contact)
-	if err := moved.change(t.Context(), absent, 0); err == nil {
+	if err := moved.change(absent, 0)(); err == nil {
 		t.Error("a key that the release had replaced has changed its account")
 	}
 	c.strike(scenario.EmptyDisk, two)

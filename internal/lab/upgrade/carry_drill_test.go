@@ -90,7 +90,7 @@ func (b builds) carryOver(t *testing.T, operators int) {
 	}
 	c.awaitRun(slices.Concat([]string{"audit", "--policy", c.PolicyPath}, c.URLs(), c.MirrorURLs())...)
 	c.stop(door)
-	c.run(b.release, "has version 4", "operator", "--config", door.Config)
+	c.run(b.release, "has version 5", "operator", "--config", door.Config)
 
 	again := c.Policy.Edit()
 	again.Capacity++

@@ -89,7 +89,7 @@ func buildRelease(t *testing.T, commit, dir string) {
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("this checkout lacks the release %s: run .ci/fetch-releases", commit)
 	}
-	const script = `git -C ../../.. archive "$1" | tar -x -C "$2" && go -C "$2" build -buildvcs=false -ldflags=-w -o "$3/" ./cmd/...`
+	const script = `git -C ../../.. archive "$1" | tar -x -C "$2" && go -C "$2" build -trimpath -buildvcs=false -ldflags=-w -o "$3/" ./cmd/...`
 	if output, err := exec.Command("sh", "-c", script, "sh", commit, t.TempDir(), dir).CombinedOutput(); err != nil {
 		t.Fatalf("building release %s: %v\n%s", commit, err, output)
 	}
