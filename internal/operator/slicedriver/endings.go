@@ -25,6 +25,9 @@ func (with Tools) judge(count uint64, e *ending.Ending) (obstacle, _ error) {
 
 // endingFacts asks no desk. The parcel, which is synced before a yes leaves, is all the evidence there is.
 func (with Tools) endingFacts(t *slicer.Examine, it seal.Item) (f verdict.Facts, err error) {
+	if with.TakeCore != nil { // A door can make up any number, and each costs two signatures and its account's history.
+		defer with.TakeCore()()
+	}
 	e := ending.Of(it.Request)
 	if forged := e.Check(); forged != nil {
 		return verdict.Facts{Proof: verdict.Of(request.Refusal(request.Unauthorized, 0, forged.Error()))}, nil

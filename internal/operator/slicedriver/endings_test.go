@@ -140,3 +140,12 @@ func TestAnEndorserThatLacksAnEndingSaysNoYesThatRestsOnAnAccount(t *testing.T) 
 	e.expect("a change", e.ending(sealtest.Change(5, 5, 6)), "not yet")
 	e.expect("a revocation by its certificate's key", sealtest.Revocation(e.policy, 0, 0, 256, false), "yes")
 }
+
+func TestAForgedEndingIsCheckedOnASharedCore(t *testing.T) {
+	e, forged, taken, released := newEndorser(t), sealtest.Deactivation(5, 5), 0, 0
+	forged.Signed = sealtest.Deactivation(5, 6).Signed
+	e.TakeCore = func() func() { taken++; return func() { released++ } }
+	if e.expect("a forged ending", e.ending(forged), "no"); taken != 1 || released != 1 {
+		t.Errorf("it took %d cores, and gave back %d", taken, released)
+	}
+}

@@ -34,6 +34,8 @@ type Tools struct {
 
 	// Sign is [window.SignSlice] with the operator's signing key.
 	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)
+	// TakeCore waits for one of the cores that long computations share, and returns how to give it back. It may be nil.
+	TakeCore func() (release func())
 	// Prune is that of the write-ahead log.
 	Prune func(below uint64) error
 	// Keep stores a proof that an operator lied.

@@ -120,7 +120,7 @@ func Open(c Config) (*Host, error) {
 	if err := h.openStores(); err != nil {
 		return nil, h.discardEndingsIfDamaged(errors.Join(err, h.close()))
 	}
-	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Endings: h.endings, Sign: c.Keys.SignSlice, Prune: world{h}.Prune, Keep: c.Keep}
+	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Endings: h.endings, Sign: c.Keys.SignSlice, Prune: world{h}.Prune, Keep: c.Keep, TakeCore: h.takeCore}
 	if c.Equip != nil {
 		c.Equip(&h.tools)
 	}
@@ -196,6 +196,11 @@ func (h *Host) close() (err error) {
 		err = errors.Join(err, h.open.Release())
 	}
 	return err
+}
+
+func (h *Host) takeCore() (release func()) {
+	_ = h.cores.Acquire(context.Background(), 1) // It fails only if its context ends.
+	return func() { h.cores.Release(1) }
 }
 
 // Origins returns the index of requests, for reading. That still works once Run has ended.
