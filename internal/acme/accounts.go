@@ -267,19 +267,13 @@ func (s *Server) listOrders(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, notFound("there is no such page")
 	}
-	var (
-		ids, more = s.Orders.Store.List(c.account.ID, int(page)*ordersPerPage, ordersPerPage)
-		urls      = []string{}
-		out       response
-	)
-	for _, id := range ids {
-		if o, err := s.Orders.Store.Order(id); err == nil && s.statusBeforeOutcome(o) != statusInvalid {
-			urls = append(urls, c.base+pathOrder+id.String())
-		}
+	list, more, err := s.ordersOf(c, int(page))
+	if err != nil {
+		return response{}, err
 	}
+	out := response{body: list}
 	if more {
 		out.next = c.base + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
 	}
-	out.body = map[string][]string{"orders": urls}
 	return out, c.onlyRead()
 }

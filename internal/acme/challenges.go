@@ -89,13 +89,12 @@ func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	if err := s.checkStillAllowed(c); err != nil {
 		return err
 	}
-	err := s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) })
-	if err != nil {
+	if err := s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) }); err != nil {
 		return err
 	}
-	confirmed, err := s.Orders.ConfirmDeactivation(id, c.pause)
-	if err == nil && !confirmed {
-		return tryLater(time.Second, "five operators have yet to store the deactivation; repeat the call")
+	o, err := s.Orders.Store.Order(id.Order)
+	if err == nil {
+		_, err = s.Orders.Show(c.Context(), c.deadline, o, true)
 	}
 	return err
 }

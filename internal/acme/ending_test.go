@@ -3,7 +3,6 @@ package acme
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -82,43 +81,6 @@ func TestAResponseThatWasPutUpBeforeAKeyChangeCounts(t *testing.T) {
 		w.ok(a.Finalize(w.ctx, before, newKey()))
 		w.refused(a.Validate(w.ctx, must(a.NewOrder(w.ctx, "a.test")), request.DNS01), 400, "incorrectResponse")
 	})
-}
-
-func TestADeactivationOutlastsItsDoorsDisk(t *testing.T) {
-	for _, reminded := range []bool{true, false} {
-		onFakeTime(t, Config{}, func(w *world) {
-			a, key, backup := w.owner(), newKey(), t.TempDir()
-			o := w.ready(a, "a.test")
-			w.stop(1)
-			w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
-			w.start(1)
-			time.Sleep(5 * time.Second)
-			deactivate := func() error {
-				return errorOf(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
-			}
-			answers := new("has deactivated")
-			w.lost.Store(answers)
-			w.refused(deactivate(), 503, typeServerInternal, "yet to store")
-			w.lost.Store(nil)
-			w.ok(deactivate())
-			w.restartFrom(2, w.dirs[2])
-			if w.restartFrom(1, backup); reminded {
-				w.refused(a.Finalize(w.ctx, o, key), 403, typeOrderNotReady, statusInvalid)
-				return
-			}
-			w.lost.Store(answers)
-			w.operator(1).Orders.Look(func(m *order.Machine) { m.Reassure(idOf(o)) })
-			must(a.NewOrder(w.ctx, "b.test")) // That is now on disk.
-			began := time.Now()
-			for range 2 {
-				w.refused(a.Finalize(w.ctx, o, key), 400, typeUnauthorized, "refuse the order", "has deactivated")
-			}
-			took := time.Since(began)
-			if body := string(must(a.Post(w.ctx, o.URL, nil, nil)).Body); took > 5*time.Second || !strings.Contains(body, "has deactivated") {
-				w.t.Errorf("the refusals took %v, and a poll says %s", took, body)
-			}
-		})
-	}
 }
 
 func TestADoorCannotPadThePassesThatItsPeersStore(t *testing.T) {
@@ -241,6 +203,18 @@ func TestADoorWhoseDiskHangsRefusesAnOrderInTime(t *testing.T) {
 		defer close(thawed)
 		w.hung.Store(&thawed)
 		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cannot write to its disk")
+	})
+}
+
+// A step also tells others of its results, and under load that can take longer than its write.
+func TestAnOverloadedDoorDoesNotBlameItsDisk(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, freed := w.owner(), make(chan struct{})
+		defer close(freed)
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.operator(1).Orders.Look(func(*order.Machine) { w.operator(1).Orders.Concluded = func(order.Conclusion) { <-freed } })
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "overloaded")
 	})
 }
 

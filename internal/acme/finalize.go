@@ -150,7 +150,10 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
 	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
 	if o.MayPack(s.Self) && !o.IsOwn() && len(o.Unsent) == 0 && !s.outcome(c.Context(), o).isFinal() {
-		proof.Passes = s.Orders.SeekPasses(c.Context(), o.ID) // This door has lost its disk, and needs its own pass too.
+		var err error
+		if proof.Passes, err = s.Orders.SeekPasses(c.Context(), o); err != nil { // This door has lost its disk, and needs its own pass too.
+			return nil, err
+		}
 	}
 	r := o.Request(c.subject, proof.Marshal(s.Policy))
 	if verdict := cmp.Or(s.Rules.Refusal(nil, c.account.ID, c.account.Thumbprint), s.Rules.Screen(r)); verdict.Problem == request.RejectedIdentifier {

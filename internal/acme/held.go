@@ -81,8 +81,13 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show f
 	)
 	poll.look = func() (out response, err error) {
 		o, changed, err := s.Orders.Poll(id, source)
+		if err == nil {
+			o, err = s.Orders.Show(context.Background(), time.Now().Add(overtime), o, true)
+		}
 		if err != nil {
 			return out, err
+		} else if !o.IsOwn() {
+			return out, errNotKept
 		}
 		if out = show(o); changed != nil && mayHold && time.Now().Before(until) {
 			out.held, poll.news = poll, changed

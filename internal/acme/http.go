@@ -151,8 +151,8 @@ func (s *Server) asProblem(ctx context.Context, pattern string, err error) *prob
 	case errors.Is(err, order.ErrNotReady), errors.Is(err, order.ErrOtherKey):
 		return newProblem(http.StatusForbidden, typeOrderNotReady, "%v", err)
 	case errors.Is(err, order.ErrUnknown):
-		return forgotten("there is no such order: it is too old, was made at another operator and is not finalized, or has no entry in the log and was lost with a disk")
-	case errors.Is(err, runner.ErrFailing):
+		return forgotten("there is no such order: it is too old, was made at another operator and is not finalized, or has no entry in the log and was lost with a disk or its restore")
+	case errors.Is(err, runner.ErrFailing), errors.Is(err, runner.ErrOverloaded):
 		return tryLater(s.pause(), err.Error())
 	case isPassing(err), errors.Is(err, order.ErrUnsure), errors.Is(err, serve.ErrBusy):
 		return tryLater(time.Second, err.Error())

@@ -27,28 +27,11 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
-		if o, err = s.recallDeactivations(c, o); err == nil {
-			o, err = s.confirmStarts(c, o)
-		}
-		if err != nil {
+		if o, err = s.confirmStarts(c, o); err != nil {
 			return response{}, err
 		}
 		return h(c, o)
 	})
-}
-
-// recallDeactivations asks the peers before an authorization from an earlier life is shown as good or untried, since any
-// start may be from an old disk. A 503 would lose an open order, whose finalize asks again.
-func (s *Server) recallDeactivations(c *call, o *order.Order) (*order.Order, error) {
-	id, wrongPath := c.authzIn(o)
-	ended := o.IsFinalized() || o.Has(order.Invalid)
-	if shown := wrongPath == nil && len(c.payload) == 0 && (o.ControlShownTo(id.Name) != 0 || !ended && isPending(o.Authzs[id.Name])); !shown || s.Orders.IsOfThisLife(o) || s.expired(o) {
-		return o, nil
-	}
-	if _, err := s.survey(o, doubtGivenUp); err != nil && ended {
-		return nil, err
-	}
-	return s.Orders.Store.Order(o.ID)
 }
 
 // authenticateFor checks that the call is signed by an order's account. While the
@@ -88,7 +71,13 @@ func (s *Server) findOrder(c *call) (*order.Order, error) {
 	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
 		return nil, notFound("that is not an order's URL")
 	}
-	o, err := s.untilSure(c, id, func(_ context.Context, id mtc.Hash) (*order.Order, error) { return s.Orders.Find(id) })
+	o, err := s.untilSure(c, id, func(ctx context.Context, id mtc.Hash) (*order.Order, error) {
+		o, err := s.Orders.Find(id)
+		if err != nil {
+			return nil, err
+		}
+		return s.Orders.Show(ctx, c.deadline, o, r.PathValue("name") != "")
+	})
 	switch {
 	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
 		if err := s.limits.seek(r); err != nil {
@@ -97,8 +86,6 @@ func (s *Server) findOrder(c *call) (*order.Order, error) {
 		if o, err = s.untilSure(c, id, s.Orders.Seek); err == nil {
 			s.limits.found(r)
 		}
-	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
-		o, err = s.untilSure(c, id, s.Orders.Reassure)
 	case err == nil && s.lacksStamp(r.Context(), o) && s.limits.seek(r) == nil:
 		if found, err := s.Orders.Seek(r.Context(), id); err == nil && found.Stamped { // Otherwise it ends with its lifetime.
 			s.limits.found(r)

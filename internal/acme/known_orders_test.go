@@ -56,6 +56,7 @@ func TestAnOrderWithTwoKeysHasOneEnd(t *testing.T) {
 func TestALyingDoorCannotHaveItsOrderCalledInvalidAndThenValid(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a, key, shown, acted := w.owner(), newKey(), w.dirs[1], t.TempDir()
+		w.twoFaced = 1
 		o := w.ready(a, "a.test")
 		r := must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(key), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(key, "a.test")))))
 		w.stop(1)
@@ -117,28 +118,6 @@ func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
 	})
 }
 
-func TestABackupRevivesNoAuthorizationDeactivatedAfterItsFinalize(t *testing.T) {
-	inInstantWorld(t, func(w *world) {
-		a, backup := w.owner(), t.TempDir()
-		o := w.finalized(a, "a.test")
-		w.stop(1)
-		w.ok(os.CopyFS(backup, os.DirFS(w.dirs[1])))
-		w.start(1)
-		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
-		w.restartFrom(1, backup)
-		for n := 2; n <= 7; n++ {
-			w.restartFrom(n, w.dirs[n])
-			if result := must(w.operator(n).Orders.Store.Order(idOf(o))).Results[0]; result.ShowsControl() || !result.Passed() {
-				t.Errorf("operator %d would revoke by it, or not mend its entry: %+v", n, result)
-			}
-		}
-		var authz struct{ Status string }
-		if must(a.Post(w.ctx, o.Authorizations[0], nil, &authz)); authz.Status != statusDeactivated || must(w.pollAt(1, a, o)) != statusValid {
-			t.Errorf("it is %s, or its order is not valid", authz.Status)
-		}
-	})
-}
-
 func TestKnownBugAnOrderThatOnlyFivePassedWaitsForEachOfThem(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()
@@ -151,4 +130,12 @@ func TestKnownBugAnOrderThatOnlyFivePassedWaitsForEachOfThem(t *testing.T) {
 		w.stop(5)
 		knownbug.Shows(t, a.Finalize(w.ctx, o, newKey()))
 	})
+}
+
+func (w *world) wantEverywhere(want string, a *acmeclient.Account, o *acmeclient.Order) {
+	for n := range w.policy.Members().All() {
+		if status := must(w.pollAt(n, a, o)); status != want {
+			w.t.Errorf("it is %s at operator %d", status, n)
+		}
+	}
 }

@@ -84,7 +84,7 @@ func (s *Server) newOrder(c *call) (response, error) {
 		paid.refund()
 		return response{}, err
 	}
-	if err = s.Orders.Place(c.Context(), o); errors.Is(err, runner.ErrFailing) {
+	if err = s.Orders.Place(c.Context(), o); errors.Is(err, runner.ErrFailing) || errors.Is(err, runner.ErrOverloaded) {
 		paid.refund()
 	}
 	return s.showNewOrder(c, o), err
@@ -241,5 +241,35 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 
 // statusBeforeOutcome returns an order's status as far as the order itself shows it.
 func (s *Server) statusBeforeOutcome(o *order.Order) string { return string(o.Status(s.view())) }
+
+// An orderList is one page of an account's orders (section 7.1.2.1).
+type orderList struct {
+	Orders []string `json:"orders"`
+	// Incomplete says that this front door has lately lost orders with its disk, perhaps the account's.
+	Incomplete bool `json:"lanternIncomplete,omitempty"`
+}
+
+func (s *Server) ordersOf(c *call, page int) (list orderList, more bool, _ error) {
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	defer cancel()
+	if err := s.Orders.AwaitKnowing(ctx); err != nil {
+		return list, false, err
+	}
+	list = orderList{Orders: []string{}, Incomplete: s.Orders.HasForgotten()}
+	ids, more := s.Orders.Store.List(c.account.ID, page*ordersPerPage, ordersPerPage)
+	for _, id := range ids {
+		o, err := s.Orders.Store.Order(id)
+		if err != nil {
+			continue
+		}
+		if o, err = s.Orders.Show(ctx, c.deadline, o, false); err != nil {
+			return list, false, err
+		}
+		if (o.IsOwn() || o.IsFinalized()) && s.statusBeforeOutcome(o) != statusInvalid {
+			list.Orders = append(list.Orders, c.base+pathOrder+id.String())
+		}
+	}
+	return list, more, nil
+}
 
 func timestamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

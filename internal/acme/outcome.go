@@ -45,7 +45,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 	v.Logged = loggedAs(status, err)
 	v.Ended = v.Logged == order.LoggedShort && !s.isHeld(o) && o.Batch < s.Orders.OldestLive()
 	if o.NeedsSurvey(v) {
-		v.PeersShareStamp, _ = s.survey(o, doubtStamp) // With an error it finds nothing.
+		v.PeersShareStamp = s.survey(o)
 	}
 	switch o.Status(v) {
 	case order.StatusValid:
@@ -65,7 +65,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 
 // view returns what this operator knows of any order, without a look at its entries.
 func (s *Server) view() order.View {
-	return order.View{Policy: s.newest(), Self: s.Self, Next: s.published()}
+	return order.View{Policy: s.newest(), Knows: s.Orders.Knows(), Next: s.published()}
 }
 
 func loggedAs(status *api.Status, err error) order.Logged {

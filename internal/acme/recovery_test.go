@@ -80,8 +80,8 @@ func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
 		w.nextBatch()
 		w.restartFrom(1, old)
 		start := time.Now()
-		if w.ok(a.Poll(w.ctx, idle)); idle.Status != statusReady || time.Since(start) >= time.Second {
-			t.Errorf("an order that nobody finalized is %s, after %v", idle.Status, time.Since(start))
+		if w.refused(a.Poll(w.ctx, idle), 404, typeUnauthorized, "its restore"); time.Since(start) >= time.Second {
+			t.Errorf("an order that nobody finalized is denied after %v", time.Since(start))
 		}
 		must(a.Collect(w.ctx, o))
 	})

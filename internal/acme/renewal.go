@@ -130,10 +130,13 @@ func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (sa
 	if err != nil {
 		return nil, nil //nolint:nilerr // there is no such order
 	}
-	if s.Orders.Doubts(earlier) && s.statusBeforeOutcome(earlier) != statusInvalid {
-		if earlier, err = s.untilSure(c, earlier.ID, s.Orders.Reassure); err != nil {
-			return nil, err
-		}
+	if earlier, err = s.Orders.Show(c.Context(), c.deadline, earlier, false); err == nil && !earlier.IsOwn() && !earlier.IsFinalized() {
+		earlier, err = s.untilSure(c, earlier.ID, s.Orders.Seek) // It is forgotten, and may have been finalized since.
+	}
+	if errors.Is(err, order.ErrUnknown) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	switch status := s.statusBeforeOutcome(earlier); {
 	case status == statusInvalid, s.outcome(c.Context(), earlier).failure != nil:

@@ -185,7 +185,7 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	if err := s.limits.seek(c.Request); err != nil {
 		return err
 	}
-	newest := s.ordersFor(c.account.ID, r.Names)
+	newest, unrecovered := s.ordersFor(c, r.Names) // A certificate in the log may do without them.
 	members := s.newest().At(s.published()).Members()
 	up := members & s.Orders.Line.Up()
 	if up.Len() < s.Policy.Quorum { // Those whose disks are full pass no certificate, and still revoke.
@@ -215,12 +215,17 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	if s.authorizing(newest, r.Names, members) != nil {
 		return tryLater(s.pause(), "too few of the operators that passed the authorizations are up")
 	}
-	return nil
+	return unrecovered
 }
 
-// ordersFor returns an account's newest orders that show control of one of the names.
-func (s *Server) ordersFor(account string, names []string) (newest []*order.Order) {
-	ids, _ := s.Orders.Store.List(account, 0, math.MaxInt32)
+// ordersFor returns an account's newest orders that show control of one of the names. A disk that may be old shows none.
+func (s *Server) ordersFor(c *call, names []string) (newest []*order.Order, _ error) {
+	ctx, cancel := context.WithTimeout(c.Context(), overtime)
+	defer cancel()
+	if err := s.Orders.AwaitKnowing(ctx); err != nil {
+		return nil, err
+	}
+	ids, _ := s.Orders.Store.List(c.account.ID, 0, math.MaxInt32)
 	for i, id := range slices.Backward(ids) {
 		o, err := s.Orders.Store.Order(id)
 		if err != nil {
@@ -230,14 +235,14 @@ func (s *Server) ordersFor(account string, names []string) (newest []*order.Orde
 		if len(newest) == warrantSearch || len(ids)-i > warrantSearch && s.expired(o) {
 			break
 		}
-		if o.IsOwn() && slices.ContainsFunc(names, func(name string) bool {
+		if o = s.Orders.Remembered(o); o.IsOwn() && slices.ContainsFunc(names, func(name string) bool {
 			at, found := slices.BinarySearch(o.Names, name)
 			return found && o.ControlShownTo(at) != 0
 		}) {
 			newest = append(newest, o)
 		}
 	}
-	return newest
+	return newest, nil
 }
 
 // authorizing returns orders that have shown control of all the names to one quorum of passers, or nil.

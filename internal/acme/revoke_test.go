@@ -109,6 +109,9 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 			if len(cited) != 2 {
 				t.Fatalf("the request cites %v", cited)
 			}
+			if at := w.operator(3).Orders.Store; order.CitesAnotherDoors(r, 1, at) || !order.CitesAnotherDoors(r, 2, at) {
+				t.Error("a door that would not know of a deactivation may send it, or its own may not")
+			}
 			r.Proof = bytes.Replace(r.Proof, []byte(cited[0].String()), []byte(cited[1].String()), 1)
 			if order.VerifyProof(w.policy, r) == nil {
 				t.Error("a liar can send the same request with other orders")

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -161,8 +162,10 @@ func noncePath(dir string) string { return filepath.Join(dir, "nonces") }
 
 // Run gives the core the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
-	s.resumeSubmissions()
+	var resuming sync.WaitGroup
+	resuming.Go(func() { s.resumeSubmissions(ctx) })
 	s.releasePolls(ctx)
+	resuming.Wait()
 	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
 		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
 	}

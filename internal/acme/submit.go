@@ -3,6 +3,7 @@ package acme
 import (
 	"bytes"
 	"container/list"
+	"context"
 	"maps"
 	"sync"
 	"time"
@@ -112,8 +113,8 @@ func (s *submissions) prune(oldest uint64) {
 }
 
 // resumeSubmissions goes on with those that the last run left.
-func (s *Server) resumeSubmissions() {
-	for _, o := range s.Orders.TakeUnsent() {
+func (s *Server) resumeSubmissions(ctx context.Context) {
+	for o := range s.Orders.TakeUnsent(ctx) {
 		if r, err := request.Parse(o.Unsent); err == nil {
 			s.submit(o, r, nil)
 		}

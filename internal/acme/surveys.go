@@ -11,15 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A doubt is what this operator cannot tell of an order without a quorum.
-type doubt uint8
-
-const (
-	doubtStamp   doubt = iota // whether others have a later one
-	doubtGivenUp              // whether this disk lacks a deactivation
-)
-
-// surveys has the latest about each doubt, so that polls cost the peers little. It is safe for concurrent use.
+// surveys has the latest about each order, so that polls cost the peers little. It is safe for concurrent use.
 type surveys struct {
 	mu     sync.Mutex
 	latest map[question]*survey
@@ -28,14 +20,12 @@ type surveys struct {
 type question struct {
 	order mtc.Hash
 	batch uint64
-	doubt doubt
 }
 
 type survey struct {
 	done   chan struct{} // The rest is set before it is closed.
 	shared bool          // see [order.Sought.PeersShareStamp]
-	err    error
-	stale  time.Time // when it may be repeated, if it has left the doubt
+	stale  time.Time     // when it may be repeated, if it has not found the stamp shared
 }
 
 // join returns the survey that answers a question, and whether the caller must carry it out.
@@ -58,19 +48,18 @@ func (s *surveys) prune(oldest uint64) {
 	maps.DeleteFunc(s.latest, func(q question, _ *survey) bool { return q.batch < oldest })
 }
 
-// survey asks a quorum about an order, unless that has ended the doubt, or has just been done. It takes the overtime at most.
-func (s *Server) survey(o *order.Order, d doubt) (peersShareStamp bool, _ error) {
-	u, isNew := s.submissions.surveys.join(question{o.ID, o.Batch, d})
+// survey reports whether enough peers share an order's stamp. It asks a quorum, unless that has shown it, or has just
+// been done. It takes the overtime at most.
+func (s *Server) survey(o *order.Order) bool {
+	u, isNew := s.submissions.surveys.join(question{o.ID, o.Batch})
 	if isNew {
 		ctx, cancel := context.WithTimeout(context.Background(), overtime)
 		defer cancel()
-		shared, err := s.Orders.Survey(ctx, o)
-		if err != nil || d == doubtStamp && !shared {
+		if u.shared = s.Orders.Survey(ctx, o); !u.shared {
 			u.stale = time.Now().Add(pollAgain)
 		}
-		u.shared, u.err = shared, err
 		close(u.done)
 	}
 	<-u.done
-	return u.shared, u.err
+	return u.shared
 }

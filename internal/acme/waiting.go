@@ -90,6 +90,9 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 	base, poll := c.base, &heldPoll{order: o.ID, deadline: c.deadline}
 	poll.look = func() (response, error) {
 		o, err := s.Orders.Find(poll.order)
+		if err == nil {
+			o, err = s.Orders.Show(context.Background(), time.Now().Add(overtime), o, false)
+		}
 		if err != nil {
 			return response{}, err
 		}

@@ -34,6 +34,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -45,7 +47,8 @@ import (
 // A world is seven real servers and runners under an hourly policy, on fake time, with
 // stand-ins for the network, the sites and the cores.
 type world struct {
-	held runner.Held // for the operators that start from now on
+	held     runner.Held // for the operators that start from now on
+	twoFaced int         // likewise: it keeps its orders although its peers show that its disk is old
 
 	t      testing.TB
 	ctx    context.Context
@@ -59,6 +62,7 @@ type world struct {
 
 	hung      atomic.Pointer[chan struct{}] // writes of orders wait for it
 	slowLinks atomic.Pointer[slowLinks]
+	ordersCut atomic.Uint64          // a policy.Set, between which and operator 1 no packet about orders arrives
 	lost      atomic.Pointer[string] // packets that have it do not arrive
 
 	unreadable                        atomic.Pointer[error] // if it is set, every status is that
@@ -168,12 +172,19 @@ func (w *world) start(n int) {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 	}
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
+	keys := order.Keys(message.NewKeyring(n, policytest.Keys(n, 0)))
+	if n == w.twoFaced {
+		keys = disbelieving{keys}
+	}
 	run := must(runner.Open(runner.Options{
-		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Held: w.held,
+		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Keys: keys, Held: w.held,
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&core{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {
+				return
+			}
+			if cut := policy.Set(w.ordersCut.Load()); packet[0] == 1 && (n == 1 && cut.Has(to) || to == 1 && cut.Has(n)) {
 				return
 			}
 			if peer := w.operator(to); peer != nil && w.operator(n) != nil && !w.slowLinks.Load().take(n, to, packet) {
@@ -197,6 +208,10 @@ func (w *world) start(n int) {
 		running.Wait()
 	}}
 }
+
+type disbelieving struct{ order.Keys }
+
+func (disbelieving) Signed(*policy.Policy, int, []byte, []byte) bool { return false }
 
 func (w *world) open(path string, flag int, perm fs.FileMode) (disk.File, error) {
 	f, err := disk.Disk(nil).Open(path, flag, perm)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -145,6 +146,9 @@ func countsRetiredKeys(p *policy.Policy, it seal.Item) bool {
 }
 
 func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if !it.Held && it.Request.Revocation != nil && order.CitesAnotherDoors(it.Request, parcel.Door, e.acme.Orders.Store) {
+		return request.Verdict{Problem: request.ServerInternal, Detail: "it cannot be sure that the revocation cites only this front door's own orders"}
+	}
 	if !it.Held && !e.rations.Grant(parcel.Door, was.Door, it) {
 		return rationSpent
 	}

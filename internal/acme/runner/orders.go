@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,7 +38,9 @@ type Orders struct {
 	retention  retention
 	pruned     uint64 // belongs to the loop
 	out        packer // likewise
-	life       uint64
+	thisRun    uint64 // see [order.Machine.Run]
+	knows      atomic.Bool
+	writing    atomic.Pointer[time.Time] // since when, if the loop is
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
 	clients calls
@@ -51,30 +54,37 @@ type Orders struct {
 	places  map[mtc.Hash]*place
 	unsent  []*order.Order // as of the start
 	watches map[mtc.Hash][]watch
+	// progress ends when the machine may show more than it could with that confirmed number.
+	progress  *promise
+	confirmed uint64
+	latePoke  bool // is on its way
 }
 
 func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	s = &Orders{
-		Options: o, loop: loop{wake: make(chan struct{}, 1)}, accounts: accounts, life: rand.Uint64(),
+		Options: o, loop: loop{wake: make(chan struct{}, 1)}, accounts: accounts,
 		Concluded: func(order.Conclusion) {}, Passed: func(request.ID, policy.Set) {},
 		out:        packer{kind: forOrders, send: o.Send},
 		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(),
-		stored: newPromise(), durable: newPromise(), stopped: newPromise(),
+		stored: newPromise(), durable: newPromise(), stopped: newPromise(), progress: newPromise(),
 		seeks: map[uint64]*search{}, places: map[mtc.Hash]*place{}, watches: map[mtc.Hash][]watch{},
 	}
-	s.machine = order.New(order.Config{
-		Policy: o.Policy, Self: o.Self, Life: s.life, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-		Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
-	})
+	begin := func(stored order.Commits) {
+		s.machine = order.New(order.Config{
+			Policy: o.Policy, Self: o.Self, Life: rand.Uint64(), Commits: stored, Keys: o.Keys, Secret: o.Secret, Timeout: o.Validator.Timeout(),
+			Log: o.Log, Accounts: accounts, Up: o.Line.Up, Doubted: o.Doubted, Busy: o.Line.Busy,
+		})
+	}
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
-		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger, Resume: s.machine.Resume,
+		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
+		Begin: begin, Resume: func(o *order.Order) bool { return s.machine.Resume(o) },
 		Entered:  func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
 		HasEntry: func(batch uint64, id, key mtc.Hash) bool { return o.HasEntry(request.NewID(o.Policy, batch, id, key)) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.machine.Storage = s.Store
+	s.machine.Storage, s.thisRun = s.Store, s.machine.Run()
 	s.posted.drained, s.clients.enter = s.flush, s.enter
 	return s, nil
 }
@@ -142,16 +152,23 @@ func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) err
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, hungAfter, ErrFailing)
+	waiting, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
-	if err = stored.wait(ctx); err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err = stored.wait(waiting); err == nil || waiting.Err() == nil || ctx.Err() != nil {
+		return err
 	}
-	return err
+	if since := s.writing.Load(); since != nil && time.Since(*since) >= hungAfter {
+		return ErrFailing
+	}
+	return ErrOverloaded
 }
 
-// hungAfter is within the patience of a client.
-const hungAfter = 25 * time.Second
+const (
+	// longestWait is within the patience of a client.
+	longestWait = 25 * time.Second
+	// hungAfter is longer than load makes one write take.
+	hungAfter = 20 * time.Second
+)
 
 func (s *Orders) change(id mtc.Hash, f func(*order.Machine) error) (stored *promise, err error) {
 	s.warm(id)
@@ -174,14 +191,6 @@ func (s *Orders) Place(ctx context.Context, draft *order.Order) error {
 	})
 }
 
-// TakeUnsent returns, once, the orders whose requests the last run left in the core.
-func (s *Orders) TakeUnsent() (orders []*order.Order) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	orders, s.unsent = s.unsent, nil
-	return orders
-}
-
 // Settle is [order.Machine.Settle]. It never blocks.
 func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 	s.post(id, func(m *order.Machine) { m.Settle(id, refusals) })
@@ -191,21 +200,11 @@ func (s *Orders) Settle(id mtc.Hash, refusals []order.OperatorResult) {
 func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 	_, err := s.change(o.ID, func(m *order.Machine) error {
 		if o.IsFinalized() { // perhaps only in the log
-			_ = m.Adopt(order.Found{Order: o.ID, Terms: o.Terms, Binding: order.Binding{KeyHash: o.KeyHash}}) // Finalize fails likewise.
+			_ = m.Adopt(order.Found{Order: o.ID, Terms: o.Terms, Binding: order.Binding{KeyHash: o.KeyHash, Stamp: o.Stamp, Stamped: o.Stamped}}) // Finalize fails likewise.
 		}
 		return m.Finalize(o.ID, r)
 	})
 	return err
-}
-
-// ConfirmDeactivation is [order.Machine.ConfirmDeactivation], repeated for as long as pause returns true.
-func (s *Orders) ConfirmDeactivation(id order.AuthzID, pause func() bool) (confirmed bool, err error) {
-	defer s.with(func(m *order.Machine) { m.LeaveDeactivation(id) })
-	for {
-		if s.with(func(m *order.Machine) { confirmed, err = m.ConfirmDeactivation(id) }); confirmed || err != nil || !pause() {
-			return confirmed, err
-		}
-	}
 }
 
 // Start is [order.Machine.Start] for a client at the given source, and puts the order in line. With a starter it is [order.Machine.Hold].
@@ -310,7 +309,10 @@ func (s *Orders) receive(from int, messages []order.Message) {
 		}
 		if checks = m.TakeChecks(); m.HasNews() {
 			s.poke()
+		} else if m.HasLateNews() {
+			s.pokeLater()
 		}
+		s.noteProgress()
 	})
 	for _, check := range checks {
 		s.check(check)
@@ -334,7 +336,11 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 	s.machine.Tick(s.Now(), time.Since(s.began))
 	ready, stored, durable := s.machine.Ready(), s.stored, s.durable
 	s.stored, s.durable = newPromise(), newPromise()
+	s.noteProgress()
 	s.mu.Unlock()
+	if ready.WasRestored {
+		s.Logger.Warn("the ACME orders on this disk are older than its peers remember, so it has forgotten those that were not finalized")
+	}
 	if err := errors.Join(ready.Err, s.Store.Damage()); err != nil {
 		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", err) })
 	}
@@ -343,8 +349,9 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		s.Line.Lag(ready.Lag)
 	}
 	written := s.persist(ctx, func() bool {
-		err := s.Store.Commit(ready.Orders)
-		if err != nil {
+		s.writing.Store(new(time.Now()))
+		err := s.Store.Commit(ready.Orders, ready.Commits)
+		if s.writing.Store(nil); err != nil {
 			s.Logger.Error("cannot store ACME orders", "error", err)
 			stored.settle(ErrFailing) // clients should not wait for a disk to be mended
 			stored = newPromise()

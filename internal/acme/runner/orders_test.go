@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,9 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 	sent := make(chan int, 1)
 	go func() {
 		s.receive(2, []order.Message{order.Mark{}})
-		s.post(mtc.Hash{}, func(m *order.Machine) { sent <- len(m.Ready().Send) })
+		s.post(mtc.Hash{}, func(m *order.Machine) {
+			sent <- len(slices.DeleteFunc(m.Ready().Send, func(a order.Addressed) bool { return a.Message != order.Marked{} }))
+		})
 	}()
 	select {
 	case answers := <-sent:

@@ -36,6 +36,9 @@ import (
 // ErrFailing means that the disk is taking no writes for now.
 var ErrFailing = errors.New("this operator cannot write to its disk")
 
+// ErrOverloaded means that a call's change has waited too long for its turn, although the disk takes writes.
+var ErrOverloaded = errors.New("this operator is overloaded, and has not stored the change in time")
+
 // A Validator tries challenges and records verdicts. Its methods are those of
 // [validate.Validator].
 type Validator interface {
@@ -60,6 +63,7 @@ type Options struct {
 	ManyAccounts func() bool
 	// Secret is known to this operator alone, and does not change when Dir is lost.
 	Secret [32]byte
+	Keys   order.Keys
 
 	Validator Validator
 	Log       order.Log

@@ -32,20 +32,14 @@ func (s *Orders) loggedIn(id mtc.Hash, from, to uint64) (*order.Order, error) {
 // The log outranks the store, which may be old.
 func (s *Orders) Find(id mtc.Hash) (*order.Order, error) {
 	o, err := s.Store.Order(id)
-	if err == nil && (o.Shrunk || o.Life == s.life || o.Abandoned != "") {
+	if o = s.Remembered(o); err == nil && (o.Shrunk || o.Run == s.thisRun || o.Abandoned != "") {
 		return o, nil
 	}
-	if entered, _ := s.logged(id); entered != nil && (o == nil || o.KeyHash != entered.KeyHash) {
+	if entered, _ := s.logged(id); entered != nil && (o == nil || o.KeyHash != entered.KeyHash || !o.Stamped && !o.IsOwn()) {
 		return entered, nil
 	}
 	return o, err
 }
-
-// Doubts is [order.Order.IsDoubtful].
-func (s *Orders) Doubts(o *order.Order) bool { return o.IsDoubtful(s.life) }
-
-// IsOfThisLife reports whether an order was placed, or last doubted, since this start.
-func (s *Orders) IsOfThisLife(o *order.Order) bool { return o.Life == s.life }
 
 // Seek asks the other operators for a finalized order. The error may be
 // [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
@@ -87,12 +81,17 @@ func (s *Orders) askPeers(ctx context.Context, begin func(*order.Machine) uint64
 	return sought, err
 }
 
-// SeekPasses returns the passes that the other operators have of an order which this front door has lost, or nil.
-func (s *Orders) SeekPasses(ctx context.Context, id mtc.Hash) order.Passes {
-	if sought, _ := s.askPeers(ctx, seeking(id)); sought != nil { // They are of use however it has ended.
-		return sought.Passes
+// SeekPasses returns the passes that the other operators have of a finalized order which this front door has lost, or nil.
+// It fails with [order.ErrUnsure] if the order may have a stamp that this door has not learnt, since it would give it another.
+func (s *Orders) SeekPasses(ctx context.Context, o *order.Order) (order.Passes, error) {
+	sought, err := s.askPeers(ctx, seeking(o.ID))
+	if sought == nil {
+		return nil, err
 	}
-	return nil
+	if now, err := s.Find(o.ID); !o.Stamped && !sought.Unstamped && (err != nil || !now.Stamped) {
+		return nil, order.ErrUnsure
+	}
+	return sought.Passes, nil // They are of use however it has ended.
 }
 
 // A search is one call's wait for the peers. What it has found is set before it is settled.
@@ -107,7 +106,7 @@ func (s *Orders) weighClaims(ctx context.Context, sought *search) error {
 	for _, claim := range sought.Claims {
 		status, err := s.Logged(ctx, request.NewID(s.Policy, claim.Terms.Batch, claim.Order, claim.KeyHash))
 		if status != nil && status.State != api.Rejected {
-			return s.Do(ctx, claim.Order, func(m *order.Machine) error { return m.Adopt(claim) })
+			return s.Do(ctx, claim.Order, func(m *order.Machine) error { return m.Adopt(claim.WithoutStamp()) })
 		}
 		if errors.As(err, new(*api.RetryError)) {
 			absence = order.ErrUnsure
@@ -116,22 +115,12 @@ func (s *Orders) weighClaims(ctx context.Context, sought *search) error {
 	return absence
 }
 
-// Reassure asks the other operators about an order that this front door doubts, and returns it as it then is.
-func (s *Orders) Reassure(ctx context.Context, id mtc.Hash) (*order.Order, error) {
-	o, err := s.Seek(ctx, id)
-	if errors.Is(err, order.ErrUnknown) {
-		s.post(id, func(m *order.Machine) { m.Reassure(id) })
-		return s.Store.Order(id)
-	}
-	return o, err
-}
-
 func seeking(id mtc.Hash) func(*order.Machine) uint64 {
 	return func(m *order.Machine) uint64 { return m.Seek(id) }
 }
 
-// Survey is [order.Machine.Survey]. The error may be [order.ErrUnsure] or [ErrFailing].
-func (s *Orders) Survey(ctx context.Context, o *order.Order) (peersShareStamp bool, _ error) {
+// Survey is [order.Machine.Survey]. One that fails finds nothing.
+func (s *Orders) Survey(ctx context.Context, o *order.Order) (peersShareStamp bool) {
 	sought, err := s.askPeers(ctx, func(m *order.Machine) uint64 { return m.Survey(o) })
-	return err == nil && sought.PeersShareStamp, err
+	return err == nil && sought.PeersShareStamp
 }

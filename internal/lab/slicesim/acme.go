@@ -30,6 +30,7 @@ func (l *life) openOrders(life uint64) {
 	l.orders, l.seeks = ordertest.Orders{}, map[uint64]func(error){}
 	l.orderer = order.New(order.Config{
 		Policy: l.given(), Self: l.number, Life: life, Secret: [32]byte{byte(l.number)}, Timeout: giveUpAfter,
+		Commits: l.commits, Keys: keyring{r.verifier, l.process},
 		Storage: l.orders, Log: windows{l.process}, Accounts: l, Busy: func() bool { return r.busy },
 		Up: func() policy.Set { return l.summary.Able() }, Doubted: func() policy.Set { return l.summary.Doubted },
 	})
@@ -50,11 +51,17 @@ func (l *life) openOrders(life uint64) {
 // atOrders gives the machine an event, and does what follows. Its sync takes no time.
 func (l *life) atOrders(event func()) {
 	r, m := l.run, l.orderer
+	if r.noAccounts { // The machine has no order, and so no need to recover.
+		return
+	}
 	m.Tick(l.clock(), r.now-l.born)
 	event()
 	ready := m.Ready()
 	for _, o := range ready.Orders {
 		l.store(o)
+	}
+	if ready.Commits != nil {
+		l.commits = *ready.Commits
 	}
 	for _, out := range ready.Send {
 		l.sendPacket(out.To, orderKind, out.Message)

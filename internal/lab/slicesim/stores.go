@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -51,6 +52,7 @@ type stores struct {
 	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds
 	orders          ordertest.Orders
 	versions        map[mtc.Hash][][]byte // of each order, from which a start reads it
+	commits         order.Commits
 	accounts        *ordertest.Accounts
 	files, unsynced map[*site]file // by order
 }

@@ -23,7 +23,7 @@ func (c *cast) startAt(o *order.Order, from, to int, lose policy.Set) (inFull [5
 	}
 	door.checks = append(door.checks, ready.Checks...)
 	for _, m := range ready.Send {
-		if ask := m.Message.(order.Ask); !ask.IsBrief() {
+		if ask, ok := m.Message.(order.Ask); ok && !ask.IsBrief() {
 			if inFull[m.To]++; lose.Has(m.To) {
 				continue
 			}

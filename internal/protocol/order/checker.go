@@ -180,9 +180,7 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	t.byName[id.Name] = attempt{}
 	m.checker.inFlight[tried.payer]--
 	var result Result
-	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isRenounced(o.Results[id.Name]) {
-		result = o.Results[id.Name]
-	} else if err == nil && isFinding(verdict) {
+	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isFinding(verdict) {
 		result = Result{Tried: true, Verdict: verdict, GivenUp: o.Results[id.Name].GivenUp}
 		if verdict.Yes() {
 			result.Method = tried.method

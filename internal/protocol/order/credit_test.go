@@ -50,10 +50,10 @@ func TestDoorIsChargedForWhatItPutsOnTheDisk(t *testing.T) {
 		m.Storage = store
 		try := func(door int, terms order.Terms, name int) bool {
 			ready := c.ask(door, 2, terms, name)
-			_ = store.Commit(ready.Orders)
+			_ = store.Commit(ready.Orders, nil)
 			for _, check := range ready.Checks {
 				m.Checked(check.Authz, request.Refusal(request.DNS, 0, strings.Repeat("x", request.MaxDetailSize)))
-				_ = store.Commit(m.Ready().Orders)
+				_ = store.Commit(m.Ready().Orders, nil)
 			}
 			return len(ready.Checks) > 0
 		}

@@ -29,7 +29,7 @@ func (m *Machine) Draft(owner *account.Account, names []string, wishes Wishes, r
 	terms.Batch, terms.Salt = m.newSalt(random, wishes)
 	return &Order{
 		ID: terms.Hash(m.Policy), Terms: terms, Results: make([]Result, len(names)),
-		Life: m.Life, Owner: owner.ID, Replaces: wishes.Replaces, Authzs: make([]Authz, len(names)),
+		Run: m.Run(), Owner: owner.ID, Replaces: wishes.Replaces, Authzs: make([]Authz, len(names)),
 	}
 }
 

@@ -43,13 +43,12 @@ type Passing struct {
 // door is the state of a front door's inquiries.
 type door struct {
 	// An inquiry that is concluded stays for the answers of those that are late.
-	inquiries     []*inquiry
-	open          int // those that are not concluded
-	byOrder       map[mtc.Hash]*siblings
-	outboxes      [policy.MaxOperator + 1]outbox
-	musters       []*muster
-	renunciations map[AuthzID]renunciation
-	musterOf      map[mtc.Hash]*muster
+	inquiries []*inquiry
+	open      int // those that are not concluded
+	byOrder   map[mtc.Hash]*siblings
+	outboxes  [policy.MaxOperator + 1]outbox
+	musters   []*muster
+	musterOf  map[mtc.Hash]*muster
 
 	readying readying
 	placed   credit
@@ -214,11 +213,6 @@ func (m *Machine) discount(stall time.Duration) {
 
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
-	if a.Verdict.Detail == renounced {
-		m.hearRenunciation(from, a.Authz)
-	} else if a.Tried && !a.Verdict.Yes() {
-		m.hearFailure(from, a)
-	}
 	if a.Tried {
 		m.pace.operators[from].answeredAt = m.now
 		m.pace.mute &^= policy.Set(0).With(from)

@@ -61,6 +61,10 @@ type Config struct {
 	// Timeout is the validator's. See [ChallengeTime].
 	Timeout time.Duration
 
+	// Commits is that of the last [Ready] which had any, if that is on the disk.
+	Commits Commits
+	Keys    Keys
+
 	Storage Storage
 	Log     Log
 	// Accounts must return errors until it has recovered.
@@ -73,10 +77,13 @@ type Config struct {
 	Busy func() bool
 }
 
-// Ready is what the machine wants done. Orders must be on disk before the rest is
+// Ready is what the machine wants done. Orders and Commits must be on disk, in one atomic write, before the rest is
 // acted on, and before the next call of [Machine.Ready].
 type Ready struct {
-	Orders []*Order
+	Orders  []*Order
+	Commits *Commits // nil if there is nothing to store
+	// WasRestored says that this front door has just found its disk old or empty, and has forgotten its earlier orders.
+	WasRestored bool
 
 	Send []Addressed
 	// Checks are challenges to try. The result of each goes to [Machine.Checked].
@@ -124,7 +131,7 @@ type Machine struct {
 	checker   checker
 	wards     wards
 	seeks     []*seek // oldest first
-	reminders reminders
+	numbering numbering
 	numbered  uint64                      // the last search or hearing
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -134,9 +141,10 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
-		door:    door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}, renunciations: map[AuthzID]renunciation{}},
-		wards:   wards{byOrder: map[mtc.Hash]seal.Ward{}},
-		checker: checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
+		door:      door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
+		numbering: newNumbering(c.Commits),
+		wards:     wards{byOrder: map[mtc.Hash]seal.Ward{}},
+		checker:   checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
 	}
 	m.followPolicy()
 	return m
@@ -179,23 +187,34 @@ func (m *Machine) followPolicy() {
 
 // Receive takes a message from a peer.
 func (m *Machine) Receive(from int, message Message) {
-	// One that has left may still look for its owners' orders. What else it says counts for nothing.
-	if _, seeks := message.(Seek); !seeks && !m.members.Has(from) {
-		return
+	switch message.(type) {
+	case Seek, Announce, Recall: // One that has left, or has yet to join, may still have owners' orders.
+	default:
+		if !m.members.Has(from) {
+			return
+		}
 	}
 	switch message := message.(type) {
 	case Ask:
 		m.consider(from, message)
 	case Answer:
 		m.hear(from, message)
-	case Renounce:
-		m.renounce(from, message)
+	case Announce:
+		m.hearAnnounce(from, message)
+	case Stored:
+		m.hearStored(from, message)
+	case Recall:
+		if m.mayAsk(from, 1) {
+			m.send(from, Recalled{message.Life, m.numbering.Highest})
+		}
+	case Recalled:
+		m.hearRecalled(from, message)
 	case Mark:
 		m.send(from, Marked(message))
 	case Marked:
 		m.hearMark(from, message)
 	case Seek:
-		if m.mayAsk(from) {
+		if m.mayAsk(from, 1) {
 			m.answerSeek(from, message)
 		}
 	case Kept:
@@ -208,11 +227,11 @@ func (m *Machine) Receive(from int, message Message) {
 	}
 }
 
-// mostQuestions bounds a peer's seeks for each Ready, since an answer can be far larger.
-const mostQuestions = 256
+// mostQuestions bounds a peer's questions for each Ready, since an answer can be far larger. A signature to check counts as signatureCost.
+const mostQuestions, signatureCost = 256, 64
 
-func (m *Machine) mayAsk(from int) bool {
-	m.questions[from]++
+func (m *Machine) mayAsk(from, cost int) bool {
+	m.questions[from] += cost
 	return m.questions[from] <= mostQuestions
 }
 
@@ -221,14 +240,12 @@ func (m *Machine) Ready() Ready {
 	if m.now-m.reviewed >= reviewEvery {
 		m.review()
 	}
-	m.repeatDeactivations()
 	m.sendHeld()
+	m.numberCommit()
 	clear(m.questions[:])
 	out := m.out
-	if out.Wait = m.Policy.Period; len(m.reminders.heard) > 0 {
-		out.Wait = min(out.Wait, m.reminders.due-m.now)
-	}
-	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 {
+	out.Wait = m.Policy.Period
+	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 || m.numbering.awaitsPeers() {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send)}
@@ -244,7 +261,7 @@ func (m *Machine) TakeChecks() (checks []Check) {
 
 // HasNews reports whether the messages since the last Ready call for another before its Wait is over.
 func (m *Machine) HasNews() bool {
-	return len(m.out.Orders)+len(m.out.Send)+len(m.out.Sought) > 0 ||
+	return len(m.out.Orders)+len(m.out.Send)+len(m.out.Sought) > 0 || m.numbering.awaited ||
 		slices.ContainsFunc(m.door.outboxes[:], func(b outbox) bool { return len(b.held) > 0 })
 }
 
@@ -268,13 +285,13 @@ func (m *Machine) send(to int, message Message) {
 // order returns the newest version of an order, which the caller must not change.
 func (m *Machine) order(id mtc.Hash) (*Order, error) {
 	if o := cmp.Or(m.changed[id].Order, m.writing[id].Order); o != nil {
-		return o, nil
+		return m.Remembered(o), nil
 	}
 	o, err := m.Storage.Order(id)
 	if !errors.Is(err, ErrUnknown) {
 		m.out.Err = cmp.Or(m.out.Err, err)
 	}
-	return o, err
+	return m.Remembered(o), err
 }
 
 // ownOrder is order for one that this front door has placed. If that was cleared or lost,
@@ -330,7 +347,9 @@ func (m *Machine) setAuthz(o *Order, name int, a Authz) {
 		next.Authzs, next.ownsAuthzs = slices.Clone(next.Authzs), true
 		m.changed[o.ID] = next
 	}
-	next.Authzs[name] = a
+	if next.Authzs[name] = a; a.State > Valid {
+		m.withhold(o.ID)
+	}
 }
 
 // accountOf returns the account that a key has, or had, to judge a signer by. If its thumbprint is empty, the error says why it has none.

@@ -51,12 +51,22 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// A Renounce says that a client has deactivated an authorization, and gets an [Answer].
-type Renounce struct {
-	Terms Terms
-	Name  int
-	// Finalized says that the order goes on, though its request may not have come yet.
-	Finalized bool
+// An Announce has a front door's newest commit number. If that is awaited, it gets a [Stored].
+type Announce struct {
+	Commit
+	Awaited bool
+}
+
+// Stored says that its sender's disk has that commit number of its receiver, or a higher one.
+type Stored struct{ Number uint64 }
+
+// A Recall asks, at a start, for the commit numbers that its receiver has.
+type Recall struct{ Life uint64 }
+
+// Recalled answers a [Recall].
+type Recalled struct {
+	Life    uint64
+	Highest []Commit
 }
 
 // A Mark asks for a [Marked] with its number, behind the answers that its receiver has sent so far.
@@ -105,8 +115,11 @@ const (
 	kindSeek
 	kindFound
 	kindBriefAsk
-	kindRenounce
 	kindKept
+	kindAnnounce
+	kindStored
+	kindRecall
+	kindRecalled
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -130,11 +143,26 @@ func (a Answer) Write(w *wire.Writer) {
 	w.Raw(a.Pass[:])
 }
 
-func (r Renounce) Write(w *wire.Writer) {
-	w.U8(kindRenounce)
-	r.Terms.write(w)
-	w.U8(r.Name)
-	w.Bool(r.Finalized)
+func (a Announce) Write(w *wire.Writer) {
+	w.U8(kindAnnounce)
+	a.write(w)
+	w.Bool(a.Awaited)
+}
+
+func (s Stored) Write(w *wire.Writer) {
+	w.U8(kindStored)
+	w.U64(s.Number)
+}
+
+func (r Recall) Write(w *wire.Writer) {
+	w.U8(kindRecall)
+	w.U64(r.Life)
+}
+
+func (r Recalled) Write(w *wire.Writer) {
+	w.U8(kindRecalled)
+	w.U64(r.Life)
+	writeCommits(w, r.Highest)
 }
 
 func (m Mark) Write(w *wire.Writer) {
@@ -202,12 +230,14 @@ func readMessage(r *wire.Reader) Message {
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
-	case kindRenounce:
-		m := Renounce{readTerms(r), r.U8(), r.Bool()}
-		if m.Name >= len(m.Terms.Names) {
-			r.Fail("no such authorization")
-		}
-		return m
+	case kindAnnounce:
+		return Announce{readCommit(r), r.Bool()}
+	case kindStored:
+		return Stored{r.U64()}
+	case kindRecall:
+		return Recall{r.U64()}
+	case kindRecalled:
+		return Recalled{r.U64(), readCommits(r)}
 	case kindMark:
 		return Mark{r.U64()}
 	case kindMarked:

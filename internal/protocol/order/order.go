@@ -79,8 +79,8 @@ type Order struct {
 
 	Owner    string // the account's ID
 	Replaces string // the certificate that the client says it is renewing
-	// Life is that of the machine which placed it, or has since learnt that it was not finalized.
-	Life   uint64
+	// Run is the [Commits.Run] in which it was placed, or zero if an earlier release did that.
+	Run    uint64
 	Authzs []Authz
 	// Passes has what the operators gave for the Authzs that are valid. Other operators
 	// keep those of the request that they were shown.
@@ -117,11 +117,6 @@ func (o *Order) IsOwn() bool { return len(o.Authzs) > 0 }
 // IsFinalized reports whether the order has become a request.
 func (o *Order) IsFinalized() bool { return o.KeyHash != mtc.Hash{} }
 
-// IsDoubtful reports whether a front door may have forgotten that it finalized an order, since any start may be from an old disk.
-func (o *Order) IsDoubtful(life uint64) bool {
-	return o.IsOwn() && o.Life != life && !o.IsFinalized() && len(o.Unsent) == 0
-}
-
 // RequestID returns the ID of the request that a finalized order became.
 func (o *Order) RequestID(p *policy.Policy) request.ID {
 	return request.NewID(p, o.Batch, o.ID, o.KeyHash)
@@ -154,7 +149,7 @@ type Result struct {
 	Tried   bool
 	Method  request.Method // of a pass, unless the first release stored it
 	Verdict request.Verdict
-	// GivenUp says that the authorization was deactivated after its order's finalize. The result serves only that order.
+	// GivenUp says that an earlier release was told of a deactivation after the order's finalize. The result serves only that order.
 	GivenUp bool
 }
 

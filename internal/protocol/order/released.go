@@ -38,3 +38,12 @@ func (o *Order) readReleased(r *wire.Reader, release int) {
 		o.Authzs[i].Results = readResults(r)
 	}
 }
+
+// renounced is the detail of a result that took the place of an operator's own, when a release that
+// shared deactivations was told of one. It outranks that operator's pass. No site can choose a whole detail.
+const renounced = "its owner has deactivated the authorization"
+
+func isRenounced(r Result) bool { return r.Verdict.Detail == renounced }
+
+// IsRecalled reports whether an earlier release knew only from the peers' noes that an authorization had failed.
+func (a *Authz) IsRecalled() bool { return a.State == Invalid && a.Method == 0 && len(a.Problem) == 0 }

@@ -41,20 +41,20 @@ type Sought struct {
 	Claims []Found
 	// Passes are those that most peers have kept of this front door's own order. A wrong one only fails its maker.
 	Passes Passes
+	// Unstamped says that 2f peers have no stamp for it, so no quorum can have endorsed it.
+	Unstamped bool
 	// PeersShareStamp says that so many have this operator's stamp that no quorum can endorse another.
 	PeersShareStamp bool
 }
 
 type seek struct {
-	number    uint64
-	order     mtc.Hash
-	began     time.Duration
-	denied    policy.Set
-	claims    map[int]Found            // by peer
-	passes    map[int]Passes           // by peer
-	renounced map[int]policy.Set       // by name
-	noes      map[int][]OperatorResult // likewise
-	surveyed  *Order                   // if it is a survey
+	number   uint64
+	order    mtc.Hash
+	began    time.Duration
+	denied   policy.Set
+	claims   map[int]Found  // by peer
+	passes   map[int]Passes // by peer
+	surveyed *Order         // if it is a survey
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] with the returned number follows.
@@ -94,12 +94,8 @@ func (m *Machine) askPeers(s *seek) {
 // answerSeek denies an order only if neither the store nor the log can have it.
 func (m *Machine) answerSeek(from int, s Seek) {
 	o, err := m.order(s.Order)
-	if err == nil {
-		m.remindOfRenunciation(from, o)
-		m.remindOfFailures(from, o)
-		if o.door() == from && len(o.Passes) > 0 {
-			m.send(from, Kept{s.Number, o.Passes})
-		}
+	if err == nil && o.door() == from && len(o.Passes) > 0 {
+		m.send(from, Kept{s.Number, o.Passes})
 	}
 	switch {
 	case s.Entered != nil: // A quorum has taken the finalize.
@@ -145,7 +141,7 @@ func (m *Machine) weigh(from int, f Found) {
 	case s.surveyed != nil:
 		m.reviewSurvey(i)
 	case claim.Stamped && s.saying(func(b Binding) bool { return b == claim.Binding }).Len() > m.Policy.Faults():
-		m.endSeek(i, Sought{Err: m.adopt(claim)})
+		m.endSeek(i, Sought{Err: m.Adopt(claim)})
 	case m.members&^(s.denied|claiming).With(m.Self) == 0:
 		m.endSeek(i, m.settleFor(s, ErrUnknown))
 	}
@@ -157,20 +153,21 @@ func (m *Machine) settleFor(s *seek, otherwise error) Sought {
 	for _, peer := range slices.Sorted(maps.Keys(s.claims)) {
 		f := s.claims[peer]
 		if s.saying(func(b Binding) bool { return b.KeyHash == f.KeyHash }).Len() > m.Policy.Faults() {
-			return Sought{Err: m.Adopt(f)}
+			return Sought{Err: m.Adopt(f.WithoutStamp())}
 		}
 		sought.Claims = append(sought.Claims, f)
 	}
 	return sought
 }
 
-// Adopt stores an order as finalized with a key, on better evidence than one peer's word. It leaves the stamp out.
-func (m *Machine) Adopt(f Found) error {
+// WithoutStamp is for a claim of which only the key has been borne out.
+func (f Found) WithoutStamp() Found {
 	f.Stamped = false
-	return m.adopt(f)
+	return f
 }
 
-func (m *Machine) adopt(f Found) error {
+// Adopt stores an order as finalized, on better evidence than one peer's word.
+func (m *Machine) Adopt(f Found) error {
 	o, err := m.orderOrNew(f.Order, f.Terms)
 	if err != nil {
 		return ErrUnsure
@@ -182,7 +179,7 @@ func (m *Machine) adopt(f Found) error {
 }
 
 func (m *Machine) endSeek(i int, sought Sought) {
-	m.recallFailures(m.seeks[i])
+	sought.Unstamped = m.seeks[i].isUnstamped(m.Policy)
 	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
 	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
@@ -195,7 +192,7 @@ func (m *Machine) reviewSeeks() {
 			if !m.reviewSurvey(i) {
 				m.askPeers(s)
 			}
-		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1 && !m.mayBeRenounced(s):
+		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
 			m.endSeek(i, m.settleFor(s, ErrUnknown))
 		case m.now-s.began >= SeekWithin, m.now-s.began >= seekSettles && s.lacksOnlyAStamp(m.Policy):
 			m.endSeek(i, m.settleFor(s, ErrUnsure))
@@ -207,12 +204,9 @@ func (m *Machine) reviewSeeks() {
 
 // lacksOnlyAStamp reports whether f+1 peers have the order as finalized, and 2f have no stamp for it.
 func (s *seek) lacksOnlyAStamp(p *policy.Policy) bool {
-	return len(s.claims) > p.Faults() && (s.denied|s.saying(func(b Binding) bool { return !b.Stamped })).Len() >= p.Quorum-1
+	return len(s.claims) > p.Faults() && s.isUnstamped(p)
 }
 
-// Reassure ends the doubt about an order, once a search has not found it.
-func (m *Machine) Reassure(id mtc.Hash) {
-	if o, err := m.ownOrder(id); err == nil && o.IsDoubtful(m.Life) {
-		m.edit(o).Life = m.Life
-	}
+func (s *seek) isUnstamped(p *policy.Policy) bool {
+	return (s.denied | s.saying(func(b Binding) bool { return !b.Stamped })).Len() >= p.Quorum-1
 }

@@ -40,7 +40,8 @@ const (
 // A View is what an operator knows of an order, beside the [Order] itself.
 type View struct {
 	Policy *policy.Policy // the newest
-	Self   int
+	// Knows is [Machine.Knows].
+	Knows bool
 	// Next is the first batch that is not published. It must be read before the log is.
 	Next   uint64
 	Logged Logged
@@ -102,7 +103,7 @@ func (o *Order) hasMissedItsBatches(v View) bool {
 // Until the order expires, a front door that loses its disk can give it a new one.
 func (o *Order) NeedsSurvey(v View) bool {
 	expired := o.Expired(v.Policy, v.Next) || o.CameTooLate(v.Policy)
-	return o.hasMissedItsBatches(v) && !o.IsPastEntry(v.Policy, v.Next) && (!expired || !o.MayPack(v.Self))
+	return o.hasMissedItsBatches(v) && !o.IsPastEntry(v.Policy, v.Next) && (!expired || !o.IsOwn() || !v.Knows)
 }
 
 // CameTooLate reports whether an order's last batch closed before its front door could pack it.

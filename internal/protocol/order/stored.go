@@ -29,13 +29,14 @@ const (
 	partAbandoned
 	partStamp
 	partRefusals
-	partLife
+	partLife    // likewise
 	partRemnant // in the place of partTerms
 	partStarter // after its partAuthz
 	partGivenUp // after its partResult
 	partBarred  // of earlier releases, like the next two
 	partServed
 	partVote
+	partRun
 )
 
 // The reasons for which an earlier release has ended a revoked order, as [Order.Abandoned] has them.
@@ -59,7 +60,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
-	left := Order{Results: o.Results, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
+	left := Order{Results: o.Results, Run: o.Run, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
 	return left.appendChanges(w, &blank)
 }
 
@@ -75,8 +76,8 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 		}
 		return differs
 	}
-	if part(partLife, o.Life != old.Life) {
-		w.U64(o.Life)
+	if part(partRun, o.Run != old.Run) {
+		w.U64(o.Run)
 	}
 	if part(partOwner, o.IsOwn() && old == &blank) {
 		writeString(&w, o.Owner)
@@ -191,7 +192,9 @@ func (o *Order) readPart(r *wire.Reader) {
 		*o = *newOrder(o.ID, Terms{Names: make([]string, r.U8()), Batch: r.Batch()})
 		o.Shrunk = true
 	case partLife:
-		o.Life = r.U64()
+		r.U64()
+	case partRun:
+		o.Run = r.U64()
 	case partOwner:
 		o.Owner, o.Replaces, o.Authzs = string(r.Bytes()), string(r.Bytes()), make([]Authz, len(o.Names))
 	case partResult:

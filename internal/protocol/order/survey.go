@@ -16,7 +16,7 @@ func (m *Machine) Survey(known *Order) uint64 {
 func (m *Machine) reviewSurvey(i int) (over bool) {
 	s := m.seeks[i]
 	o, heard, waited := s.surveyed, m.heard(s), m.now-s.began
-	if heard != m.members && (heard.Len() < m.Policy.Quorum || waited < seekSettles || m.mayBeRenounced(s)) {
+	if heard != m.members && (heard.Len() < m.Policy.Quorum || waited < seekSettles) {
 		if over = waited >= SeekWithin; over {
 			m.endSeek(i, Sought{Err: ErrUnsure})
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
@@ -35,7 +36,7 @@ import (
 //	wait for=DURATION
 //
 // After each, the operators act until nothing is left to do. With quiet nothing is
-// shown. Copying that brings nothing new never is.
+// shown. Copying that brings nothing new never is, and nor is the commit number that follows each of a front door's syncs.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := newCast()
@@ -69,6 +70,7 @@ type cast struct {
 type player struct {
 	number   int
 	orders   ordertest.Orders
+	commits  order.Commits
 	accounts *ordertest.Accounts
 
 	machine   *order.Machine // nil while it is down
@@ -103,6 +105,7 @@ func newCast() *cast {
 func (c *cast) start(p *player) {
 	p.machine = order.New(order.Config{
 		Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Timeout: 30 * time.Second,
+		Life: uint64(c.now), Commits: p.commits, Keys: message.NewKeyring(p.number, policytest.Keys(p.number, 0)),
 		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false },
 	})
 	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
@@ -171,7 +174,7 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 		n, _ := strconv.Atoi(d.CmdArgs[0].Key)
 		p := c.operators[n]
 		if d.Cmd == "wipe" {
-			p.orders, p.accounts = ordertest.Orders{}, new(ordertest.Accounts)
+			p.orders, p.commits, p.accounts = ordertest.Orders{}, order.Commits{}, new(ordertest.Accounts)
 		}
 		if c.now += time.Second; d.Cmd == "stop" {
 			p.machine = nil
@@ -324,8 +327,16 @@ func (c *cast) stepOrders(p *player) (busy bool) {
 		c.say("%d syncs the order: %s", p.number, news(p.orders[o.ID], o))
 		p.orders[o.ID] = o
 	}
+	if ready.Commits != nil {
+		p.commits = *ready.Commits
+	}
+	if ready.WasRestored {
+		c.say("%d finds that its disk is old, and forgets its orders", p.number)
+	}
 	for _, m := range ready.Send {
-		out.add(m.To, ordertest.Describe(c.policy, m.Message))
+		if a, ok := m.Message.(order.Announce); !ok || a.Awaited {
+			out.add(m.To, ordertest.Describe(c.policy, m.Message))
+		}
 		if peer := c.operators[m.To]; peer.machine != nil {
 			peer.machine.Receive(p.number, m.Message)
 		}

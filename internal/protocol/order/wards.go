@@ -21,10 +21,10 @@ var errManyWards = errors.New("too many of the front door's orders wait for thei
 // mostWardBytes lets a whole batch of usual requests from one door wait for its close.
 func mostWardBytes(p *policy.Policy) uint64 { return max(min(p.Capacity, mostRequests)*2<<10, 64<<20) }
 
-// Resume takes up an order that has an unsent request or a deactivation on the disk, after a start. It reports whether
-// this operator is its front door, and so must give that request to the core.
+// Resume takes up an order that has an unsent request on the disk, after a start. It reports whether
+// this operator is its front door, and so must give that request to the core: as [Machine.Show] returns it, once that does.
 func (m *Machine) Resume(o *Order) (isDoor bool) {
-	if m.resumeReminders(o); len(o.Unsent) == 0 {
+	if o = m.Remembered(o); len(o.Unsent) == 0 {
 		return false
 	}
 	if isDoor = o.MayPack(m.Self); isDoor {

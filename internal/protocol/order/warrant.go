@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -56,4 +57,14 @@ func warrantFor(orders []mtc.Hash) request.ID {
 		digest.Write(id[:])
 	}
 	return request.ID(digest.Sum([]byte(ordersMark)))
+}
+
+// CitesAnotherDoors reports whether a revocation from a front door cites a stored order that is not that door's.
+// Only an order's own door knows whether its authorizations have been deactivated.
+func CitesAnotherDoors(r *request.Request, door int, orders Storage) bool {
+	cited, _ := CitedOrders(r) // With an error its proof does not hold.
+	return slices.ContainsFunc(cited, func(id mtc.Hash) bool {
+		o, err := orders.Order(id)
+		return err == nil && !o.MayPack(door) || err != nil && !errors.Is(err, ErrUnknown)
+	})
 }

@@ -57,7 +57,7 @@ func BenchmarkOrders(b *testing.B) {
 		}
 		s.cache.began = time.Time{}
 		for _, orders := range steps {
-			must(b, s.Commit(orders))
+			must(b, s.Commit(orders, nil))
 		}
 	}
 	b.StopTimer()

@@ -39,7 +39,9 @@ type Options struct {
 	HasEntry func(batch uint64, id, key mtc.Hash) bool
 	// Spared, which may be nil, returns a batch before which no order is pruned for now.
 	Spared func() uint64
-	// Resume, which may be nil, is shown each order with an unsent request or a deactivation, and says whether Open is to return it.
+	// Begin, which may be nil, is given the stored commit numbers before any call of Resume. After damage, both begin again.
+	Begin func(order.Commits)
+	// Resume, which may be nil, is shown each order with an unsent request, and says whether Open is to return it.
 	Resume func(*order.Order) bool
 	Logger *slog.Logger
 }
@@ -57,6 +59,7 @@ type Store struct {
 
 	// These belong to the writer.
 	placed   uint64 // how many orders were ever listed
+	commits  []byte // as they were last stored
 	shrinker shrinker
 }
 
@@ -74,7 +77,7 @@ func Open(o Options) (*Store, []*order.Order, error) {
 		s.Close()
 		return nil, nil, fmt.Errorf("ACME orders in %s: %w", o.Dir, err)
 	}
-	s.Resume = nil // Damage has the store opened again, while its orders are in use.
+	s.Begin, s.Resume = nil, nil // Damage has the store opened again, while its orders are in use.
 	return s, unsent, nil
 }
 
@@ -100,17 +103,31 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.loadCommits(); err != nil {
+		return nil, err
+	}
 	ids, err := s.scan(unsentKind, nil, 0, -1)
 	kept, unread := s.scan(keptKind, nil, 0, -1)
-	deactivated, unscanned := s.scan(deactivatedKind, nil, 0, -1)
 	seen := map[mtc.Hash]bool{} // An order can have both marks, or one that is out of date: 8ae4f6ed had only the first.
-	for _, id := range slices.Concat(ids, kept, deactivated) {
-		if o, err := s.Order(id); err == nil && !seen[id] && (len(o.Unsent) > 0 || o.HasDeactivation()) && (s.Resume == nil || s.Resume(o)) {
+	for _, id := range slices.Concat(ids, kept) {
+		if o, err := s.Order(id); err == nil && !seen[id] && len(o.Unsent) > 0 && (s.Resume == nil || s.Resume(o)) {
 			unsent = append(unsent, o)
 		}
 		seen[id] = true
 	}
-	return unsent, errors.Join(err, unread, unscanned)
+	return unsent, errors.Join(err, unread)
+}
+
+func (s *Store) loadCommits() error {
+	stored, err := s.db.Load().Get([]byte(commitsKey))
+	if err != nil {
+		return err
+	}
+	commits, err := order.UnmarshalCommits(stored)
+	if s.commits = stored; err == nil && s.Begin != nil {
+		s.Begin(commits)
+	}
+	return err
 }
 
 // Damage returns what damage the store has met and not yet got past, or nil.
@@ -161,21 +178,22 @@ func (s *Store) load(id mtc.Hash, shelves []shelf) (*order.Order, error) {
 	return o, err
 }
 
-// Commit writes and syncs orders, and shrinks those that are due. After an error it must be called again with the same ones.
-func (s *Store) Commit(orders []*order.Order) error {
+// Commit writes and syncs orders and commit numbers, which may be nil, and shrinks the orders that are due.
+// After an error it must be called again with the same ones.
+func (s *Store) Commit(orders []*order.Order, commits *order.Commits) error {
 	err := s.Damage()
 	if err == nil {
-		err = s.commit(orders)
+		err = s.commit(orders, commits)
 	}
 	if errors.Is(err, wal.ErrDamaged) {
 		if _, err = s.setAside(err); err == nil {
-			err = s.commit(orders)
+			err = s.commit(orders, commits)
 		}
 	}
 	return err
 }
 
-func (s *Store) commit(orders []*order.Order) error {
+func (s *Store) commit(orders []*order.Order, commits *order.Commits) error {
 	d, before := draft{Store: s, placed: s.placed}, make(map[mtc.Hash]*order.Order, len(orders))
 	for _, o := range orders {
 		before[o.ID], _ = s.OrderIn(o.ID, o.Batch) // without it, the order is written whole
@@ -183,7 +201,9 @@ func (s *Store) commit(orders []*order.Order) error {
 		s.shrinker.note(o)
 	}
 	shrunk := d.shrink()
-	if len(orders)+len(shrunk) == 0 {
+	if commits != nil {
+		d.commits = commits.Marshal()
+	} else if len(orders)+len(shrunk) == 0 {
 		return nil
 	}
 	s.cache.beginCommit(before)

@@ -45,7 +45,7 @@ func must(t testing.TB, errs ...error) {
 	}
 }
 
-func (s *Store) put(orders ...*order.Order) error { return s.Commit(orders) }
+func (s *Store) put(orders ...*order.Order) error { return s.Commit(orders, nil) }
 
 func (s *Store) uncached(id mtc.Hash) (*order.Order, error) {
 	s.cache.forget()
@@ -79,12 +79,12 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		func(o *order.Order) bool { return o.Has(order.Processing) && o.Names[0] == "e.test" },
 	} {
 		o, err := s.Order(ids[i])
-		if err != nil || !is(o) || o.IsDoubtful(1) != (i > 0) {
+		if err != nil || !is(o) || o.Run != 0 {
 			t.Fatalf("order %d is %+v, %v", i, o, err)
 		}
 		changed := new(*o)
 		changed.Abandoned = "a reason"
-		err = s.Commit([]*order.Order{changed})
+		err = s.Commit([]*order.Order{changed}, nil)
 		if again, readErr := s.uncached(o.ID); errors.Join(err, readErr) != nil || !is(again) || again.Owner != o.Owner || again.Abandoned == "" {
 			t.Errorf("after a change, order %d is %+v, %v, %v", i, again, err, readErr)
 		}
@@ -119,7 +119,7 @@ func TestEveryChangeIsStored(t *testing.T) {
 		func() { o.Results = want.Results },
 		func() { o.Authzs = want.Authzs },
 		func() { o.Passes = want.Passes },
-		func() { o.Life = 7 },
+		func() { o.Run = 7 },
 		func() { o.Failed = want.Failed },
 		func() { o.Missed = want.Missed },
 		func() { o.Reserved = want.Reserved },
@@ -132,7 +132,7 @@ func TestEveryChangeIsStored(t *testing.T) {
 	} {
 		o = new(*o)
 		change()
-		err := s.Commit([]*order.Order{o})
+		err := s.Commit([]*order.Order{o}, nil)
 		if got, readErr := s.uncached(o.ID); errors.Join(err, readErr) != nil || !reflect.DeepEqual(got, o) {
 			t.Fatalf("after change %d: %+v, %v, %v", i, got, err, readErr)
 		}
@@ -170,13 +170,13 @@ func TestLongOrderIsWrittenOnceAndReadWhole(t *testing.T) {
 	s, _ := open(t, dir)
 	o := placedIn(1)
 	o.Names, o.Results, o.Authzs = slices.Repeat([]string{strings.Repeat("a", 250)}, 100), make([]order.Result, 100), make([]order.Authz, 100)
-	err := s.Commit([]*order.Order{o})
+	err := s.Commit([]*order.Order{o}, nil)
 	for name := range o.Names {
 		for _, state := range []order.State{order.Processing, order.Valid} {
 			o = new(*o)
 			o.Results, o.Authzs = slices.Clone(o.Results), slices.Clone(o.Authzs)
 			o.Results[name].Tried, o.Authzs[name].State, o.Passes = true, state, []byte{byte(name)}
-			err = errors.Join(err, s.Commit([]*order.Order{o}))
+			err = errors.Join(err, s.Commit([]*order.Order{o}, nil))
 		}
 	}
 	must(t, err)

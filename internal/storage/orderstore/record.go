@@ -15,19 +15,19 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A key is shelf(8) kind(1) name, but for placedKey, which follows them all.
-const placedKey = "\xffplaced"
+// A key is shelf(8) kind(1) name, but for these, which follow them all.
+const placedKey, commitsKey = "\xffplaced", "\xffcommits"
 
 // A kind of key. The numbers are stored.
 type kind uint8
 
 const (
-	orderKind       kind = iota // ID: the whole order and then each change, all after their lengths
-	unsentKind                  // ID: the same ID, while this door's order has an unsent request
-	listKind                    // digest of an account, and a count: an ID
-	replacesKind                // digest of an account and a certificate: an ID
-	keptKind                    // as unsentKind, for another door's order. 3e43c57d would submit that as its own.
-	deactivatedKind             // ID: the same ID, once an authorization is deactivated before its finalize
+	orderKind    kind = iota // ID: the whole order and then each change, all after their lengths
+	unsentKind               // ID: the same ID, while this door's order has an unsent request
+	listKind                 // digest of an account, and a count: an ID
+	replacesKind             // digest of an account and a certificate: an ID
+	keptKind                 // as unsentKind, for another door's order. 3e43c57d would submit that as its own.
+	_                        // An earlier release marked deactivations so.
 )
 
 // markOf returns the kind of key that says that an order has an unsent request.
@@ -75,9 +75,10 @@ func (s *Store) findShelves() (err error) {
 // A draft is the changes of a commit.
 type draft struct {
 	*Store
-	batch  kv.Batch
-	placed uint64
-	value  []byte // its memory serves the next
+	batch   kv.Batch
+	placed  uint64
+	commits []byte // nil if they stay
+	value   []byte // its memory serves the next
 }
 
 // add makes o of old, which is nil if the store lacks it.
@@ -92,9 +93,6 @@ func (d *draft) add(old, o *order.Order) {
 		d.shelves.Store(new(slices.Insert(slices.Clone(shelves), i, sh)))
 	}
 	d.sieve.Load().add(sh, o.ID)
-	if o.HasDeactivation() && (old == nil || !old.HasDeactivation()) {
-		d.batch.Set(sh.key(deactivatedKind, o.ID[:]), o.ID[:])
-	}
 	if old != nil && old.IsOwn() == o.IsOwn() && bytes.Equal(old.Unsent, o.Unsent) {
 		d.batch.Append(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), old)))
 		return
@@ -127,7 +125,13 @@ func (d *draft) write() error {
 	if d.placed != d.Store.placed {
 		d.batch.Set([]byte(placedKey), binary.BigEndian.AppendUint64(nil, d.placed))
 	}
+	if d.commits != nil {
+		d.batch.Set([]byte(commitsKey), d.commits)
+	}
 	err := d.db.Load().Commit(&d.batch)
+	if err == nil && d.commits != nil {
+		d.Store.commits = d.commits
+	}
 	if err == nil {
 		d.Store.placed, d.batch = d.placed, kv.Batch{}
 	}

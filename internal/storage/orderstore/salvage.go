@@ -57,6 +57,7 @@ func (s *Store) adoptSalvaged() error {
 }
 
 // salvage makes the copy. It works out the count and the marks of unsent orders afresh, since those may be what was lost.
+// If the commit numbers are, the peers will show that, and the front door must then be in a later run than all its orders.
 func (s *Store) salvage() error {
 	if err := os.RemoveAll(s.Dir + salvagedSuffix); err != nil {
 		return err
@@ -67,8 +68,12 @@ func (s *Store) salvage() error {
 	}
 	defer db.Close()
 	b, size, placed := new(kv.Batch), 0, uint64(0)
+	commits, lastRun := s.commits, uint64(0)
 	err = kv.Salvage(s.Dir, func(key, value []byte) error {
-		if string(key) == placedKey {
+		if string(key) == commitsKey && commits == nil {
+			commits = value
+		}
+		if key[0] == placedKey[0] {
 			return nil
 		}
 		sh, k, name := shelf(binary.BigEndian.Uint64(key)), kind(key[8]), key[9:]
@@ -76,8 +81,10 @@ func (s *Store) salvage() error {
 			placed = max(placed, binary.BigEndian.Uint64(name[len(name)-8:]))
 		}
 		if k == orderKind {
-			if o, err := unmarshal(mtc.Hash(name), value); err == nil && len(o.Unsent) > 0 {
-				b.Set(sh.key(markOf(o), name), name)
+			if o, err := unmarshal(mtc.Hash(name), value); err == nil {
+				if lastRun = max(lastRun, o.Run); len(o.Unsent) > 0 {
+					b.Set(sh.key(markOf(o), name), name)
+				}
 			}
 		}
 		b.Set(key, value)
@@ -91,6 +98,10 @@ func (s *Store) salvage() error {
 	if err != nil {
 		return err
 	}
+	if commits == nil {
+		commits = (&order.Commits{Run: lastRun}).Marshal()
+	}
+	b.Set([]byte(commitsKey), commits)
 	b.Set([]byte(placedKey), binary.BigEndian.AppendUint64(nil, placed))
 	return db.Commit(b)
 }

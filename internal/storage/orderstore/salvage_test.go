@@ -41,7 +41,7 @@ func TestADamagedBlockLosesOnlyItsOrdersAndUndoesNone(t *testing.T) {
 		for i := range manyOrders {
 			orders = append(orders, versionOf(i, version))
 		}
-		must(t, s.Commit(orders))
+		must(t, s.Commit(orders, nil))
 		s.Close()
 	}
 	dropTablesTwins(t, whole)
@@ -100,7 +100,7 @@ func storeBesideDamage(t *testing.T, twins bool) error {
 		orders = append(orders, versionOf(i, 0))
 		orders[i].Unsent = nil // or a start would read it
 	}
-	must(t, s.Commit(orders))
+	must(t, s.Commit(orders, nil))
 	s.Close()
 	s, _ = openOn(t, func(path string, flag int, perm os.FileMode) (disk.File, error) {
 		if strings.Contains(path, salvagedSuffix) { // so the copy never ends

@@ -38,6 +38,17 @@ func Describe(p *policy.Policy, message order.Message) string {
 			text += ", as I saw myself"
 		}
 		return text
+	case order.Announce:
+		if m.Awaited {
+			return "store my commit number"
+		}
+		return "here is my commit number"
+	case order.Stored:
+		return "your commit number is stored"
+	case order.Recall:
+		return "which commit numbers do you have?"
+	case order.Recalled:
+		return fmt.Sprintf("here are the commit numbers of %d doors", len(m.Highest))
 	case order.Mark:
 		return fmt.Sprintf("mark %d", m.Number)
 	case order.Marked:
