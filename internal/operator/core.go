@@ -54,7 +54,7 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		},
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
-			t.Judged, t.Guardian = o.upgrade.Judged, o.guardian
+			t.Judged, t.Guardian, t.OldestOrder = o.upgrade.Judged, o.guardian, o.acme.Orders.OldestLive
 		},
 	})
 	if err != nil {

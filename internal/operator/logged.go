@@ -3,13 +3,11 @@ package operator
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -53,19 +51,6 @@ func (o *Operator) enteredBefore(id request.ID, batch uint64) (bool, error) {
 	return index.Entered(id, batch)
 }
 
-// heldEntries is for a request that any batch may have.
-func (o *Operator) heldEntries(id request.ID) (entries []slicer.Entry, _ error) {
-	index := o.origins.Load()
-	if index == nil {
-		return nil, slicehost.ErrCatchingUp()
-	}
-	found, err := index.FindThrough(id, math.MaxUint64)
-	for _, e := range found.Entries {
-		entries = append(entries, slicer.Entry(e))
-	}
-	return entries, err
-}
-
 // entered is [slicehost.Reading.Order].
 func (o *Operator) entered(order mtc.Hash, from, to uint64) (apply.Record, error) {
 	r, ok := o.reading()
@@ -81,7 +66,7 @@ func (o *Operator) hasEntry(id request.ID) bool {
 	if index == nil {
 		return false
 	}
-	found, err := index.Find(id)
+	found, err := index.FindOld(o.Newest(), id)
 	return err == nil && len(found.Entries) > 0
 }
 
@@ -91,6 +76,7 @@ func (o *Operator) reading() (_ slicehost.Reading, ok bool) {
 		return slicehost.Reading{}, false
 	}
 	r := slicehost.Read(o.store, o.view, index)
+	r.OldestOrder = func() uint64 { return o.acme.Orders.OldestLive() }
 	return r, o.origins.Load() == index // The view may be of a later life of the core.
 }
 

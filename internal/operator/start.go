@@ -19,7 +19,7 @@ import (
 func (o *Operator) openUpgrade() (err error) {
 	o.upgrade, err = upgrade.Open(upgrade.Options{
 		Self: o.number, Data: o.config.Data, Disk: o.parts.Disk, Keys: o.keys, Log: o.store, Mark: o.dir.Upgrade,
-		Peer: o.network.Client, Caller: peer.From, Entered: o.enteredBefore, Entries: o.heldEntries, Served: o.servedBy, Logger: o.log,
+		Peer: o.network.Client, Caller: peer.From, Entered: o.enteredBefore, Served: o.servedBy, Logger: o.log,
 	})
 	o.metrics.MustRegister(admin.Collector(func(m admin.Metrics) {
 		m.Gauge("outcome_lists_missing", "Outcome lists of formats 1 and 2 that are still to be fetched.", float64(o.upgrade.Archive().Missing()))

@@ -100,6 +100,23 @@ func (c *checker) earliestExpiry(first uint64) time.Time {
 	return c.policy.Close(max(open+lifetime, first+uint64(leastOrderLife/c.policy.Period)))
 }
 
+// hasExpiredIn reports whether the finalized orders of a batch have surely expired while a later one is open.
+func (c *checker) hasExpiredIn(first, open uint64) bool {
+	var lifetime uint64
+	for n := range open + 1 {
+		lifetime = max(lifetime, c.policy.Lifetime(n))
+	}
+	b := c.batches[first+lifetime]
+	if b == nil {
+		return false
+	}
+	signed := b.seen
+	for _, at := range b.signedAt {
+		signed = later(signed, at)
+	}
+	return open > max(max(first+lifetime+1, c.policy.OpenBatch(signed.Add(skew)))+lifetime, first+uint64(leastOrderLife/c.policy.Period))
+}
+
 // usableAt returns when a quorum of the validators of one of a site's entries had signed its batch, or else a time.
 // Those that owe a signature count as having given it when the batch was published.
 func (c *checker) usableAt(s *site, otherwise time.Time, owing format.Set) time.Time {

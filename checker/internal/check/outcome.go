@@ -200,11 +200,11 @@ const entriesForADoor = 3
 
 // checkAgainstLog takes all of a site's entries, from any source, in log order.
 func (c *checker) checkAgainstLog(s *site, entries placements) {
-	for _, p := range entries {
+	for i, p := range entries {
 		if b := c.batches[p.batch]; b == nil && !c.mayBeOpen(p.batch) || b != nil && b.whole && !slices.Contains(s.logged, p) {
 			c.violate("P5/not-in-log", "%v: the log does not have its entry at index %d", s, p.index)
 		}
-		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch >= t+c.policy.Lifetime(t)) {
+		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch >= t+c.policy.Lifetime(t) && (i == 0 || !s.isACME() || c.hasExpiredIn(t, p.batch))) {
 			c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// extraBatches is how far past its lifetime a request may be entered again.
+// extraBatches is how far past its lifetime a request may be entered again. An ACME order may be until it expires, which the checker judges.
 const extraBatches = 2
 
 // An entering is one entry, but for its index.
@@ -55,7 +55,7 @@ func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e
 	place := &h.sites[c][serial.Index()]
 	if entries := h.entries(*place); entries != nil {
 		h.repeats++
-		if last := entries[len(entries)-1]; !mayFollow(p, entries, e.batch, e.validators) {
+		if last := entries[len(entries)-1]; !mayFollow(p, entries, e.batch, e.validators, h.population.Site(serial).ACME) {
 			return fmt.Errorf("entered in batch %d by %v, and again in batch %d by %v", last.batch, last.validators, e.batch, e.validators)
 		}
 	}
@@ -72,11 +72,11 @@ func (h *history) add(p *policy.Policy, serial population.Serial, attempt int, e
 // mayFollow reports whether a request with some entries may get another in batch n. It may not if one was surely
 // complete: all are its validators, so that any quorum's signatures do, or its signatures were public before the batch opened
 // and the new one has no other validator. Those may be on different heads, which makes a compact form and no standalone one.
-func mayFollow(p *policy.Policy, entries []entering, n uint64, validators policy.Set) bool {
+func mayFollow(p *policy.Policy, entries []entering, n uint64, validators policy.Set, order bool) bool {
 	complete := func(e entering) bool {
 		return e.validators == p.Members() || !e.private && !e.usable.IsZero() && e.usable.Before(p.Opening(n)) && validators&^e.validators == 0
 	}
-	return n <= entries[0].batch+p.Lifetime+extraBatches && len(entries) < verdict.MaxEntries*len(p.Operators) && !slices.ContainsFunc(entries, complete)
+	return (order || n <= entries[0].batch+p.Lifetime+extraBatches) && len(entries) < verdict.MaxEntries*len(p.Operators) && !slices.ContainsFunc(entries, complete)
 }
 
 // has reports whether an attempt has an entry.

@@ -48,7 +48,7 @@ func TestWhenARequestMayBeEnteredAgain(t *testing.T) {
 		"it has expired":                   {[]entering{short}, p.Lifetime + extraBatches + 1, false},
 		"every door has had three for it":  {slices.Repeat([]entering{short}, 21), 0, false},
 	} {
-		if mayFollow(p, c.entries, c.batch, c.entries[0].validators) != c.may {
+		if mayFollow(p, c.entries, c.batch, c.entries[0].validators, false) != c.may {
 			t.Errorf("%s: want %v", name, c.may)
 		}
 	}

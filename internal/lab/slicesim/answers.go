@@ -38,7 +38,7 @@ func (r *run) auditAnswer(u *pursuit, a slicer.Answer) {
 		}
 	case slicer.Stranded:
 		r.count("answers: stranded")
-		if len(s.entries) == 0 || r.open <= r.lastBatchOf(u) && r.barredIn(s) == 0 {
+		if len(s.entries) == 0 || r.open <= max(r.lastBatchOf(u), r.lastEntryBatch(s)) && r.barredIn(s) == 0 {
 			r.violate("acknowledged", "door %d calls %v stranded in batch %d, with entries %v", door, s, r.open, s.entries)
 		}
 	}

@@ -19,6 +19,19 @@ const (
 	mendBound = 5 * time.Second
 )
 
+// orderLife is for how many batches after its own an order lasts here. The product counts its second lifetime from the end of an outage.
+func (r *run) orderLife() uint64 { return 2*r.policy.Lifetime + 1 }
+
+func (p *process) oldestOrder() uint64 { return p.served - min(p.served, p.run.orderLife()) }
+
+// lastEntryBatch returns the last batch in which a request can get an entry.
+func (r *run) lastEntryBatch(s *site) uint64 {
+	if s.isOrder() && len(s.entries) > 0 {
+		return max(r.lastBatch(s), s.Batch+r.orderLife())
+	}
+	return r.lastBatch(s)
+}
+
 // owedEntered reports whether such an order still waits, and checks that none has for too long.
 func (r *run) owedEntered() (owed bool) {
 	for _, s := range r.sites {
@@ -42,7 +55,7 @@ func (r *run) auditGuardians(s *site) {
 		suffices := func(e *entry) bool {
 			return e.validators == r.newest.At(e.batch).Members() || p.signersOf(e, p.writtenSize).Len() >= r.policy.Quorum
 		}
-		owes := first.validators.Has(p.number) && p.number != s.door && p.forgotAt == 0 && r.open <= r.lastBatch(s)
+		owes := first.validators.Has(p.number) && p.number != s.door && p.forgotAt == 0 && r.open <= r.lastEntryBatch(s)
 		if owes && !slices.ContainsFunc(s.entries, suffices) && p.Request(s.OrderID(r.policy)) == nil {
 			r.violate("entered", "operator %d has validated %v, with entries %v, and lacks its request", p.number, s, s.entries)
 		}
@@ -79,7 +92,7 @@ func (r *run) mendingDueAt(s *site) (due time.Duration, must bool) {
 	if !r.alwaysInstant() {
 		due = r.closeOf(batch) + closeBound
 	}
-	return due, batch <= r.lastBatch(s)
+	return due, batch <= r.lastEntryBatch(s)
 }
 
 // isComplete reports whether a healed operator has the signatures that an entry needs.

@@ -193,7 +193,7 @@ func (r *run) endOf(u *pursuit) uint64 {
 	last := r.lastBatchOf(u)
 	if len(u.site.entries) > 0 {
 		for p := range r.newest.History() {
-			last = max(last, r.since(u.site)+p.Lifetime+1)
+			last = max(last, r.since(u.site)+p.Lifetime+1, r.lastEntryBatch(u.site))
 		}
 	}
 	return last

@@ -232,7 +232,7 @@ func (r *run) enter(s *slice, at *site, record apply.Record, bytes []byte) {
 		r.violate("entry", "entry %d does not say what %v and its validators did: %v", e.index, at, err)
 	case r.barredIn(at) > 0:
 		r.violate("revocation", "%v has an entry in slice %d, and was barred in slice %d", at, e.slice, r.barredIn(at))
-	case r.open < at.Batch || r.open > r.lastBatch(at):
+	case r.open < at.Batch || r.open > r.lastEntryBatch(at):
 		r.violate("lifetime", "%v has an entry in batch %d", at, r.open)
 	case at.rejectedBy != nil && !r.hasForgotten(at.rejectedAt):
 		r.violate("rejected", "%v has an entry, and door %d rejected it at %v", at, at.rejectedBy.number, at.rejectedAt)
@@ -278,6 +278,8 @@ func (r *run) auditOrder(s *site, e *entry) {
 		r.violate("order", "%v is stamped %d, and has an entry in batch %d", s, e.stamp, e.batch)
 	case (first.site != s || e.stamp < first.stamp || e.stamp > first.stamp && len(s.entries) == 0) && !r.hasForgotten(first.at):
 		r.violate("order", "%v has an entry under the stamp %d, after %v was sealed under %d", s, e.stamp, first.site, first.stamp)
+	case e.batch > r.lastBatch(s):
+		r.count("orders mended after their lifetime")
 	case e.batch > first.stamp+1:
 		r.count("orders mended after their two batches")
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -71,6 +72,20 @@ func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
 		return e.site.id, true, nil
 	}
 	return request.ID{}, false, nil
+}
+
+func (o origins) FindOld(id request.ID) (entries []slicer.Entry, _ error) {
+	if o.run.count("look-ups of an order past the horizon"); !o.gap.IsEmpty() && id.Batch() < o.gap.To {
+		return nil, slicedriver.ErrNotIndexed
+	}
+	if s := o.run.byID[id]; s != nil {
+		for _, e := range s.entries {
+			if by(e.slice, o.indexed) {
+				entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: by(e.revokedIn, o.indexed)})
+			}
+		}
+	}
+	return entries, nil
 }
 
 func (o origins) Repeats(id request.ID) (list *revocation.List, _ error) {

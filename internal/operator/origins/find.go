@@ -80,7 +80,16 @@ func (o *Origins) Find(id request.ID) (Found, error) { return o.find(id, o.Whole
 // FindOld is [Origins.Find] for a request from before [Origins.Whole]. It has what the batches did whose
 // requests are kept. It fails with [ErrGap] while it cannot tell. p is the newest policy.
 func (o *Origins) FindOld(p *policy.Policy, id request.ID) (Found, error) {
-	return o.FindThrough(id, id.Batch()+p.At(id.Batch()).Lifetime+1)
+	f, err := o.FindThrough(id, id.Batch()+p.At(id.Batch()).Lifetime+1)
+	if len(f.Entries) == 0 || id.Batch() >= o.Whole() {
+		return f, err
+	}
+	// An order that has an entry can get more past its lifetime.
+	repeats, err := o.Repeats(id)
+	if err != nil || repeats.Count() <= uint64(len(f.Entries)) {
+		return f, err
+	}
+	return o.FindThrough(id, math.MaxUint64)
 }
 
 // FindThrough is [Origins.FindOld] for a request that has outlasted its lifetime, at most until a batch.

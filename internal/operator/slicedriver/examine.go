@@ -15,6 +15,7 @@ import (
 
 func (with Tools) prepare(t *slicer.Prepare) (err error) {
 	orders := false
+	t.OldestOrder = with.oldestOrder()
 	for i := range t.Items {
 		it := &t.Items[i]
 		if stamp, held := with.held(it.ID, t.Batch); held {
@@ -30,6 +31,13 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 			it.Stamp, orders = with.Desk.Stamp(it.Request, it.Stamp), true
 		}
 		it.Signer = laterSigner(t.Policy, it.Request)
+		if item := (seal.Item{Request: it.Request, ID: it.ID}); !it.Held && item.IsOrder() && with.outlastsIndex(it.ID) {
+			if it.Entries, it.Copying, err = with.findOld(it.ID); err != nil {
+				return err
+			}
+			it.Partial = len(it.Entries) == 0
+			continue
+		}
 		// A door that cannot tell packs a revocation as if nothing were repeated. The endorsers know if that is so.
 		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil && !errors.Is(err, ErrNotIndexed) {
 			return err
@@ -104,13 +112,20 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 		return with.endingFacts(t, it)
 	}
 	f := with.Desk.Facts(t.Policy, it)
-	f.Now = t.Clock
-	// A door can make up a revocation, and each entry that one names costs a tile's reading.
-	unproven := it.Request.Revocation != nil && (!f.Proof.Holds() || !f.Pass.Holds())
-	if unproven || it.Since() < with.Origins.Whole() {
+	f.Now, f.Unexpired = t.Clock, it.IsOrder() && it.Mends() && it.Request.Batch >= with.oldestOrder()
+	// A door can make up a revocation or an old order, and each costs the reading of tiles.
+	proven, old := f.Proof.Holds() && f.Pass.Holds(), it.Since() < with.Origins.Whole()
+	var entries []slicer.Entry
+	var granted bool
+	var err error
+	switch {
+	case old && proven && f.Unexpired && !it.Held:
+		entries, err = with.Origins.FindOld(it.ID)
+	case old, !proven && it.Request.Revocation != nil:
 		return f, nil
+	default:
+		entries, granted, err = with.logged(it.Request, it.ID)
 	}
-	entries, granted, err := with.logged(it.Request, it.ID)
 	if err == nil && it.Request.Revocation == nil {
 		f.KeyListed, err = with.listed(it.Request.Key)
 	}

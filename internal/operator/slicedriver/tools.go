@@ -16,7 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// ErrNotIndexed is what [Origins.Listed] and [Origins.RequestOf] give while what they need is being fetched.
+// ErrNotIndexed is what [Origins.Listed], [Origins.FindOld] and [Origins.RequestOf] give while what they need is being fetched.
 var ErrNotIndexed = errors.New("part of the log has yet to be indexed")
 
 // Tools are what tasks need. All are safe for concurrent use.
@@ -42,6 +42,8 @@ type Tools struct {
 	Keep func(evidence []byte)
 	// Held returns the stamp that a request has in a batch, if an earlier release held it. It may be nil.
 	Held func(id request.ID, batch uint64) (stamp uint64, held bool)
+	// OldestOrder returns the batch of the oldest ACME orders that the log has not ended. If it is nil, none outlasts its lifetime.
+	OldestOrder func() uint64
 	// Judged is told each verdict on such a request. It may be nil.
 	Judged func(seal.Item, request.Verdict)
 }
@@ -80,6 +82,8 @@ type Origins interface {
 
 	// Find returns a request's entries, oldest first, or whether it is a revocation that was granted.
 	Find(request.ID) (entries []slicer.Entry, granted bool, _ error)
+	// FindOld returns all the entries of a request from before Whole. It fails while the gap may have any.
+	FindOld(request.ID) ([]slicer.Entry, error)
 	// Last returns the newest slice that has been appended.
 	Last() uint64
 	// Whole returns the first batch of whose requests Find knows all. It never goes down.

@@ -23,9 +23,15 @@ func (with Tools) inherit(t *slicer.Inherit) (err error) {
 	if t.List && with.Guardian != nil {
 		t.Wards = with.Guardian.Wards()
 	}
+	t.OldestOrder = with.oldestOrder()
 	for i := range t.Items {
 		it := &t.Items[i]
-		if it.Entries, _, err = with.Origins.Find(it.ID); err != nil {
+		if with.outlastsIndex(it.ID) {
+			it.Entries, it.Copying, err = with.findOld(it.ID)
+		} else {
+			it.Entries, _, err = with.Origins.Find(it.ID)
+		}
+		if err != nil {
 			return err
 		}
 		if it.Load {

@@ -2,6 +2,7 @@ package slicehost
 
 import (
 	"errors"
+	"math"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
@@ -53,7 +54,10 @@ func (x index) Last() uint64 {
 func (x index) Whole() uint64 { return x.origins.Whole() }
 
 func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
-	found, err := x.origins.Find(id)
+	return converted(x.origins.Find(id))
+}
+
+func converted(found origins.Found, err error) (entries []slicer.Entry, granted bool, _ error) {
 	if errors.Is(err, origins.ErrGap) {
 		err = slicedriver.ErrNotIndexed
 	}
@@ -61,6 +65,15 @@ func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ erro
 		entries = append(entries, slicer.Entry(e))
 	}
 	return entries, found.Granted, err
+}
+
+func (x index) FindOld(id request.ID) ([]slicer.Entry, error) {
+	entries, _, err := converted(x.origins.FindThrough(id, math.MaxUint64))
+	if err != nil {
+		return nil, err
+	}
+	whole := x.origins.Whole() // before the window, which must reach it
+	return slicedriver.WithOldRevocations(entries, whole, x.store.Latest())
 }
 
 func (x index) Parted(list *revocation.List) []uint64 { return x.origins.Parted(list) }

@@ -41,6 +41,9 @@ func (h *Host) Report(err error) {
 
 // A Reading says what the log had of requests at one moment.
 type Reading struct {
+	// OldestOrder is as in [slicedriver.Tools].
+	OldestOrder func() uint64
+
 	store   *logstore.Store
 	latest  *window.Signed
 	view    *View
@@ -155,6 +158,9 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		return nil, indexError{err}
 	}
 	s.Names, s.LastChancePassed = record.Request.Names, !r.counts && r.view.Batch > max(id.Batch()+r.view.Policy.At(id.Batch()).Lifetime, entries[0].Batch+1)
+	if s.LastChancePassed && record.Request.Method == request.ACME && r.OldestOrder != nil {
+		s.LastChancePassed = id.Batch() < r.OldestOrder()
+	}
 	// A signature on another head makes an entry verify, but the public log then gives it no standalone form.
 	preferred := max(0, slices.IndexFunc(entries, func(e origins.Entry) bool {
 		return (e.Validators & r.store.WindowSigners(e.Batch)).Len() >= r.view.Policy.Quorum
@@ -205,7 +211,9 @@ func (r Reading) bar(entries []origins.Entry, spki []byte) (_ request.Problem, e
 			return request.BadPublicKey, err
 		}
 	}
-	if slices.ContainsFunc(entries, func(e origins.Entry) bool { return e.Revoked }) {
+	if slices.ContainsFunc(entries, func(e origins.Entry) bool {
+		return e.Revoked || r.latest != nil && r.latest.Revoked().HasIndex(e.Index)
+	}) {
 		return request.AlreadyRevoked, nil
 	}
 	return 0, nil

@@ -32,7 +32,7 @@ func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
 	}
 	entries, granted, err := o.Origins.Find(id)
 	if err == nil && id.Batch() < o.Whole() && o.upgrade.Owes(id) { // Its stamp may have passed an entry.
-		if entries, err = o.findHeld(id); err != nil {
+		if entries, err = o.FindOld(id); err != nil {
 			return nil, granted, err
 		}
 	}
@@ -40,22 +40,6 @@ func (o *origins) Find(id request.ID) ([]slicer.Entry, bool, error) {
 		entries = append(earlier, entries...)
 	}
 	return entries, granted, err
-}
-
-// findHeld goes by the newest window for the revocations that the index has dropped. Whether an expired entry was revoked cannot be told.
-func (o *origins) findHeld(id request.ID) ([]slicer.Entry, error) {
-	entries, err := o.upgrade.Entries(id)
-	whole, latest := o.Whole(), o.upgrade.Log.Latest()
-	if err != nil || len(entries) > 0 && (latest == nil || latest.Number+1 < whole) {
-		return nil, slicedriver.ErrNotIndexed
-	}
-	for i, e := range entries {
-		if _, live := latest.Batch(e.Batch); !live && e.Batch <= latest.Number {
-			return nil, slicedriver.ErrNotIndexed
-		}
-		entries[i].Revoked = e.Revoked || latest.Revoked().HasIndex(e.Index)
-	}
-	return entries, nil
 }
 
 func (o *origins) findEarlier(id request.ID) (entries []slicer.Entry, granted bool, _ error) {

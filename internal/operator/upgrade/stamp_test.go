@@ -58,7 +58,7 @@ func TestAnIndexThatBeginsAfterAHeldRequestsEntryFindsItOrCannotTell(t *testing.
 				t.Errorf("got %v and %v, want %d entries", entries, err, want)
 			}
 		}
-		w.unindexed = errors.New("a gap")
+		w.unindexed = slicedriver.ErrNotIndexed
 		if _, _, err := index.Find(first.ID); !errors.Is(err, slicedriver.ErrNotIndexed) {
 			t.Errorf("with a gap: %v", err)
 		}

@@ -54,8 +54,6 @@ type Options struct {
 	Log *logstore.Store
 	// Entered reports whether a slice has entered a request before a batch. It fails while the index cannot tell.
 	Entered func(id request.ID, before uint64) (bool, error)
-	// Entries returns a request's entries of format 3, however old, and fails likewise.
-	Entries func(request.ID) ([]slicer.Entry, error)
 	// Mark durably makes earlier releases refuse the data directory.
 	Mark func() error
 	// Peer returns a client whose calls go to what that operator has given to [Upgrade.Register].

@@ -322,12 +322,6 @@ func (o *operator) start() {
 			batch, ok := w.entered.Load(id)
 			return ok && batch.(uint64) < before, nil
 		},
-		Entries: func(id request.ID) ([]slicer.Entry, error) {
-			if batch, ok := w.entered.Load(id); ok && w.unindexed == nil {
-				return []slicer.Entry{{Batch: batch.(uint64)}}, nil
-			}
-			return nil, w.unindexed
-		},
 	})
 	w.must(err)
 	ctx, cancel := context.WithCancel(w.Context())
@@ -397,6 +391,13 @@ func (sliced) Gap() apply.Gap                                { return apply.Gap{
 func (sliced) Parted(*revocation.List) []uint64 { return nil }
 func (sliced) Whole() uint64                    { return 0 }
 func (sliced) Listed(mtc.Hash) (bool, error)    { return false, nil }
+
+func (s sliced) FindOld(id request.ID) ([]slicer.Entry, error) {
+	if batch, ok := s.world.entered.Load(id); ok && s.world.unindexed == nil {
+		return slicedriver.WithOldRevocations([]slicer.Entry{{Batch: batch.(uint64)}}, leapt{}.Whole(), s.world.operators[0].Log.Latest())
+	}
+	return nil, s.world.unindexed
+}
 
 func (s sliced) RequestOf(index uint64) (request.ID, bool, error) {
 	found, _ := s.world.entered.Load(index)

@@ -64,10 +64,11 @@ const (
 
 // CountsIn reports whether a slice of that batch may take the item: the batch is that of
 // the stamp or the next, and in the request's lifetime. An order's stamp must leave it both.
+// An order that has an entry outlasts its lifetime, and its endorsers vouch that it has not expired.
 func (it Item) CountsIn(p *policy.Policy, batch uint64) bool {
 	r := it.Request
 	lives := batch < r.Batch+p.At(r.Batch).Lifetime && (!it.IsOrder() || !r.Expired(p, it.Stamp))
-	return (lives || it.Held) && r.Batch <= it.Stamp && it.Stamp <= batch && batch <= it.Stamp+1
+	return (lives || it.Held || it.IsOrder() && it.Mends()) && r.Batch <= it.Stamp && it.Stamp <= batch && batch <= it.Stamp+1
 }
 
 // Since returns the first batch in which a slice can have taken the request.

@@ -28,12 +28,14 @@ type cast struct {
 	boots            uint64
 	verifier         message.SliceVerifier
 
-	lose    func(from, to int, m *message.Message) bool
-	mail    []letter
-	heads   map[uint64]mtc.Hash // that were signed
-	answers map[request.ID][]Answer
-	sites   int
-	held    map[request.ID]bool // by an earlier release; nil if none ran
+	lose      func(from, to int, m *message.Message) bool
+	mail      []letter
+	heads     map[uint64]mtc.Hash // that were signed
+	answers   map[request.ID][]Answer
+	sites     int
+	orderLife uint64              // see oldestOrder
+	checkedAt time.Time           // of every request; if it is zero, each check is fresh
+	held      map[request.ID]bool // by an earlier release; nil if none ran
 
 	script strings.Builder
 	shown  policy.Set

@@ -171,7 +171,7 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			d.release(t)
 			continue
 		}
-		if task.Unstamped && t.isOrder() {
+		if task.Unstamped && t.isOrder() || task.Items[i].Copying {
 			d.release(t)
 			continue
 		}
@@ -180,8 +180,9 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			d.release(t)
 			continue
 		}
+		t.outlasts = t.isOrder() && !t.Held && t.Request.Batch >= task.OldestOrder
 		t.renew(d.newest, task.Batch)
-		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
+		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch) || !t.lives(d.newest, task.Batch)
 		switch t.known = t.known || !task.Items[i].Partial; {
 		case !t.known && (!t.isLogged() || d.isStranded(t, task.Batch)):
 			d.tell(t, Answer{Stage: Forgotten})

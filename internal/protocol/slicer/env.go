@@ -27,6 +27,8 @@ type env struct {
 	// floor is the first batch that may lack its window, as far as proven amendments show.
 	floor  uint64
 	linger linger
+	// oldestOrder is what the last [Inherit] found. It is never ahead of the truth.
+	oldestOrder uint64
 
 	clock time.Time // the wall clock, which dates slices
 	now   time.Time // follows it, but never backwards: for timers

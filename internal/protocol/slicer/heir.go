@@ -29,12 +29,16 @@ type Inherit struct {
 	List  bool
 	Wards []seal.Ward
 	Items []Inheriting
+	// OldestOrder is a result, as in [Prepare].
+	OldestOrder uint64
 }
 
 // Inheriting is one ward that an [Inherit] looks up.
 type Inheriting struct {
 	seal.Ward
-	Entries []Entry // a result
+	// Entries and Copying are results, as in [Preparing].
+	Entries []Entry
+	Copying bool
 	// If Load is set, so is Request, unless it cannot be read.
 	Load    bool
 	Request *request.Request
@@ -166,7 +170,8 @@ func (h *heir) reviewEstate(e *estate, task *Inherit) {
 // isOver reports whether an order needs no other entry, or can get none. Any quorum completes one that all have validated.
 func (h *heir) isOver(w *ward) bool {
 	unentered := len(w.ticket.entries) == 0 && w.lookUpAt.IsZero() && h.storer.stored.Batch() > w.Stamp+1
-	return unentered || h.state.Batch() > w.Stamp && !w.ID.CountsIn(h.newest, h.state.Batch()) || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
+	expired := w.ID.Batch() < h.oldestOrder && h.state.Batch() > w.Stamp && !w.ID.CountsIn(h.newest, h.state.Batch())
+	return unentered || expired || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
 		_, missing := h.notary.synced.best(h.newest, e)
 		return e.Revoked || isComplete(h.newest, e, missing) || e.Validators == h.newest.At(e.Batch).Members()
 	})
@@ -208,12 +213,16 @@ func (h *heir) isNext(w *ward, e *estate) bool {
 }
 
 func (h *heir) inherited(task *Inherit) {
-	h.busy = false
+	h.busy, h.oldestOrder = false, task.OldestOrder
 	for _, kept := range task.Wards {
 		h.keep(kept, h.now)
 	}
 	for _, found := range task.Items {
 		w := h.wards[found.ID]
+		if found.Copying {
+			w.lookUpAt = h.now.Add(h.shortWait())
+			continue
+		}
 		for _, e := range found.Entries {
 			w.ticket.note(h.newest, e)
 		}

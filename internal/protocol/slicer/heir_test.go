@@ -18,7 +18,7 @@ import (
 
 func (a *actor) inherit(t *Inherit) {
 	maps.DeleteFunc(a.wards, func(w seal.Ward, _ *request.Request) bool { return slices.Contains(t.Ended, w.Order) })
-	if t.List {
+	if t.OldestOrder = a.oldestOrder(); t.List {
 		t.Wards = slices.SortedFunc(maps.Keys(a.wards), func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	}
 	for i := range t.Items {
@@ -236,6 +236,7 @@ func TestAnHeirStopsSeekingASpareThatNeverEndorses(t *testing.T) {
 // afterAnOutage has operators 1 to 6 validate an order at door 1. Five come back after some closes, but not those that are away.
 func afterAnOutage(t *testing.T, closes int, away ...int) (*cast, *request.Request) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	c.orderLife = 8
 	order := c.order()
 	c.op(7).crash()
 	c.expect(c.op(1).submit(order), 3*time.Second, Included)
@@ -262,11 +263,65 @@ func TestAnOrderIsMendedAfterAnOutageAcrossTwoCloses(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnOutageThatOutlastsItsRequestLeavesAnOrderShort(t *testing.T) {
-	c, order := afterAnOutage(t, 3, 5, 6)
+func TestAnOrderIsMendedAfterAnOutageThatOutlastsItsLifetime(t *testing.T) {
+	t.Run("by its door", func(t *testing.T) {
+		c, order := afterAnOutage(t, 5, 5, 6)
+		c.expect(order.ID(c.founding), time.Second, Complete)
+	})
+	t.Run("by an heir", func(t *testing.T) {
+		c, order := afterAnOutage(t, 5, 1, 6)
+		c.expect(c.op(4).submit(order), time.Second, Complete)
+	})
+}
+
+func TestAnOrderThatHasExpiredIsNotMended(t *testing.T) {
+	c, order := afterAnOutage(t, 9, 5, 6)
+	c.expect(order.ID(c.founding), 5*time.Second, Stranded)
+	if later, _ := c.op(2).find(order.ID(c.founding)); len(c.op(2).wards)+len(later) > 0 { // The first entry is past the horizon.
+		t.Errorf("an heir keeps %v, and it has got the entries %v", c.op(2).wards, later)
+	}
+}
+
+// Its validators may have gone since, and a door that has lost its disk would take it for short.
+func TestAnOrderIsKnownToBeCompleteUntilItExpires(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
+	c.orderLife = 8
+	order := c.order()
+	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(order)
+	c.passClose()
+	c.expect(id, time.Second, Complete)
+	c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}
+	c.op(5).crash()
+	for range 6 {
+		c.passClose()
+	}
+	c.op(1).submit(order)
+	c.wait(5 * time.Second)
+	if entries, _ := c.op(2).find(id); len(entries) != 1 {
+		t.Errorf("it has the entries %v", entries)
+	}
+}
+
+// An order's client has taken its challenges down, and nothing yet checks CAA alone.
+func TestKnownBugAnOutageThatOutlastsItsChecksLeavesAnOrderShort(t *testing.T) {
+	c := newCast(t, policy.Policy{Period: time.Hour}, 7)
+	c.orderLife, c.checkedAt = 20, c.clock
+	order := c.order()
+	c.op(7).crash()
+	c.expect(c.op(1).submit(order), 3*time.Second, Included)
+	for _, a := range c.actors {
+		a.crash()
+	}
+	c.wait(8 * time.Hour)
+	for _, number := range []int{1, 2, 3, 4, 7} {
+		c.op(number).boot()
+	}
+	c.op(1).submit(order)
+	c.wait(time.Minute)
 	var failure error
-	if c.op(1).publishes() && c.last(order.ID(c.founding)).Stage != Complete {
-		failure = errors.New("five passers sign, and the order has no certificate")
+	if entries, _ := c.op(2).find(order.ID(c.founding)); c.op(1).publishes() && len(entries) == 1 {
+		failure = errors.New("five passers sign, and the order gets no other entry")
 	}
 	knownbug.Shows(t, failure)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -152,6 +153,14 @@ func (a *actor) perform(task Task) {
 	}
 }
 
+// oldestOrder lets an order last for some batches, or only for its lifetime.
+func (a *actor) oldestOrder() uint64 {
+	if a.orderLife == 0 {
+		return math.MaxUint64
+	}
+	return back(a.core.state.Batch(), a.orderLife)
+}
+
 func (a *actor) prepare(t *Prepare) {
 	for slice := range a.steps {
 		t.Slice = max(t.Slice, slice)
@@ -171,19 +180,20 @@ func (a *actor) prepare(t *Prepare) {
 			a.stamps[it.ID] = it.Stamp
 		}
 		it.Entries, it.Granted = a.find(it.ID)
-		it.Partial = it.Request.Batch < a.wholeFrom
+		it.Partial = it.Request.Batch < a.wholeFrom && it.Request.Batch < a.oldestOrder()
 	}
+	t.OldestOrder = a.oldestOrder()
 }
 
 func (a *actor) examine(t *Examine) {
 	if a.summary().Recovering {
 		a.Fatalf("operator %d examines a parcel before it has recovered", a.number)
 	}
-	yes := verdict.Yes(t.Clock)
+	yes := verdict.Yes(cmp.Or(a.checkedAt, t.Clock))
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
 			entries, granted := a.find(it.ID)
-			facts := verdict.Facts{Now: t.Clock, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
+			facts := verdict.Facts{Now: t.Clock, Unexpired: it.Request.Batch >= a.oldestOrder(), Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
 			if facts.Held, facts.HeldStamp = a.held[it.ID], it.Request.Batch; t.OnlyHeld && !facts.Held {
 				continue
 			}

@@ -205,11 +205,12 @@ func (n *notary) logged(t *Publish) {
 func (n *notary) prune() {
 	var kept []*head
 	n.synced = nil
+	oldest := min(n.horizon(n.storer.stored.Batch()), n.oldestOrder) // An order must be known to be complete for as long as it could be mended.
 	for _, h := range slices.Backward(n.heads) {
 		covered := h.logged != nil && slices.ContainsFunc(n.synced, func(later *window.SignedSlice) bool {
 			return covers(n.newest, summarize(later), summarize(h.logged))
 		})
-		spent := covered && h.Number+lateSlices <= n.state.Number() || h.Batch < n.horizon(n.storer.stored.Batch())
+		spent := covered && h.Number+lateSlices <= n.state.Number() || h.Batch < oldest
 		if spent && h.logged == h.SignedSlice {
 			continue
 		}

@@ -46,6 +46,8 @@ type Prepare struct {
 	Slice uint64
 	// Unstamped is a result: the orders' stamps could not be written, so none of them may be packed.
 	Unstamped bool
+	// OldestOrder is a result: the batch of the oldest ACME orders that have not expired.
+	OldestOrder uint64
 
 	tickets []*ticket
 	epoch   int
@@ -72,6 +74,8 @@ type Preparing struct {
 	// Partial says that the index lacks a batch which may have the request, as it can after a [Follow]
 	// or past the horizon. Unless an earlier answer was whole, the request is then [Forgotten].
 	Partial bool
+	// Copying says that the request is an order which may yet be mended, and that the index will tell once a [Backfill] has come to it.
+	Copying bool
 }
 
 // Examine decides each request of some parcels of one door, with [verdict.Decide]. For each

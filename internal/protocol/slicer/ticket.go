@@ -25,6 +25,7 @@ type ticket struct {
 
 	epoch     int  // in which it was last looked up
 	spent     bool // it cannot be packed in this batch
+	outlasts  bool // it is an order that has not expired, and so may be mended past its lifetime
 	packs     int
 	seals     int // how many of those had a quorum's yeses for it
 	notBefore time.Time
@@ -74,11 +75,16 @@ func (t *ticket) note(p *policy.Policy, e Entry) {
 	}
 }
 
-// renew lets an order that has an entry be mended for all of its lifetime. An outage may have closed its stamp's next batch empty.
+// renew lets an order that has an entry be mended until it expires. An outage may have closed its stamp's next batch empty.
 func (t *ticket) renew(p *policy.Policy, batch uint64) {
-	if len(t.entries) > 0 && !t.Held && t.Stamp <= batch && !t.CountsIn(p, batch) && t.ID.CountsIn(p, batch) {
+	if len(t.entries) > 0 && !t.Held && t.Stamp <= batch && !t.CountsIn(p, batch) && t.lives(p, batch) {
 		t.Stamp = batch - 1
 	}
+}
+
+// lives reports whether endorsers would take the request in a batch, under some stamp.
+func (t *ticket) lives(p *policy.Policy, batch uint64) bool {
+	return t.Held || t.outlasts || t.ID.CountsIn(p, batch)
 }
 
 func (t *ticket) hear(operator int, v request.Verdict) {
@@ -192,7 +198,7 @@ func (e *env) shortWait() time.Duration { return min(max(3*e.tick, time.Second),
 
 // isStranded reports whether a request has only short entries, and is too old in a batch for late signatures.
 func (d *door) isStranded(t *ticket, batch uint64) bool {
-	return len(t.entries) > 0 && !t.shortAt.IsZero() && t.Since() < d.horizon(batch)
+	return len(t.entries) > 0 && !t.shortAt.IsZero() && !t.outlasts && t.Since() < d.horizon(batch)
 }
 
 // isHopeless reports whether more operators have refused a request for good than a quorum can do without.

@@ -27,12 +27,14 @@ type Facts struct {
 	Pass Fact
 	// Order is read only for an ACME order.
 	Order Order
+	// Unexpired says that the log has not ended the ACME orders of the request's batch. It is read only past the request's lifetime.
+	Unexpired bool
 	// Held says that an earlier release held the request, and HeldStamp is then its stamp.
 	Held      bool
 	HeldStamp uint64
 
 	// Indexed says that the rest is whole, up to the slice that the endorsement will name: the operator
-	// has every listed key, and all the entries and revocations of the request's lifetime.
+	// has every listed key, and all the entries and revocations of the request.
 	Indexed bool
 	// KeyListed says that the key to certify is listed, in any of its forms.
 	KeyListed bool

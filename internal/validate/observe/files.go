@@ -28,8 +28,8 @@ const (
 	// maxOpen is more than the batches whose requests can be in hand at once, as a rule.
 	maxOpen = 16
 
-	// lateEntries is how many batches past its lifetime a request may be entered again.
-	lateEntries = 2
+	// mendable is how long after its check a request may be entered again, even past its lifetime.
+	mendable = 8 * time.Hour
 
 	notesMark         = ".notes"
 	extension         = ".v2.jsonl.zst"
@@ -243,6 +243,9 @@ func (s *files) deleted(f *file) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// lateEntries returns how many batches past its lifetime a request may be entered again.
+func lateEntries(p *policy.Policy) uint64 { return 2 + uint64(mendable/p.Period) }
+
 // prune removes the files that are deleted or of no live certificate, and the oldest
 // notes while they are over budget. Evidence is never removed to make room.
 func (s *files) prune() (err error) {
@@ -255,7 +258,7 @@ func (s *files) prune() (err error) {
 	maps.DeleteFunc(s.padding, func(batch uint64, _ *padding) bool { return batch+maxOpen < s.policy.Load().OpenBatch(now) })
 	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
 		p := s.policy.Load()
-		last := f.batch + p.At(f.batch).Lifetime + lateEntries
+		last := f.batch + p.At(f.batch).Lifetime + lateEntries(p)
 		// The clock may be wrong, so the newest window must have let go of the batch too.
 		live := now.Before(p.NotAfter(last)) || s.windows.Load() <= last+uint64(p.WindowLength)
 		if live && (!f.notes || excess <= 0) && !s.deleted(f) {

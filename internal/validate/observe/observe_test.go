@@ -115,7 +115,7 @@ func TestAShortDiskShedsNotesAndNoEvidence(t *testing.T) {
 func TestKeptUntilTheCertificateExpires(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
-	oldestLive := now - uint64(w.files.policy.Load().WindowLength) - w.files.policy.Load().Lifetime - lateEntries
+	oldestLive := now - uint64(w.files.policy.Load().WindowLength) - w.files.policy.Load().Lifetime - lateEntries(w.files.policy.Load())
 	w.Keep(&yes{batch: oldestLive, name: "live.test"})
 	w.Keep(&yes{batch: oldestLive - 1, name: "expired.test"})
 	w.writeEvidence()

@@ -17,5 +17,4 @@ An order is then mended for all of its lifetime, as a native request is, with ei
 
 **Cost.** Validators keep a short order's request, and try it, until its lifetime ends: one batch more at the default.
 
-**What is left.** An outage that outlasts the lifetime, which is three closes at the default: `TestKnownBugAnOutageThatOutlastsItsRequestLeavesAnOrderShort`. The order waits for a fifth validator, and fails at its expiry with that one's name.
-No fix leaves `apply` as it is. That takes a request after its lifetime only if it is marked as held by an upgrade, and revocation and kept signatures look no further than the lifetime for any other.
+**An outage that outlasts the lifetime** stayed open while `apply` was frozen. It is fixed for outages of up to 7¾ hours: [an entered order is mended until it expires](../../decisions/mending-until-expiry.md).

@@ -1,4 +1,4 @@
-# A listed RSA key with an unusual exponent leaves its usual form free (open)
+# A listed RSA key with an unusual exponent left its usual form free
 
 **Found by** a model's reading of the threat model. Only `5c28eba` and `e9294e5` certified such keys.
 
@@ -11,8 +11,8 @@ A build that kept the proof did list the usual form, while nobody interfered. By
 
 The owner's request cannot name both either: `3e43c57d` does not parse one that lists another key than its signer's.
 
-**Left to try.** List the usual form in `apply`, as the negated point is, between releases that refuse each other. The operators' decision lists both forms of a whole key already.
+**Fix.** From [version 1 of the rules](../../decisions/versioned-rules.md), `apply` lists the usual form, as it does the negated point.
 
-**Test.** `TestKnownBugAListedRSAKeyLeavesItsUsualFormFree`.
+**Test.** `TestAListedRSAKeyBarsItsUsualForm`.
 
-**Cost.** None. It can happen only while a certificate of those two releases is live.
+**Cost.** None. A key that was listed before the upgrade still has only its own hash listed; the operators' decision can add the other.

@@ -20,4 +20,4 @@ Its peers' pages have only entries, which it checks against the log. No signed l
 
 **Cost.** A new call between peers, which `3e43c57d` answers with 404. Such an `expired` takes a round trip more, and 2 s at most. Only four calls ask at a time, so in a flood the answer can be `expired` as before. `tryLater` was not chosen for that: after an outage it would keep a crowd of owners from making new requests.
 
-**Open** beyond 12,483 in a batch, and where under three peers that answer have kept it, since two may be lying: `TestKnownBugAnOldRevocationThatOnlyTwoPeersKeptIsExpired`. The API defines `expired` as an outcome that is no longer kept.
+**Fixed since:** that left it open beyond 12,483 in a batch, and where under three peers had kept it. [The window now covers the grants](../../decisions/grants-in-the-window.md), and the question to peers is gone.
