@@ -271,7 +271,7 @@ func (d *door) reject(t *ticket) {
 		t.hear(d.Self, request.Refusal(request.ServerInternal, 0, "too few operators endorsed the request before it expired"))
 	}
 	a := Answer{Stage: Rejected, Reasons: t.noes()}
-	if t.IsEnding() && d.isHopeless(t) {
+	if t.IsEnding() && !t.spent {
 		a.Obstacle = ending.ErrRefused
 	}
 	d.tell(t, a)

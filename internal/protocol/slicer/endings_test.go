@@ -196,3 +196,16 @@ func TestANewcomerCopiesTheEndings(t *testing.T) {
 		t.Error("it has replayed the first change, and not copied it")
 	}
 }
+
+// With an empty seat, the door's own note of the expiry would be objection enough.
+func TestAnEndingThatExpiresIsNotCalledRefused(t *testing.T) {
+	c := newCast(t, policy.Policy{Instant: true, Period: 20 * time.Second}, 4)
+	c.op(1).amend(policytest.Evict(4))
+	for range 3 {
+		c.passClose()
+	}
+	id := c.op(1).end(sealtest.Deactivation(1, 2))
+	if a := c.expect(id, 5*c.founding.Period, Rejected); a.Obstacle != nil {
+		t.Errorf("it is rejected for %v", a.Obstacle)
+	}
+}
