@@ -53,7 +53,7 @@ func (r *run) leftovers() string {
 		}
 		if slices.ContainsFunc(p.life.Wards(), func(w seal.Ward) bool {
 			s := r.byID[w.ID]
-			return r.open > r.lastBatch(s) || r.open > w.Stamp+1 && len(s.entries) == 0
+			return r.open > r.lastEntryBatch(s) || r.open > w.Stamp+1 && len(s.entries) == 0
 		}) {
 			return fmt.Sprintf("operator %d keeps the requests of orders that have ended", p.number)
 		}
