@@ -367,3 +367,28 @@ func TestADeactivationThatAnEarlierReleaseSharedOutranksThePass(t *testing.T) {
 		w.refused(a.Finalize(w.ctx, o, newKey()), 400, typeUnauthorized, "refuse the order", "has deactivated")
 	})
 }
+
+// Three peers know the order's key. The only one of them that has its stamp could be lying, and the rest do not answer.
+func TestADoorThatLostAnOrderWaitsToLearnItsStamp(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.locked(func() { w.withholding = operators(2, 3, 4) })
+		w.unsealed(a.Finalize(w.ctx, o, key))
+		stamped := must(w.operator(5).Orders.Store.Order(idOf(o)))
+		w.stop(1)
+		for n := 2; n <= 3; n++ {
+			w.ok(w.operator(n).Orders.Do(w.ctx, stamped.ID, func(m *order.Machine) error {
+				return m.Adopt(order.Found{Order: stamped.ID, Terms: stamped.Terms, Binding: order.Binding{KeyHash: stamped.KeyHash}})
+			}))
+		}
+		w.nextBatch()
+		w.locked(func() { w.withholding = 0 })
+		w.cutOrders(4, 6, 7)
+		w.dirs[1] = t.TempDir()
+		w.start(1)
+		w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal, "cannot tell")
+		w.cutOrders()
+		w.ok(a.Finalize(w.ctx, o, key))
+	})
+}

@@ -120,7 +120,7 @@ func (o *Operator) describeCore(health *api.Health) {
 
 // isCopying reports whether the peers may have confirmed data that this operator's disk has yet to get back.
 func (o *Operator) isCopying() bool {
-	return !o.hasStarted() || !o.acme.Accounts.IsCopied() || !o.board.IsCopied() || o.store.LacksHistory()
+	return !o.hasStarted() || !o.acme.Orders.Knows() || !o.acme.Accounts.IsCopied() || !o.board.IsCopied() || o.store.LacksHistory()
 }
 
 // describeFailing names what of the operator's own keeps it from issuing.

@@ -10,13 +10,13 @@ Model-run tests and readings gave these. None has been traced to its end, and no
 | After resolvers were silent for 30 s and then lost 30%, five requests from early in the outage had no outcome after 100 s | At c1c5f990 and at d4102cb7 |
 | The status of an entry that was 40 batches old got `tryLater`, after seven amendments | Once, and not again in 3,500 calls |
 | For about a second after a cut heals, `/v1/notice` can be old and lack its mark | 2 of 4 tries |
-| A restored door turns an order from `ready` back to `pending`. It was still issued | One test |
 | Ctrl-C leaves the background children of a shell hook running. `--timeout` and SIGTERM end them | One test |
 | `request --new` refuses a damaged `pending.json` | Once |
 | mod_md did not try again within 80 s after a 429 was lifted | Once |
 
 ## Looked at since
 
+- **A restored door turned `ready` back to `pending`, and a liar could slow its reminders or choose the problem that it recalled.** It now [forgets its orders](../decisions/a-restored-door-knows.md), and nothing is recalled.
 - **An override for `::ffff:…` did nothing.** Callers' addresses are unmapped, so it matched none. It is refused now. The same spelling in `trusted_proxies` is reported as an untrusted proxy, and in `allow_ranges` it was not tried.
 - **A revocation by control hung for 34 s and got 403,** once, beside a liar, dead resolvers and an outage. It was read, and not staged again. An operator that never passed the cited authorization gives a final no (`operator/revoke/authorized.go`).
   Two with dead resolvers are such, so the liar was one of only five passers, and its no is the third. The outage explains the wait. If so, the refusal is true: five operators had not seen control, and its detail names them. A new authorization mends it.
@@ -25,8 +25,6 @@ Model-run tests and readings gave these. None has been traced to its end, and no
 
 - `findEarlier` passes over an expired entry of formats 1 and 2, even a revoked one. A held request would have to outlive its certificate to meet that.
 - A restart resets the counts of revocations by domain and by address. Searches for an unknown order count against their limit even if they fail in an outage.
-- One liar's noes on many names can choose the type of the problem that a restored door recalls.
-- A liar can slow an honest door's reminders of deactivations to about one round in four minutes.
 - A worker's own panic reaches no alert.
 
 ## Not tried

@@ -18,3 +18,5 @@ The door must say that it is finalized: a first form let the message overtake th
 Its question now stays open while those that remind it and those that are silent make three. The call gets 503 until one of them answers. Test: `TestABackupRevivesNoAuthorizationWhileTwoThatRememberAreDown`.
 
 A model's review found that a second poll, while the first was open, heard no peer's reminder and said `ready`. Each search now gets them: `TestASecondPollRevivesNoAuthorization`.
+
+**Fixed** since, with all that was left: [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.
