@@ -66,7 +66,7 @@ func (l *life) auditSought(s *site, knew policy.Set, err error) {
 			knew &^= only(p.number)
 		}
 	}
-	mayDeny := r.newest.Everyone() &^ knew &^ only(l.number)
+	mayDeny := r.newest.Everyone() &^ (knew & r.newest.Members()) &^ only(l.number)
 	switch {
 	case err == nil && (o.KeyHash != sha256.Sum256(s.Key) || o.Stamped && o.Stamp != home.files[s].stamp && !s.hasStamp(o.Stamp)):
 		r.violate("sought", "operator %d takes the key %.8v and the stamp %d for %v from its peers", l.number, o.KeyHash, o.Stamp, s)

@@ -48,6 +48,11 @@ func (r *run) owedEntered() (owed bool) {
 	return owed
 }
 
+// isBeingMended reports whether an order has only short entries, and has not expired.
+func (r *run) isBeingMended(s *site) bool {
+	return s.isOrder() && len(s.entries) > 0 && r.open <= r.lastEntryBatch(s) && !slices.ContainsFunc(s.entries, r.isComplete)
+}
+
 // auditGuardians checks that the validators of an order's first entry have its request, while that may be needed.
 func (r *run) auditGuardians(s *site) {
 	first := s.entries[0]

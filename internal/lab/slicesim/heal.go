@@ -2,6 +2,7 @@ package slicesim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -110,6 +111,8 @@ func (r *run) watch() {
 			r.auditSteady()
 		}
 		r.Counts["simulated seconds"] += int(r.now.Seconds())
+	case r.policy.Period < time.Minute && slices.ContainsFunc(r.sites, r.isBeingMended): // Its validators hold parcels until it expires.
+		r.quiet = r.now
 	case r.now > r.quiet+healingTime:
 		r.violate("progress", "%v after the last answer, %s", healingTime, unfinished)
 	}
