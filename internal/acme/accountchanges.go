@@ -1,23 +1,27 @@
 package acme
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/limit"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // updateAccount reads, changes or deactivates an account (sections 7.3.2 and 7.3.6).
 func (s *Server) updateAccount(r *http.Request) (response, error) {
 	c, err := s.asOwner(r)
-	if errors.Is(err, account.ErrDeactivated) && s.limits.seek(r) == nil {
+	if errors.Is(err, account.ErrDeactivated) && len(c.message.Unverified()) > 0 {
 		// A client that tries again takes this refusal for success.
-		return response{}, cmp.Or(s.confirmAccount(c, &c.account), err)
-	} else if err != nil {
+		if logged, _ := s.Accounts.Ended(c.account.Thumbprint); logged != nil {
+			err = cmp.Or(s.confirmEnd(c, logged), err)
+		}
+	}
+	if err != nil {
 		return response{}, err
 	}
 	var in struct {
@@ -29,103 +33,86 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 			return response{}, err
 		}
 	}
-	if in.Contact != nil {
-		err = s.setContacts(c, in.Contact)
-	} else if in.Status != statusDeactivated {
-		err = s.refreshContacts(c)
-		// An owner whose change has failed finds out so which key to keep.
-		if n := len(c.account.Former); err == nil && n > 0 && !c.account.Former[n-1].Settled {
-			err = s.confirmChange(c)
-		}
+	present, err := s.contactsOf(c, true)
+	switch {
+	case err != nil:
+	case in.Status == statusDeactivated:
+		err = s.deactivate(c)
+	case in.Contact != nil:
+		return c.showAccount(http.StatusOK, in.Contact), s.setContacts(c, present, in.Contact)
 	}
-	if err != nil {
-		return response{}, err
-	}
-	if in.Status == statusDeactivated {
-		end, _, err := account.ReadEnd(c.account.Key, c.signed)
-		if err != nil {
-			return response{}, badSignature(err)
-		} else if end.Next != nil {
-			return response{}, malformed("a key change must be sent to %s", c.base+pathKeyChange)
-		}
-		if err := s.end(c, end); err != nil {
-			return response{}, err
-		}
-		c.account.Closed = true
-	}
-	return c.showAccount(http.StatusOK, &c.account), nil
+	return c.showAccount(http.StatusOK, present.Contacts.URLs), err
 }
 
-func (s *Server) setContacts(c *call, contacts []string) error {
-	if err := checkContacts(contacts); err != nil {
+func (s *Server) deactivate(c *call) error {
+	e, err := ending.Read(c.account.Key, c.signed)
+	if err != nil {
+		return badSignature(err)
+	} else if e.IsChange() {
+		return malformed("a key change must be sent to %s", c.base+pathKeyChange)
+	}
+	if err := s.end(c, e); err != nil {
 		return err
 	}
-	if err := s.refreshContacts(c); err != nil { // or the change would not count as the newest
+	c.account.Closed = true
+	return nil
+}
+
+// end has the log take a new ending.
+func (s *Server) end(c *call, e *ending.Ending) error {
+	if err := s.chargeWhile(c, s.Issuer.FewEndingsLeft(), len(e.Signed)+len(e.Key)+len(e.Next)); err != nil {
 		return err
 	}
-	if err := s.count(c, limit.AccountChanges, 1); err != nil {
-		return err
+	err := s.confirmEnd(c, e)
+	if errors.Is(err, ending.ErrEnded) || errors.Is(err, ending.ErrOtherAccount) {
+		return cmp.Or(s.recheck(c), account.ErrReplaced)
 	}
-	if err := s.charge(c, contactWrites*sizeOf(nil, contacts)); err != nil {
-		return err
-	}
-	read, err := s.record(c, c.account.ID)
-	if err == nil {
-		err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Confirm(read.ID) })
-	}
-	for revision := read.Revision + 1; err == nil && revision <= read.Revision+contactWrites; revision++ {
-		err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(read.ID, contacts, revision) })
-	}
-	c.account.Contacts = contacts
 	return err
 }
 
-// refreshContacts is checkStillAllowed that also brings the contacts up to date.
-func (s *Server) refreshContacts(c *call) error {
-	signer := c.account.Thumbprint
-	if err := s.refreshWhole(c); err != nil {
-		return err
-	}
-	return c.account.Allows(signer)
-}
-
-// refreshWhole is refresh with the contacts. They are in the record of the account's first key.
-func (s *Server) refreshWhole(c *call) error {
-	if c.account.Thumbprint != c.account.ID {
-		if err := s.ask(c, c.account.ID); err != nil {
+// confirmEnd returns once a signed slice has an ending, and no door obeys its key any more.
+func (s *Server) confirmEnd(c *call, e *ending.Ending) error {
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime-account.LeaseTime))
+	defer cancel()
+	for {
+		err := s.Accounts.ConfirmEnd(ctx, e)
+		retry, closed := errors.AsType[*api.RetryError](err)
+		switch {
+		case err == nil, ending.IsSettled(err):
 			return err
+		case ctx.Err() != nil:
+			return tryLater(s.pause(), "too few operators have signed the change into the log so far, and it may still take effect; repeat the call")
+		case !closed:
+			return err
+		case !c.pause():
+			return tryLater(retry.After, retry.Reason)
 		}
 	}
-	return s.refresh(c)
-}
-
-func (s *Server) end(c *call, end account.End) error {
-	if err := s.checkStillAllowed(c); err != nil {
-		return err
-	}
-	if err := s.charge(c, len(end.Signed)+2*len(end.Next)); err != nil {
-		return err
-	}
-	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.End(c.account.Thumbprint, end) })
 }
 
 // changeKey gives an account a new key (section 7.3.5). Its URL stays, and so do its
 // orders and the CAA records that name it.
 func (s *Server) changeKey(r *http.Request) (response, error) {
 	c, err := s.byAccount(r)
-	if c != nil && isRepeatedChange(c) {
-		return c.showAccount(http.StatusOK, &c.account), s.confirmChange(c)
+	if c == nil {
+		return response{}, err
+	}
+	if logged := c.repeatedChange(); logged != nil { // Its signer is a former key, which may see no contacts.
+		return c.showAccount(http.StatusOK, nil), s.confirmEnd(c, logged)
+	}
+	if c.replayed {
+		return response{}, badNonce()
 	} else if err != nil {
 		return response{}, err
 	}
-	end, id, err := account.ReadEnd(c.account.Key, c.signed)
+	e, err := ending.Read(c.account.Key, c.signed)
 	switch {
 	case err != nil:
 		return response{}, badSignature(err)
-	case id != c.account.ID:
+	case e.Account != c.account.ID:
 		return response{}, malformed(`the inner payload's "account" is another account`)
-	case len(c.account.Former) == account.MaxKeys-1:
-		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", account.MaxKeys)
+	case len(c.account.Changes) == ending.MaxKeys-1:
+		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", ending.MaxKeys)
 	}
 	if err := s.awaitCurrent(c); err != nil {
 		return response{}, err
@@ -133,54 +120,42 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	if err := s.count(c, limit.AccountChanges, 1); err != nil {
 		return response{}, err
 	}
-	// Operators say no to what a former key has signed, so the orders that are being finalized here go first.
+	// The change voids the yeses to what the old key has signed, so the orders that are being finalized here go first.
 	// One that is stuck must not keep a stolen key in use.
 	leave, _ := s.gates.enter(c.Context(), c.deadline.Add(-holdPoll/2), c.account.ID, alone)
 	defer leave()
-	if err = s.checkNewKey(c, end.Next); err == nil {
-		err = s.end(c, end)
+	if err = s.checkNewKey(c, e); err == nil {
+		err = s.end(c, e)
 	}
-	if errors.Is(err, account.ErrTaken) {
-		err = cmp.Or(s.checkStillAllowed(c), s.checkNewKey(c, end.Next), error(newProblem(http.StatusConflict, typeMalformed, "%v; use another", err)))
+	if errors.Is(err, ending.ErrTaken) {
+		err = cmp.Or(s.checkNewKey(c, e), err)
 	}
-	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
-		err = s.confirmChange(c)
-	}
-	return c.showAccount(http.StatusOK, &c.account), err
+	present, _ := s.contactsOf(c, false) // They are a courtesy here.
+	return c.showAccount(http.StatusOK, present.Contacts.URLs), err
 }
 
-// confirmChange confirms a change that is repeated. Another may have been confirmed in its place.
-func (s *Server) confirmChange(c *call) error {
-	if err := s.confirmAccount(c, &c.account); err != nil && !errors.Is(err, account.ErrTaken) {
-		return err
+// repeatedChange returns the account's last change if the call asks for that again, as a client does whose first answer was lost.
+func (c *call) repeatedChange() *ending.Ending {
+	if len(c.account.Changes) == 0 || c.account.Closed {
+		return nil
 	}
-	return s.checkOwnCopy(c)
+	last := c.account.Changes[len(c.account.Changes)-1]
+	if e, err := ending.Read(last.Key, c.signed); err != nil || !e.Same(last) {
+		return nil
+	}
+	return last
 }
 
-// isRepeatedChange reports whether the call asks, by the key before, for the key that
-// the account now has, as a client does whose first answer was lost.
-func isRepeatedChange(c *call) bool {
-	a := &c.account
-	if len(a.Former) == 0 || a.Closed {
-		return false
-	}
-	end, _, err := account.ReadEnd(a.Former[len(a.Former)-1].Key, c.signed)
-	return err == nil && bytes.Equal(end.Next, a.Key)
-}
-
-func (s *Server) checkNewKey(c *call, key []byte) error {
-	if err := s.checkKey(c, key); err != nil {
+// checkNewKey refuses a key that is in use. For one that is only registered, that is a courtesy: the log does not know of it.
+func (s *Server) checkNewKey(c *call, e *ending.Ending) error {
+	if err := s.checkKey(c, e.Next); err != nil {
 		return err
 	}
-	thumbprint, err := request.Thumbprint(key)
-	if err != nil {
-		return badRequest(typeBadPublicKey, "%v", err)
-	}
-	if err := s.ask(c, thumbprint); err != nil {
+	if err := s.ask(c, e.NextThumbprint); err != nil {
 		return err
 	}
-	other, err := s.lookUp(c, account.ByKey, thumbprint)
-	if err != nil || !other.Exists() {
+	other, err := s.lookUp(c, account.ByKey, e.NextThumbprint)
+	if err != nil || !other.Exists() || errors.Is(ending.Judge(s.Accounts, e), ending.ErrLogged) { // That is by another call for this change.
 		return err
 	}
 	conflict := newProblem(http.StatusConflict, typeMalformed, "the new key is, or was, an account's")

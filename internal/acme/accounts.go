@@ -1,13 +1,12 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/mail"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -20,9 +19,6 @@ const (
 	ordersPerPage = 100
 	// priceWhenShort keeps the second half of a front door's budget for sources that ask little.
 	priceWhenShort = 25
-	// contactWrites is how many revisions a change of contacts takes. Each is made only once a quorum has the one
-	// before. So a call that failed has left at most one beyond what a later call reads, and the second beats that.
-	contactWrites = 2
 )
 
 type accountObject struct {
@@ -32,10 +28,10 @@ type accountObject struct {
 	Binding json.RawMessage `json:"externalAccountBinding,omitempty"`
 }
 
-func (c *call) showAccount(status int, a *account.Account) response {
-	url := c.base + pathAccount + a.ID
-	object := &accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
-	if a.Closed {
+func (c *call) showAccount(status int, contacts []string) response {
+	url := c.base + pathAccount + c.account.ID
+	object := &accountObject{Status: statusValid, Contact: contacts, Orders: url + "/orders/0"}
+	if c.account.Closed {
 		object.Status = statusDeactivated
 	}
 	return response{status: status, location: url, body: object}
@@ -48,6 +44,8 @@ func (s *Server) propose(c *call, change func(*account.Machine) (account.Ticket,
 	switch err := s.Accounts.Confirm(ctx, change); {
 	case errors.Is(err, account.ErrFull):
 		return tryLater(s.pause(), err.Error())
+	case errors.Is(err, account.ErrDatedAhead):
+		return badNonce()
 	case errors.Is(err, context.DeadlineExceeded):
 		return runner.ErrNoQuorum
 	default:
@@ -59,12 +57,8 @@ func (s *Server) ask(c *call, thumbprint string) error {
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Ask(thumbprint) })
 }
 
-// confirmAccount confirms an account's latest step, in case the call that made it failed.
-func (s *Server) confirmAccount(c *call, a *account.Account) error {
-	thumbprint := a.Thumbprint
-	if n := len(a.Former); n > 0 && !a.Closed {
-		thumbprint = a.Former[n-1].ID
-	}
+// confirmRecord has a quorum store a key's record, in case the call that made it failed.
+func (s *Server) confirmRecord(c *call, thumbprint string) error {
 	// Peers that lack the record charge it to this front door, wherever it came from.
 	r, err := s.record(c, thumbprint)
 	if err != nil {
@@ -86,8 +80,10 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 }
 
 // charge counts bytes that every operator will keep for ever.
-func (s *Server) charge(c *call, size int) error {
-	if s.Accounts.IsShort() {
+func (s *Server) charge(c *call, size int) error { return s.chargeWhile(c, s.Accounts.IsShort(), size) }
+
+func (s *Server) chargeWhile(c *call, short bool, size int) error {
+	if short {
 		size *= priceWhenShort
 	}
 	return s.count(c, limit.AccountBytes, size)
@@ -101,8 +97,8 @@ func (s *Server) count(c *call, r *limit.Row, cost int) error {
 	return s.limits.take(s.limits.bySource(r, c.Request, cost))
 }
 
-// sizeOf returns about how much a record takes on the disk, beyond its statements.
-func sizeOf(key []byte, contacts []string) int {
+// sizeOf returns about how much a record takes on the disk.
+func sizeOf(key []byte, contacts account.Contacts) int {
 	const keysAndFeed = 128
 	return keysAndFeed + len((&account.Record{Key: key, Contacts: contacts}).Marshal())
 }
@@ -119,8 +115,10 @@ func (s *Server) newAccount(c *call) (response, error) {
 	if err != nil {
 		return response{}, badRequest(typeBadPublicKey, "%v", err)
 	}
-	a, err := s.lookUp(c, account.ByKey, thumbprint)
-	if err != nil {
+	if err := s.admitSigner(c); err != nil {
+		return response{}, err
+	}
+	if c.account, err = s.lookUp(c, account.ByKey, thumbprint); err != nil {
 		return response{}, err
 	}
 	s.encores.resume(c)
@@ -130,8 +128,9 @@ func (s *Server) newAccount(c *call) (response, error) {
 		c.customer, decodeErr = s.customerIn(c, in.ExternalAccountBinding)
 	}
 	switch {
-	case a.Exists():
-		err = s.confirmAccount(c, &a)
+	case c.account.Closed, len(c.account.Changes) > 0: // The log has it.
+	case c.account.Exists():
+		err = s.confirmRecord(c, thumbprint)
 	case decodeErr != nil:
 		err = decodeErr
 	case in.OnlyReturnExisting:
@@ -146,25 +145,19 @@ func (s *Server) newAccount(c *call) (response, error) {
 		return response{}, err
 	}
 
-	a, err = s.lookUp(c, account.ByKey, thumbprint) // the peers may have known more
-	if err == nil && len(a.Former) > 0 {            // Its contacts and its end are in other keys' records.
-		c.account = a
-		err = s.refreshWhole(c)
-		a = c.account
-	}
-	switch {
-	case err != nil:
-		return response{}, err
-	case in.OnlyReturnExisting && (!a.Had(thumbprint) || !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint)):
+	c.account, err = s.lookUp(c, account.ByKey, thumbprint) // the peers may have known more
+	if err = cmp.Or(err, c.account.Allows(thumbprint)); in.OnlyReturnExisting && (errors.Is(err, account.ErrReplaced) || err == nil && !c.account.Exists()) {
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
-	case !a.Had(thumbprint):
-		return response{}, newProblem(http.StatusConflict, typeMalformed, "another account has asked to change to this key; use another key")
-	case c.customer != nil && a.Allows(thumbprint) == nil:
-		out := c.showAccount(status, &a)
-		out.body.(*accountObject).Binding = in.ExternalAccountBinding
-		return c.paced(out), s.limits.bindings.bind(a.ID, c.customer.binding())
+	} else if err != nil {
+		return response{}, err
 	}
-	return c.paced(c.showAccount(status, &a)), a.Allows(thumbprint)
+	r, err := s.contactsOf(c, len(c.account.Changes) > 0)
+	out := c.showAccount(status, r.Contacts.URLs)
+	if err == nil && c.customer != nil {
+		out.body.(*accountObject).Binding = in.ExternalAccountBinding
+		err = s.limits.bindings.bind(c.account.ID, c.customer.binding())
+	}
+	return c.paced(out), err
 }
 
 type registration struct {
@@ -175,10 +168,19 @@ type registration struct {
 
 // register returns the status of the answer.
 func (s *Server) register(c *call, thumbprint string, in *registration) (int, error) {
-	if err := s.checkRegistration(c, in); err != nil {
+	var (
+		contacts account.Contacts
+		err      error
+	)
+	if len(in.Contact) > 0 {
+		if contacts, err = c.signedContacts(c.message.Key, in.Contact); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.checkRegistration(c, in, contacts); err != nil {
 		return 0, err
 	}
-	if len(in.Contact) > 0 { // They could take the place of those that another front door has confirmed.
+	if len(in.Contact) > 0 { // They must not be added to an account that another front door has confirmed.
 		if err := s.ask(c, thumbprint); err != nil {
 			return 0, err
 		}
@@ -188,21 +190,14 @@ func (s *Server) register(c *call, thumbprint string, in *registration) (int, er
 		return 0, err
 	}
 	if a.Exists() {
-		return http.StatusOK, s.confirmAccount(c, &a)
+		return http.StatusOK, s.confirmRecord(c, thumbprint)
 	}
-	err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
-	if errors.Is(err, account.ErrTaken) {
-		err = newProblem(http.StatusConflict, typeMalformed, "another account has asked to change to this key, and that may still take effect; use another key")
-	}
-	return http.StatusCreated, err
+	return http.StatusCreated, s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, contacts) })
 }
 
-func (s *Server) checkRegistration(c *call, in *registration) error {
+func (s *Server) checkRegistration(c *call, in *registration, contacts account.Contacts) error {
 	if s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed {
 		return malformed("you must agree to the terms of service at %s", s.Config.TermsOfService)
-	}
-	if err := checkContacts(in.Contact); err != nil {
-		return err
 	}
 	if err := s.awaitCurrent(c); err != nil {
 		return err
@@ -217,7 +212,7 @@ func (s *Server) checkRegistration(c *call, in *registration) error {
 		return err
 	}
 	c.charged = true
-	return s.charge(c, sizeOf(c.message.Key, in.Contact))
+	return s.charge(c, sizeOf(c.message.Key, contacts))
 }
 
 // checkKey refuses a key that is not fit to be an account's. No other operator looks at it, so [Server.awaitCurrent] must come first.
@@ -237,29 +232,9 @@ func (s *Server) checkKey(c *call, key []byte) error {
 	}
 }
 
-func checkContacts(contacts []string) error {
-	if len(contacts) > account.MaxContacts {
-		return badRequest(typeInvalidContact, "an account has at most %d contacts", account.MaxContacts)
-	}
-	for _, contact := range contacts {
-		address, ok := strings.CutPrefix(contact, "mailto:")
-		if !ok {
-			return badRequest(typeUnsupportedContact, "%.100q is not a mailto: URL, the only kind of contact that is taken", contact)
-		}
-		parsed, err := mail.ParseAddress(address)
-		if err != nil || parsed.Address != address || len(contact) > account.MaxContactSize || strings.ContainsAny(address, "?,") {
-			return badRequest(typeInvalidContact, "%.100q must be one plain email address", contact)
-		}
-	}
-	return nil
-}
-
 // listOrders lists the account's orders at this front door (section 7.1.2.1).
 func (s *Server) listOrders(r *http.Request) (response, error) {
 	c, err := s.asOwner(r)
-	if err == nil {
-		err = s.checkStillAllowed(c)
-	}
 	if err != nil {
 		return response{}, err
 	}

@@ -3,7 +3,6 @@ package acme
 import (
 	"crypto"
 	"encoding/json"
-	"errors"
 	"os"
 	"path"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
@@ -53,30 +51,19 @@ func (w *world) changeKey(a *acmeclient.Account, to crypto.Signer, edits ...stri
 	return errorOf(a.Post(w.ctx, a.Directory.KeyChange, keyChange(a, to, edits...), nil))
 }
 
-// endAlone has one operator store an account's deactivation, while it has no quorum.
-func (w *world) endAlone(door int, a *acmeclient.Account) {
-	options := new(jose.SignerOptions).WithHeader("url", a.URL).WithHeader("kid", a.URL)
-	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: a.Key}, options))
-	end := account.End{Signed: []byte(must(signer.Sign([]byte(`{"status":"deactivated"}`))).FullSerialize())}
-	err := w.operator(door).Accounts.Confirm(w.ctx, func(m *account.Machine) (account.Ticket, error) { return m.End(path.Base(a.URL), end) })
-	if !errors.Is(err, runner.ErrNoQuorum) {
-		w.t.Fatalf("with no quorum: %v", err)
-	}
-}
-
 func TestAccountIsConfirmedOnlyByAQuorum(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()
 		w.stop(5)
 		w.stop(6)
 		w.stop(7)
-		for range 2 { // the second time, this operator has both
+		for range 2 {
 			w.refused(errorOf(w.client(1).Register(w.ctx, key)), 503, typeServerInternal, "too few operators")
 			w.refused(w.deactivate(a), 503, typeServerInternal, "too few operators")
-			w.endAlone(1, a) // as if the peers had gone between its question and its offer
 		}
 		w.start(5)
 		must(w.client(1).Register(w.ctx, key))
+		w.ok(w.deactivate(a))
 		w.refused(w.deactivate(a), 401, typeUnauthorized, "deactivated")
 	})
 }

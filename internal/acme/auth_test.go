@@ -14,6 +14,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // missedByDoor2 changes an account's key twice while operator 2 is cut off, and returns
@@ -27,7 +29,7 @@ func (w *world) missedByDoor2() (former, present *acmeclient.Account) {
 			a.Key, present.Key = key, key
 		}
 	})
-	if known := must(account.ByID(w.operator(2).Accounts, path.Base(a.URL))); len(known.Former) > 0 {
+	if known := must(account.ByID(w.operator(2).Accounts, path.Base(a.URL))); len(known.Changes) > 0 {
 		w.t.Fatal("operator 2 has missed nothing")
 	}
 	return former, present
@@ -52,16 +54,16 @@ func (w *world) without(n int, f func()) {
 func TestDoorThatMissedAKeyChangeAsksFirst(t *testing.T) {
 	for name, try := range map[string]func(w *world, former, present *acmeclient.Account){
 		"the former key deactivates": func(w *world, former, _ *acmeclient.Account) {
-			w.refused(w.deactivate(former), 401, typeUnauthorized, "another key")
+			w.refused(w.deactivate(former), 400, typeMalformed, "not signed by")
 		},
 		"the former key names another heir": func(w *world, former, _ *acmeclient.Account) {
-			w.refused(w.changeKey(former, newKey()), 401, typeUnauthorized, "another key")
+			w.refused(w.changeKey(former, newKey()), 400, typeMalformed, "not signed by")
 		},
 		"the former key sets contacts": func(w *world, former, _ *acmeclient.Account) {
-			w.refused(errorOf(former.Post(w.ctx, former.URL, map[string]any{"contact": []string{}}, nil)), 401, typeUnauthorized, "another key")
+			w.refused(errorOf(former.Post(w.ctx, former.URL, map[string]any{"contact": []string{}}, nil)), 400, typeMalformed, "not signed by")
 		},
 		"the former key revokes": func(w *world, former, _ *acmeclient.Account) {
-			w.refused(errorOf(former.Post(w.ctx, former.Directory.RevokeCert, map[string]any{}, nil)), 401, typeUnauthorized, "another key")
+			w.refused(errorOf(former.Post(w.ctx, former.Directory.RevokeCert, map[string]any{}, nil)), 400, typeMalformed, "not signed by")
 		},
 		"the new key orders": func(w *world, _, present *acmeclient.Account) {
 			must(present.NewOrder(w.ctx, "a.test"))
@@ -135,14 +137,13 @@ func TestSourceIsChargedForTheBytesOfItsAccounts(t *testing.T) {
 // Liars can give one door any number of accounts, and its peers charge it for each that it confirms.
 func TestSourcePaysForAccountsThatItsDoorMustPassOn(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{NewAccounts: 1}}, func(w *world) {
-		key := newKey()
-		must(w.client(2).Register(w.ctx, key))
-		time.Sleep(time.Second)
-		w.stop(5)
-		w.stop(6)
-		w.stop(7)
 		var err error
 		for range limit.AccountBytes.Unit/100 + 1 {
+			const forAccounts = 2
+			key, packet := newKey(), wire.Writer{forAccounts}
+			account.Offer{Record: account.Record{ID: must(request.Thumbprint(spki(key))), Key: spki(key)}}.Write(&packet)
+			w.operator(1).Receive(7, packet)
+			time.Sleep(time.Second / 10)
 			_, err = w.client(1).Register(w.ctx, key)
 		}
 		w.refused(err, http.StatusTooManyRequests, typeRateLimited, "bytes")
@@ -171,5 +172,14 @@ func TestFindingAnAccountThatAllHaveCostsNothing(t *testing.T) {
 		for range limit.Seeks.Most + 1 {
 			must(w.client(2).Register(w.ctx, next))
 		}
+	})
+}
+
+func TestEndingsCostMoreOnceADoorsRoomIsShort(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{NewAccounts: 3}}, func(w *world) {
+		a, b := w.owner(), w.owner()
+		w.ok(w.changeKey(a, newKey()))
+		w.endings.short.Store(true)
+		w.refused(w.changeKey(b, newKey()), http.StatusTooManyRequests, typeRateLimited, "bytes")
 	})
 }

@@ -25,7 +25,7 @@ func (w *world) catchUpFor(d time.Duration) {
 	time.AfterFunc(d, func() { w.desk.set(func() { w.desk.closed, w.desk.catchingUp = nil, false }) })
 }
 
-func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *testing.T) {
+func TestADoorThatIsCatchingUpAfterALongOutageHoldsOrders(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} })
@@ -33,6 +33,7 @@ func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *test
 			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "cut off")
 		}
 		start := time.Now()
+		w.asCertbot()
 		w.catchUpFor(time.Minute)
 		a = must(w.client(1).Register(w.ctx, a.Key))
 		o := w.ready(a, "a.test")
@@ -46,6 +47,7 @@ func TestADoorThatIsCatchingUpTakesOrdersAndHasThemWaitAtTheirChallenges(t *test
 func TestAnAccountKeyThatTheDoorFindsListedOnceItHasCaughtUpFinalizesNothing(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
+		w.asCertbot()
 		w.catchUpFor(time.Minute)
 		o := w.ready(a, "a.test")
 		w.revoker.listed = spki(a.Key)

@@ -35,12 +35,12 @@ type call struct {
 	tour
 
 	account account.Account
-	// unconfirmed is the thumbprint of its signer, if this operator could not learn whether that still acts for the account.
-	unconfirmed string
-	payload     []byte // set once the signature is verified; empty in a POST-as-GET
+	payload []byte // set once the signature is verified; empty in a POST-as-GET
 	// names are those of the order in the path. subject is the key in a CSR that is good for them.
 	names   []string
 	subject []byte
+	// replayed says that its nonce is not good. Only a key change gets that far, since the log may show it to be a repeat.
+	replayed bool
 	// misplaced says that it would change an order of another door's, where its client may do better.
 	misplaced bool
 }
@@ -68,10 +68,10 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
 	}
-	if !fresh {
+	if !fresh && r.Pattern != pathKeyChange {
 		return nil, badNonce()
 	}
-	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now()}
+	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now(), replayed: !fresh}
 	if err := s.enter(c); err != nil {
 		return nil, s.encore(c, err)
 	}

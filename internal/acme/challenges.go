@@ -86,9 +86,6 @@ func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	if in.Status != statusDeactivated {
 		return malformed(`the only change to an authorization is to set "status" to "deactivated"`)
 	}
-	if err := s.checkStillAllowed(c); err != nil {
-		return err
-	}
 	if err := s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) }); err != nil {
 		return err
 	}
@@ -135,25 +132,7 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 		return malformed("the order has expired; make a new one")
 	}
 	s.metrics.day.Began(o.ID[:])
-	return s.Orders.Start(c.Context(), o, id.Name, method, c.unconfirmed, sourceOf(c.Request))
-}
-
-// confirmStarts returns an order whose held challenges have been decided, if the call's signer is known to act for its account.
-func (s *Server) confirmStarts(c *call, o *order.Order) (*order.Order, error) {
-	if c.unconfirmed != "" || !slices.ContainsFunc(o.Authzs, isHeld) {
-		return o, nil
-	}
-	if err := s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error { return m.Confirm(o.ID, c.account.Thumbprint) }); err != nil {
-		return nil, err
-	}
-	return s.Orders.Store.Order(o.ID)
-}
-
-func isHeld(a order.Authz) bool { return a.Starter != "" }
-
-func (c *call) isAboutHeld(o *order.Order) bool {
-	id, err := c.authzIn(o)
-	return err == nil && isHeld(o.Authzs[id.Name])
+	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
 }
 
 func isPending(a order.Authz) bool { return a.State == order.Pending }

@@ -103,7 +103,7 @@ func (w *world) pack(ref seal.Ref, it seal.Item, news func(slicer.Answer)) (noes
 	}
 	if yeses.Len() >= w.policy.Quorum {
 		news(slicer.Answer{Stage: slicer.Sealed})
-		if time.Sleep(time.Duration(w.sliceTime.Load())); order.NextBatch(w) == ref.Batch {
+		if time.Sleep(time.Duration(w.sliceTime.Load())); order.NextBatch(w) == ref.Batch && must(w.endings.table.Ended(order.NewCase(w.policy, it.Request).Signer)) == nil {
 			w.enter(it.ID, it.Request, yeses)
 		}
 	}

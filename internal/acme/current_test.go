@@ -8,13 +8,13 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -124,16 +124,28 @@ func TestANewOwnerIsHeldWhileTheDoorCatchesUp(t *testing.T) {
 	})
 }
 
-func TestAnOrderOutlastsACutBeforeItsChallenge(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
+func TestStockClientsOutlastACutAtEveryStepOfAnOrder(t *testing.T) {
+	asStockClients(t, inInstantWorld, func(w *world) {
+		cut := func() {
+			w.lost.Store(new(""))
+			w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "cut off"} })
+			time.AfterFunc(50*time.Second+time.Millisecond, func() {
+				w.lost.Store(nil)
+				w.desk.set(func() { w.desk.closed = nil })
+			})
+			time.Sleep(5 * time.Second)
+		}
+		cut()
 		a := w.owner()
+		time.Sleep(time.Minute)
+		cut()
 		o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
-		w.lost.Store(new(""))
-		w.catchUpFor(time.Minute + time.Millisecond)
-		time.AfterFunc(time.Minute+2*time.Millisecond, func() { w.lost.Store(nil) })
-		time.Sleep(5 * time.Second)
+		cut()
 		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		cut()
 		w.ok(a.Finalize(w.ctx, o, newKey()))
+		cut()
+		w.ok(errorOf(a.Collect(w.ctx, o)))
 	})
 }
 
@@ -148,8 +160,7 @@ func TestAFormerKeySpendsNoChallengeAtADoorThatIsCutOff(t *testing.T) {
 			w.lost.Store(new(""))
 		})
 		catchUp := w.fallBehind()
-		must(a.Post(w.ctx, challenge.URL, struct{}{}, nil))
-		must(a.Post(w.ctx, o.Authorizations[0], nil, nil))
+		w.refused(errorOf(a.Post(w.ctx, challenge.URL, struct{}{}, nil)), 503, typeServerInternal)
 		w.lost.Store(nil)
 		catchUp()
 		w.restartFrom(1, w.dirs[1])
@@ -206,22 +217,22 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 			`pathRenewalInfo+"/{certificate}"`: func() error {
 				return errorOf(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+certificateID(der), nil))
 			},
-			`pathNewAccount`:                        func() error { return errorOf(a.Register(w.ctx, newKey())) },
-			`pathAccount+"{account}"`:               post(a.URL, nil),
-			`pathAccount+"{account}/orders/{page}"`: post(a.URL+"/orders/0", nil),
-			`pathKeyChange`:                         func() error { return w.changeKey(a, newKey()) },
-			`pathRevoke`:                            post(a.Directory.RevokeCert, map[string]string{"certificate": base64.RawURLEncoding.EncodeToString(der)}),
-			`pathOrder+"{order}"`:                   post(ready.URL, nil),
-			`pathAuthz+"{order}/{name}"`:            post(ready.Authorizations[0], nil),
-			`pathFinalize+"{order}"`:                func() error { return a.Finalize(w.ctx, ready, newKey()) },
+			`pathNewAccount`:                           func() error { return errorOf(a.Register(w.ctx, newKey())) },
+			`pathAccount+"{account}"`:                  post(a.URL, nil),
+			`pathAccount+"{account}/orders/{page}"`:    post(a.URL+"/orders/0", nil),
+			`pathKeyChange`:                            func() error { return w.changeKey(a, newKey()) },
+			`pathRevoke`:                               post(a.Directory.RevokeCert, map[string]string{"certificate": base64.RawURLEncoding.EncodeToString(der)}),
+			`pathOrder+"{order}"`:                      post(ready.URL, nil),
+			`pathAuthz+"{order}/{name}"`:               post(ready.Authorizations[0], nil),
+			`pathFinalize+"{order}"`:                   func() error { return a.Finalize(w.ctx, ready, newKey()) },
+			`pathNewOrder`:                             func() error { return errorOf(a.NewOrder(w.ctx, "c.test")) },
+			`pathChallenge+"{order}/{name}/{type}"`:    post(strings.Replace(ready.Authorizations[0], pathAuthz, pathChallenge, 1)+"/dns-01", nil),
+			`pathCertificate+"{order}"`:                post(issued.Certificate, nil),
+			`pathCertificate+"{order}"+pathStandalone`: post(issued.Certificate+pathStandalone, nil),
+			`pathCertificate+"{order}"+pathCompact`:    post(issued.Certificate+pathCompact, nil),
 		}
 		open := map[string]string{
 			`PathDirectory`: "it reads no state", `PathConsortium`: "it names another door", `pathNewNonce`: "it reads no state", `Prefix`: "it reads no state",
-			`pathNewOrder`:                             "it only queues, and its finalize is gated",
-			`pathChallenge+"{order}/{name}/{type}"`:    "it only queues, and its finalize is gated",
-			`pathCertificate+"{order}"`:                "it is signed",
-			`pathCertificate+"{order}"+pathStandalone`: "it is signed",
-			`pathCertificate+"{order}"+pathCompact`:    "it has its proof",
 		}
 		w.lost.Store(new(""))
 		w.fallBehind()
@@ -239,8 +250,6 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 				t.Errorf("%s is not listed", route[1])
 			}
 		}
-		w.ok(a.Poll(w.ctx, issued))
-		w.ok(post(issued.Certificate, nil)())
 	})
 }
 
@@ -255,7 +264,7 @@ func TestAccountsChangeInAHandoverWithoutTheNewcomers(t *testing.T) {
 
 		time.Sleep(time.Until(closes)) // The newcomers may be in force now, and have copied the accounts.
 		w.ok(errorOf(late.Post(w.ctx, late.URL, nil, nil)))
-		w.refused(w.deactivate(late), 503, typeServerInternal, "too few")
+		w.refused(errorOf(late.Post(w.ctx, late.URL, map[string]any{"contact": []string{"mailto:a@a.test"}}, nil)), 503, typeServerInternal, "too few")
 	})
 }
 
@@ -290,19 +299,30 @@ func TestDehydratedOutwaitsADoorThatCatchesUpForHalfAMinute(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) { w.ok(w.dehydratedFinalizesAtADoorThatCatchesUp()) })
 }
 
-func TestKnownBugAFormerKeyReadsAPendingOrderAtADoorThatIsCutOff(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
+func TestAFormerKeyReadsNoOrderAtADoorThatIsCutOff(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
 		a := w.owner()
-		o := must(a.NewOrder(w.ctx, "a.test"))
+		pending, valid := must(a.NewOrder(w.ctx, "a.test")), w.finalized(a, "b.test")
 		w.without(1, func() {
 			w.ok(w.changeKey(w.at(2, a), newKey()))
 			w.lost.Store(new(""))
 		})
-		w.fallBehind()
-		var failure error
-		if a.Poll(w.ctx, o) == nil {
-			failure = errors.New("it has read the order's names")
+		for _, url := range []string{pending.URL, valid.URL, valid.Certificate} {
+			w.refused(errorOf(a.Post(w.ctx, url, nil, nil)), 503, typeServerInternal, "too few")
 		}
-		knownbug.Shows(t, failure)
+	})
+}
+
+// Its client may have heard "valid", from another door or before the restart.
+func TestADoorThatCannotCatchUpCallsNoOrderProcessing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		w.ok(a.Poll(w.ctx, o))
+		w.restartFrom(1, w.dirs[1])
+		w.fallBehind()
+		w.unreadable.Store(new(error(&api.RetryError{Reason: "it is behind"})))
+		w.refused(w.at(1, a).Poll(w.ctx, o), 503, typeServerInternal)
 	})
 }

@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 // certbot, lego and dehydrated exit at a 503, and most clients give a call 30 s. But the first two follow redirects, lego for two
-// minutes in all, so a door that is slow has them send the very same call again. dehydrated has no time limit, so the door repeats its call itself.
+// minutes in all, so a door that is slow or cut off has them send the very same call again. dehydrated has no time limit, so the door repeats its call itself.
 
 // encoreTime is how long after its first arrival a call may be sent round again.
 const encoreTime = 90 * time.Second
@@ -87,35 +87,22 @@ func (s *Server) repeatable(h func(*call) (response, error)) handler {
 		if err != nil {
 			return out, err
 		}
-		defer time.AfterFunc(holdPoll-2*time.Second, s.noteIfOpen).Stop()
 		out, err = h(c)
 		return out, s.encore(c, err)
 	}
 }
 
-func (s *Server) noteIfOpen() {
-	if s.Issuer.Closed() == nil {
-		s.lastOpen.Store(new(time.Now()))
-	}
-}
-
-// hadQuorumLately overlooks a short loss of it, such as a slow fifth operator causes.
-func (s *Server) hadQuorumLately() bool {
-	open := s.lastOpen.Load()
-	return s.Issuer.Closed() == nil || s.Issuer.CatchingUp() || open != nil && time.Since(*open) < holdPoll/2
-}
-
-// encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may at a door that has its quorum.
+// encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may.
 func (s *Server) encore(c *call, err error) error {
 	p, _ := errors.AsType[*problem](err)
 	passing := p != nil && p.Status == http.StatusServiceUnavailable || isPassing(err) || errors.Is(err, order.ErrUnsure)
-	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil || !s.hadQuorumLately() {
+	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil {
 		return err
 	}
 	var (
 		follows   = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
 		stays     = strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
-		own, _, _ = nonce.Split(c.message.Nonce)
+		own, _, _ = jws.SplitNonce(c.message.Nonce)
 	)
 	switch {
 	case !follows && !stays, !s.encores.allows(c), !s.nonces.Restore(own):
@@ -123,7 +110,7 @@ func (s *Server) encore(c *call, err error) error {
 	case stays:
 		return again(c.signed)
 	}
-	p = newProblem(http.StatusTemporaryRedirect, typeServerInternal, "this operator is busy or catching up; send the call again")
+	p = newProblem(http.StatusTemporaryRedirect, typeServerInternal, "this operator is busy, catching up or cut off; send the call again")
 	p.location = serve.SameURL
 	return p
 }

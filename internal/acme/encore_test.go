@@ -23,6 +23,10 @@ func asStockClients(t *testing.T, in func(*testing.T, func(*world)), test func(*
 	}
 }
 
+func (w *world) asCertbot() {
+	w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", Timeout: 2 * time.Minute})
+}
+
 func inPlainWorld(t *testing.T, test func(*world)) { inWorld(t, Config{}, test) }
 
 func TestStockClientsOutwaitADoorThatSealsOneOrderASecond(t *testing.T) {

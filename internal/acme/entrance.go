@@ -6,12 +6,11 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -22,9 +21,6 @@ const (
 	fewRounds = 4
 	// overdraftRounds, of new orders, is about a minute's work, which all stock clients outlast.
 	overdraftRounds = 160
-	// porchRound is how many calls may start something each time that the accounts have room, and
-	// each second while they have none. So no flood of other calls keeps new owners out.
-	porchRound = 128
 )
 
 // An entrance is where signed calls wait while the operator is behind. Go has no priorities,
@@ -120,21 +116,8 @@ func (s *Server) trip() {
 	s.Orders.Look(func(*order.Machine) {})
 }
 
-// awaitAccounts gives the last round the time to ask its questions, and waits for room for more.
-func (s *Server) awaitAccounts() {
-	const look = 25 * time.Millisecond
-	for range time.Second / look {
-		if time.Sleep(look); !s.Accounts.IsBehind() {
-			return
-		}
-	}
-}
-
 // enter waits for a call's turn. Only one that would start something is refused for want of
 // one. Any other goes ahead, since its client has work to lose.
-//
-// A new account or order also waits while the peers have more questions about accounts than they
-// can take, or it would be ahead of a finalize there, and both would run out of time.
 func (s *Server) enter(c *call) error {
 	if starts(c.Request) {
 		if s.hasLeft() {
@@ -144,17 +127,7 @@ func (s *Server) enter(c *call) error {
 			return tryLater(s.pause(), why.Reason)
 		}
 	}
-	err := s.enterBy(&s.entrance, c)
-	if err != nil || c.outOfTurn || !starts(c.Request) || !s.Accounts.IsBehind() && s.porch.length() == 0 {
-		return err
-	}
-	came := time.Now()
-	err = s.enterBy(&s.porch, c)
-	c.outOfTurn = c.outOfTurn || time.Since(came) >= time.Second // Its next call would only join the same queue.
-	return err
-}
-
-func (s *Server) enterBy(e *entrance, c *call) error {
+	e := &s.entrance
 	if e.tryEnter() {
 		return nil
 	}
@@ -184,7 +157,7 @@ func starts(r *http.Request) bool { return r.Pattern == pathNewOrder || r.Patter
 
 // claimedKey returns the thumbprint that the call gives for its account, or "".
 func (c *call) claimedKey() string {
-	id, _ := account.IDOf(c.message.Account)
+	id, _ := ending.IDOf(c.message.Account)
 	if c.message.Key != nil {
 		id, _ = request.Thumbprint(c.message.Key)
 	}

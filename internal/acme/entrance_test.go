@@ -14,8 +14,8 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
 
 // slowDown has operator 1 let in one call after each trip, and each trip take so long. It has no overdraft left.
@@ -34,7 +34,7 @@ func TestOrdersUnderWayGoInFirstAndThenOwnersWhoHavePassed(t *testing.T) {
 		failed, unknown, passed := w.owner(), w.owner(), w.owner()
 		pending := must(failed.NewOrder(w.ctx, "a.test"))
 		idOf := func(a *acmeclient.Account) string {
-			id, _ := account.IDOf(a.URL)
+			id, _ := ending.IDOf(a.URL)
 			return id
 		}
 		w.desk.set(func() {
@@ -120,7 +120,7 @@ func TestCrowdedEntranceDropsNewOrdersForThoseUnderWay(t *testing.T) {
 func TestBurstThatCannotWaitGoesOutOfTurnForAWhile(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, junk := w.owner(), w.owner()
-		id, _ := account.IDOf(junk.URL)
+		id, _ := ending.IDOf(junk.URL)
 		w.desk.set(func() { w.desk.standings = map[string]line.Standing{id: line.Failed} })
 		w.slowDown(time.Second)
 		w.room.Store(new(serve.Fair)) // What is left is for polls.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -35,6 +36,8 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		paid bill
 	)
 	if !o.IsFinalized() || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
+		leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
+		defer leave()
 		if u, err = s.pack(c, o, r, &paid); err != nil {
 			paid.refund()
 			return response{}, err
@@ -52,9 +55,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (
 	if s.hasLeft() {
 		return nil, errLeft()
 	}
-	leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
-	defer leave()
-	if err := s.checkMayOrder(c); err != nil {
+	if err := s.recheck(c); err != nil {
 		return nil, err
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
@@ -71,11 +72,7 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (
 	if err := s.Orders.Finalize(o, r); err != nil {
 		return nil, err
 	}
-	u := s.submit(o, r, c.account.Key)
-	if stage, news := u.progress(); stage < slicer.Sealed && u.objections() == nil { // Until then the gate keeps a change of key from overtaking it.
-		c.await(news, nil)
-	}
-	return u, nil
+	return s.submit(o, r, c.account.Key), nil
 }
 
 // awaitEntry holds a finalize until the order has ended, or is in the log and must wait for the close.
@@ -148,7 +145,7 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 		}
 	}
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
-	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
+	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.SignedSince(first)}
 	if o.MayPack(s.Self) && !o.IsOwn() && len(o.Unsent) == 0 && !s.outcome(c.Context(), o).isFinal() {
 		var err error
 		if proof.Passes, err = s.Orders.SeekPasses(c.Context(), o); err != nil { // This door has lost its disk, and needs its own pass too.
@@ -176,8 +173,9 @@ func (s *Server) checkNoAccount(c *call, key []byte) error {
 	if err != nil {
 		return nil //nolint:nilerr // no account has a key of this type
 	}
-	r, err := s.record(c, thumbprint)
-	if r.Local || r.Account != "" || len(r.Ends) > 0 || c.account.Had(thumbprint) {
+	r, _ := s.record(c, thumbprint) // The next line meets any error again.
+	a, err := s.lookUp(c, account.ByKey, thumbprint)
+	if r.Local || a.Closed || len(a.Changes) > 0 || c.account.Had(thumbprint) {
 		return badRequest(typeBadCSR, "the certificate's key is an account key; make a separate one")
 	}
 	return err

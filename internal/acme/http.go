@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 const (
@@ -122,7 +122,7 @@ func (s *Server) answer(w http.ResponseWriter, pattern string, withNonce bool, o
 	resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
 	s.metrics.responses.WithLabelValues(resource, result).Inc()
 	if withNonce {
-		w.Header().Set("Replay-Nonce", nonce.Label(s.nonces.Issue(), s.Self, s.Now()))
+		w.Header().Set("Replay-Nonce", jws.LabelNonce(s.nonces.Issue(), s.Self, s.Now()))
 	}
 	out.write(w)
 }
@@ -163,9 +163,9 @@ func (s *Server) asProblem(ctx context.Context, pattern string, err error) *prob
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "the operator failed to answer; try another")
 }
 
-// isPassing reports whether an account could not be had for want of peers.
+// isPassing reports whether an account could not be had, and may be later.
 func isPassing(err error) bool {
-	return errors.Is(err, runner.ErrRecovering) || errors.Is(err, runner.ErrNoQuorum)
+	return isUnreadable(err) || errors.Is(err, runner.ErrNoQuorum) || errors.Is(err, account.ErrBehind)
 }
 
 var buffers = sync.Pool{New: func() any { return new(text) }}

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -16,6 +17,9 @@ import (
 func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler {
 	return s.repeatable(func(c *call) (response, error) {
 		id, err := c.claimedAccount()
+		if err == nil {
+			err = s.admitSigner(c)
+		}
 		if err != nil {
 			return response{}, err
 		}
@@ -27,42 +31,26 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
-		if o, err = s.confirmStarts(c, o); err != nil {
-			return response{}, err
-		}
 		return h(c, o)
 	})
 }
 
-// authenticateFor checks that the call is signed by an order's account. While the
-// account cannot be had, the order's own key may still wait for its certificate,
-// which is public: a client that has waited for an hour must not be turned away.
-func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
-	err := s.findAccount(c, id)
-	lacking := isPassing(err) || err == nil && !c.account.Exists()
-	if lacking && o.IsFinalized() && s.mayStandIn(o, err == nil) && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
-		return nil
-	}
-	if err != nil {
+// authenticateFor checks that the call is signed by an order's account. The order has that account's key, so it needs no registration.
+func (s *Server) authenticateFor(c *call, id string, o *order.Order) (err error) {
+	orderKey, _ := request.Thumbprint(o.Account) // without one it is nobody's
+	if c.account, err = s.lookUp(c, account.ByKey, orderKey); err != nil {
 		return err
 	}
-	if err := s.authenticate(c); err != nil {
-		return err
-	}
-	if c.account.ID != o.Owner {
-		if orderKey, _ := request.Thumbprint(o.Account); !c.account.Had(orderKey) { // without one it is nobody's
-			return unauthorized("the order is another account's")
+	if c.account.ID == id {
+		if c.account.Key == nil {
+			c.account.Key = o.Account
 		}
+		return s.authenticate(c)
 	}
-	return s.checkMayUse(c, o)
-}
-
-// mayStandIn reports whether an order's key may do without the account that a call claims. The caller
-// chooses that, so what counts is what is known of the key's own.
-func (s *Server) mayStandIn(o *order.Order, claimIsFalse bool) bool {
-	orderKey, _ := request.Thumbprint(o.Account)
-	own, err := account.ByKey(s.Accounts, orderKey)
-	return err != nil || !own.Exists() || !claimIsFalse && own.Allows(orderKey) == nil
+	if err := s.findAccount(c, id); err != nil {
+		return err
+	}
+	return cmp.Or(s.authenticate(c), error(unauthorized("the order is another account's")))
 }
 
 // findOrder returns the order in the path, if it was made here or is finalized.

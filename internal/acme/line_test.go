@@ -13,8 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -297,7 +297,7 @@ func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 func TestPollsOfAnAccountThatFailsAreTheFirstNotToBeHeld(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		id, _ := account.IDOf(a.URL)
+		id, _ := ending.IDOf(a.URL)
 		w.desk.set(func() { w.desk.shut = true })
 		o := must(a.NewOrder(w.ctx, "a.test"))
 		w.begin(a, o)

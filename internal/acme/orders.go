@@ -63,9 +63,6 @@ func (s *Server) newOrder(c *call) (response, error) {
 	if err := s.admit(c); err != nil {
 		return response{}, err
 	}
-	if err := s.checkMayBegin(c); err != nil {
-		return response{}, err
-	}
 	if same != nil {
 		return s.showNewOrder(c, same), nil
 	}

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
@@ -16,15 +17,15 @@ const (
 
 const (
 	pathNewNonce    = Prefix + "new-nonce"
-	pathNewAccount  = Prefix + "new-account"
+	pathNewAccount  = account.PathNewAccount
 	pathNewOrder    = Prefix + "new-order"
-	pathKeyChange   = account.PathKeyChange
+	pathKeyChange   = ending.PathKeyChange
 	pathRevoke      = order.PathRevoke
 	pathRenewalInfo = Prefix + "renewal-info"
 
 	// These are followed by a thumbprint or an order's ID. Clients keep such
 	// URLs, so they never change.
-	pathAccount     = account.Path
+	pathAccount     = ending.PathAccount
 	pathOrder       = Prefix + "order/"
 	pathAuthz       = Prefix + "authz/"
 	pathChallenge   = Prefix + "challenge/"

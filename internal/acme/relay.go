@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
@@ -39,7 +38,7 @@ func RelayOf(ctx context.Context) Relay {
 
 // redeem reports whether a call's nonce lets it be served. A guest's is redeemed once its signer is known.
 func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
-	own, _, _ := nonce.Split(m.Nonce)
+	own, _, _ := jws.SplitNonce(m.Nonce)
 	// Calls that were saved at a stop are good only with that stop's nonces, which no copy of the disk has.
 	return s.isGuest(r, m) || spend(r, func() bool { return s.nonces.Redeem(own) }) || s.nonces.Knows(own) && repeats(r)
 }
@@ -47,7 +46,7 @@ func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
 // isGuest reports whether a call on an account's URL has another door's nonce. A client keeps that
 // URL, and takes its nonces from whichever door the consortium's name leads to.
 func (s *Server) isGuest(r *http.Request, m *jws.Message) bool {
-	_, door, _ := nonce.Split(m.Nonce)
+	_, door, _ := jws.SplitNonce(m.Nonce)
 	return door != 0 && door != s.Self && strings.HasPrefix(r.Pattern, pathAccount) && strings.HasPrefix(m.URL, s.base()+pathAccount)
 }
 

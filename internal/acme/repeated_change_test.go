@@ -2,24 +2,23 @@ package acme
 
 import (
 	"net/http"
+	"strings"
 	"testing"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // A worker offers the call again, since the core that took it has gone.
-func TestKnownBugAKeyChangeThatTookEffectGetsBadNonceFromTheNextCore(t *testing.T) {
+func TestAKeyChangeThatTookEffectGets200FromTheNextCore(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		change := keyChange(a, newKey())
-		signed := must(a.Sign(w.ctx, a.Directory.KeyChange, change))
+		w.ok(w.setContacts(a, "mailto:a@a.test"))
+		signed, unused := must(a.Sign(w.ctx, a.Directory.KeyChange, keyChange(a, newKey()))), w.owner()
+		spent := must(unused.Sign(w.ctx, a.Directory.KeyChange, keyChange(unused, a.Key)))
+		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, spent)), 409, typeMalformed)
 		must(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, signed))
 		w.restartFrom(1, w.dirs[1])
-		_, err := a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, signed)
-		if err != nil {
-			w.refused(err, 400, typeBadNonce)
+		if again := must(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, signed)); strings.Contains(string(again.Body), "mailto") {
+			t.Errorf("whoever replays it reads %s", again.Body)
 		}
-		must(a.Post(w.ctx, a.Directory.KeyChange, change, nil)) // as badNonce asks
-		knownbug.Shows(w.t, err)
+		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, spent)), 400, typeBadNonce)
 	})
 }

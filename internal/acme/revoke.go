@@ -86,15 +86,8 @@ func (s *Server) bySigner(r *http.Request) (_ *call, key []byte, _ error) {
 	if c.message.Key != nil {
 		return c, c.message.Key, s.verify(c, c.message.Key)
 	}
-	id, err := c.claimedAccount()
-	if err == nil {
-		err = s.findAccount(c, id)
-	}
-	if err == nil {
+	if err = s.findClaimed(c); err == nil {
 		err = s.authenticate(c)
-	}
-	if err == nil {
-		err = s.checkStillAllowed(c) // or the others would reject what has had its 200
 	}
 	return c, c.account.Key, err
 }

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -52,6 +51,8 @@ type Issuer interface {
 	// Current returns nil once the log here has all that any operator had acknowledged before the call.
 	// It waits a few seconds at most, and its error is an *api.RetryError.
 	Current(context.Context) error
+	// FewEndingsLeft reports whether this door has used half of its room for key changes in the open batch.
+	FewEndingsLeft() bool
 
 	// Submit has the operators check revocations, and returns once the log has them.
 	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
@@ -124,11 +125,9 @@ type Server struct {
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
-	porch       entrance // behind it, for calls that start something while the accounts are behind
 	gates       gates
 	outage      outage
 	encores     encores
-	lastOpen    atomic.Pointer[time.Time] // as seen by calls near their deadlines
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
@@ -152,7 +151,6 @@ func NewServer(o Options) (*Server, error) {
 	s.SetLimits(o.Config)
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
-	s.porch = entrance{round: porchRound, trip: s.awaitAccounts, free: 1}
 	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
 	o.Orders.LimitReady(s.roomToFinalize)
 	return s, nil

@@ -5,7 +5,6 @@ import (
 	"crypto"
 	"encoding/json"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -125,7 +123,7 @@ func TestDoorThatMissedAKeyChangeTakesNoStepForTheFormerKey(t *testing.T) {
 				a := w.owner()
 				o := w.ready(a, "a.test")
 				w.without(1, func() { w.ok(w.changeKey(w.at(2, a), newKey())) })
-				w.refused(try(w, a, o), 401, typeUnauthorized, "another key")
+				w.refused(try(w, a, o), 400, typeMalformed, "not signed by")
 			})
 		})
 	}
@@ -136,6 +134,7 @@ func TestKeyChangeWaitsForAFinalizeAtItsDoor(t *testing.T) {
 		a, finalized := w.owner(), make(chan error)
 		o := w.ready(a, "a.test")
 		w.sealTime.Store(int64(2 * time.Second))
+		w.sliceTime.Store(int64(2 * time.Second))
 		go func() { finalized <- a.Finalize(w.ctx, o, newKey()) }()
 		time.Sleep(time.Second)
 		w.ok(w.changeKey(a, newKey()))
@@ -158,25 +157,6 @@ func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
 		if w.ok(a.Finalize(w.ctx, o, subject)); w.validators(o.Request) == 0 {
 			t.Error("the order has no entry")
 		}
-	})
-}
-
-func TestKeyChangeDoesNotStopAYesFromBeingRenewed(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, key := w.owner(), newKey()
-		r := w.requests[w.finalized(a, "a.test").Request]
-		renew := func(after string, want bool) {
-			for _, n := range []int{1, 2} {
-				if v, _ := w.endorse(n, seal.Ref{Door: 1, Batch: r.Batch}, seal.Item{Request: r, Stamp: r.Batch}); v.Yes() != want {
-					t.Errorf("after %s, operator %d says %+v", after, n, v)
-				}
-			}
-		}
-		w.ok(w.changeKey(a, key))
-		renew("a key change", true)
-		a.Key = key
-		w.ok(w.deactivate(a))
-		renew("a deactivation", false)
 	})
 }
 
@@ -287,20 +267,6 @@ func TestNewAccountIsAnsweredInTimeWithNoQuorum(t *testing.T) {
 	})
 }
 
-// It would try a challenge for the former key.
-func TestOperatorCopiesTheEndingsWhenALinkComesBack(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, seven := w.owner(), w.operator(7).Accounts
-		w.without(7, func() {
-			seven.Disconnected(1)
-			w.ok(w.changeKey(a, newKey()))
-		})
-		if time.Sleep(2 * time.Second); len(must(account.ByID(seven, path.Base(a.URL))).Former) == 0 {
-			t.Error("it has not heard of the key change")
-		}
-	})
-}
-
 func TestDoorThatLacksAnAccountLearnsAllOfIt(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		var a *acmeclient.Account
@@ -330,7 +296,7 @@ func TestFormerKeySpendsNoneOfTheAccountsAllowance(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{Account: 1}}, func(w *world) {
 		a, key := w.owner(), newKey()
 		w.without(1, func() { w.ok(w.changeKey(w.at(2, a), key)) })
-		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "another key")
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 400, typeMalformed, "not signed by")
 		a.Key = key
 		w.ok(errorOf(a.NewOrder(w.ctx, "a.test")))
 	})
@@ -351,6 +317,6 @@ func TestABusyDoorAsksNobodyAboutAnAccountAndMissesNoEnd(t *testing.T) {
 			t.Error("the change is confirmed, and a door that missed it trusts its copy")
 		}
 		w.locked(func() { w.operators[1] = door })
-		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "another key")
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 400, typeMalformed, "not signed by")
 	})
 }

@@ -78,6 +78,7 @@ type world struct {
 	revoker  revoker
 	desk     desk
 	till     till
+	endings  endings
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
@@ -103,6 +104,7 @@ type world struct {
 type operator struct {
 	*runner.Runner
 	server *Server
+	log    *logCopy
 	stop   func()
 }
 
@@ -176,7 +178,9 @@ func (w *world) start(n int) {
 	if n == w.twoFaced {
 		keys = disbelieving{keys}
 	}
+	log := &logCopy{w: w, door: n}
 	run := must(runner.Open(runner.Options{
+		Endings: log, End: log.end, Current: log.current,
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Keys: keys, Held: w.held,
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&core{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
@@ -203,7 +207,7 @@ func (w *world) start(n int) {
 	defer w.mu.Unlock()
 	running.Go(func() { _ = run.Run(ctx) })
 	running.Go(func() { s.Run(ctx) })
-	w.operators[n] = &operator{run, s, func() {
+	w.operators[n] = &operator{run, s, log, func() {
 		cancel()
 		running.Wait()
 	}}

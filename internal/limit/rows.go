@@ -10,8 +10,8 @@ var (
 	Failures       = hourly("failed challenges", Name, 5, "failures", 1)
 	NewAccounts    = hourly("new accounts", Address, 100, "new_accounts", 1)
 	AccountChanges = hourly("changes to accounts", Address, 100, "new_accounts", 1)
-	// Every operator keeps these for ever. An account with a 4096-bit key and a contact takes 750.
-	AccountBytes = hourly("bytes of accounts and their changes", Address, 100, "new_accounts", 1024)
+	// Every operator keeps these for ever. An account with a 4096-bit key and a contact, which is kept with its signature, takes 2,800.
+	AccountBytes = hourly("bytes of accounts and their changes", Address, 100, "new_accounts", 3072)
 	// Each makes the operator ask its peers.
 	Seeks = hourly("requests for unknown orders or accounts", Address, 1000, "", 1)
 	// All owners share a batch's room for them.

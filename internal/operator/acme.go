@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -27,6 +28,7 @@ func (o *Operator) openACME() (err error) {
 		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
 		Validator: watched{wrap[runner.Validator](o.parts.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk,
 		Held: o.upgrade, Logged: o.Logged, Entered: o.entered, HasEntry: o.hasEntry, Doubted: func() policy.Set { return o.view().Doubted },
+		Endings: o.Endings(), End: o.End, Current: o.confirmSlices,
 		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:  o.parts.Now, Logger: o.log,
 	})
@@ -53,6 +55,8 @@ func (o *Operator) openACME() (err error) {
 
 // Closed is as at the native door, so that no order is begun which could not be sealed.
 func (c clerk) Closed() error { return nativeDoor(c).Closed() }
+
+func (c clerk) FewEndingsLeft() bool { return 2*c.view().ShareUsed >= apply.ChangesShare }
 
 // Healthy goes by the operator's health, and by its shares of the batch and the disks.
 func (c clerk) Healthy() policy.Set {
@@ -81,9 +85,9 @@ func (s screen) Screen(r *request.Request) request.Verdict {
 	if r.Revocation != nil {
 		return s.judge.Screen(r)
 	}
-	ended := s.acme.Accounts.Refusal(r)
+	ended := s.acme.Accounts.Fact(r, false).Verdict
 	if !ended.Yes() && s.hasEntry(r.ID(s.policy)) { // Its entry may need mending.
-		ended = s.acme.Accounts.Fact(r, true).Verdict
+		ended = request.Verdict{}
 	}
 	if v := cmp.Or(ended, s.judge.ScreenSubject(r.Key), s.validator.Screen(r)); !v.Yes() {
 		return v
@@ -95,7 +99,7 @@ func (s screen) Screen(r *request.Request) request.Verdict {
 }
 
 // refusalOfAccount applies the operator's own refusals to every key that a request's account has had. The first ends its URL.
-func refusalOfAccount(rules *validate.Rules, accounts account.Records, r *request.Request) request.Verdict {
+func refusalOfAccount(rules *validate.Rules, accounts account.Keys, r *request.Request) request.Verdict {
 	if !rules.RefusesAccounts() {
 		return request.Verdict{}
 	}
@@ -107,9 +111,5 @@ func refusalOfAccount(rules *validate.Rules, accounts account.Records, r *reques
 	if err != nil {
 		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 	}
-	thumbprints := []string{owner.Thumbprint}
-	for _, former := range owner.Former {
-		thumbprints = append(thumbprints, former.ID)
-	}
-	return rules.Refusal(nil, thumbprints...)
+	return rules.Refusal(nil, owner.Thumbprints()...)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -28,16 +27,8 @@ func TestARefusalOfAnAccountOutlastsItsKey(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	rules := validate.DefaultRules(p)
 	refuseAccount(t, rules, "first")
-	accounts := account.RecordsFunc(func(id string) (account.Record, error) {
-		r := account.Record{ID: id}
-		switch id {
-		case thumbprintOf("first"):
-			r.Ends = []account.End{{Next: ordertest.NewKey("second").SPKI}}
-		case thumbprintOf("second"):
-			r.Account = thumbprintOf("first")
-		}
-		return r, nil
-	})
+	accounts := ordertest.NewKeeper()
+	accounts.Add(ordertest.NewKey("first").ChangeTo(thumbprintOf("first"), ordertest.NewKey("second")))
 	for signer, refused := range map[string]bool{"first": true, "second": true, "stranger": false} {
 		if v := refusalOfAccount(rules, accounts, &request.Request{Account: ordertest.NewKey(signer).SPKI}); v.Final != refused || v.Yes() == refused {
 			t.Errorf("the %s key gets %+v", signer, v)

@@ -55,6 +55,7 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
 			t.Judged, t.Guardian, t.OldestOrder = o.upgrade.Judged, o.guardian, o.acme.Orders.OldestLive
+			t.Vouch = o.acme.Accounts.Vouch
 		},
 	})
 	if err != nil {
@@ -159,9 +160,6 @@ func (in inbox) Receive(from int, raw []byte) {
 }
 
 func (in inbox) Disconnected(peer int) {
-	if in.hasStarted() {
-		in.acme.Accounts.Disconnected(peer)
-	}
 	if h := in.host.Load(); h != nil {
 		h.Disconnected(peer)
 	}

@@ -23,6 +23,13 @@ func (c clerk) Current(ctx context.Context) error { return c.current(ctx, false)
 func (o *Operator) current(ctx context.Context, withSignatures bool) error {
 	ctx, cancel := context.WithTimeout(ctx, gatePatience)
 	defer cancel()
+	return o.confirm(ctx, withSignatures)
+}
+
+// confirmSlices renews the lease of the ACME accounts, and waits for as long as ctx lets it.
+func (o *Operator) confirmSlices(ctx context.Context) error { return o.confirm(ctx, false) }
+
+func (o *Operator) confirm(ctx context.Context, withSignatures bool) error {
 	var barrier uint64
 	h, err := o.ready()
 	if err != nil || !h.Ask(ctx, func(c *slicer.Core) { barrier = c.Barrier() }) {

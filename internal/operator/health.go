@@ -110,6 +110,9 @@ func (o *Operator) describeCore(health *api.Health) {
 	if health.Submitted = o.describeOffer(own.Offered); own.Awaits != 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("it has started during a handover, and waits for more of operators %v to answer", own.Awaits))
 	}
+	if own.LacksEndings {
+		health.Problems = append(health.Problems, "it says yes to no account until it has every key change and deactivation, which it fetches from its peers")
+	}
 	for _, p := range own.Peers {
 		health.Peers = append(health.Peers, api.Peer{
 			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: p.Up && p.Load.Unable, Published: p.Windows, Slice: p.Published,
@@ -125,8 +128,10 @@ func (o *Operator) isCopying() bool {
 
 // describeFailing names what of the operator's own keeps it from issuing.
 func (o *Operator) describeFailing(health *api.Health) {
-	if err := o.acme.Damage(); err != nil {
-		health.Problems = append(health.Problems, err.Error())
+	for _, err := range []error{o.acme.Damage(), o.acme.Accounts.Importing()} {
+		if err != nil {
+			health.Problems = append(health.Problems, err.Error())
+		}
 	}
 	unchecked, last, accounts := o.describeWorkers(health), o.lastFailure.Load(), o.acme.Accounts.Problem()
 	// Otherwise the accounts only share the fault that the operator has anyway.

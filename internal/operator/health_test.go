@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -123,7 +124,7 @@ func TestADoorWhoseCoreHangsIsClosed(t *testing.T) {
 func TestPeersAreToldOfAResolverThatFails(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{TestSuffixes: []string{"test"}}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
-	shareAccounts(t, o)
+	shareAccounts(t, o, endingtest.New())
 	var running sync.WaitGroup
 	running.Go(func() { _ = o.validator.Run(t.Context()) })
 	t.Cleanup(running.Wait)

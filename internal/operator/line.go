@@ -32,7 +32,7 @@ func (o *Operator) openDesk() {
 
 // isUnable reports whether the operator can give no yes for now.
 func (o *Operator) isUnable() bool {
-	return !o.hasStarted() || o.disk.hangs() || !o.validator.Sound() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable() || o.lacksLists()
+	return !o.hasStarted() || o.disk.hangs() || !o.validator.Sound() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable() || o.view().LacksEndings || o.lacksLists()
 }
 
 // lacksLists reports whether every yes to a key has to wait for an old revocation list.

@@ -24,7 +24,7 @@ func (o *Operator) newJudge() *revoke.Judge {
 	})
 }
 
-// validate checks a request's site even after a key change, if the log has it. Its entry may need mending, and an endorser still refuses a closed account.
+// validate checks a request's site even after its key has ended, if the log has it. Its entry may need mending.
 func (o *Operator) validate(job validate.Job) {
 	job.AccountSettled = job.AccountSettled || o.hasEntry(job.ID)
 	o.acme.Submit(job)

@@ -8,7 +8,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -21,11 +22,12 @@ type passesAll struct{ runner.Validator }
 func (passesAll) Submit(job validate.Job) { job.Done(request.Verdict{}) }
 
 // shareAccounts gives an operator peers that keep accounts, and a validator that passes every site.
-func shareAccounts(t *testing.T, o *Operator) {
+func shareAccounts(t *testing.T, o *Operator, endings ending.Table) {
 	runners := map[int]*runner.Runner{}
 	for n := range o.policy.Members().All() {
 		options := *o.acme.Accounts.Options
 		options.Self, options.Dir, options.Validator = n, t.TempDir(), passesAll{options.Validator}
+		options.Endings = endings
 		options.Send = func(to int, packet []byte) { runners[to].Receive(n, packet) }
 		r, err := runner.Open(options)
 		logtest.Must(t, err)
@@ -44,11 +46,9 @@ func TestAnEnteredRequestIsCheckedAgainAfterAKeyChange(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{TestSuffixes: []string{"test"}}, 4)
 	o, log, first := idleOperator(t, p, "127.0.0.1:1", 0), originstest.New(t, p), ordertest.NewKey(1)
 	o.origins.Store(log.Slices)
-	shareAccounts(t, o)
-	logtest.Must(t, o.acme.Accounts.Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(first.SPKI, nil) }))
-	logtest.Must(t, o.acme.Accounts.Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) {
-		return m.End(first.Thumbprint, first.ChangeTo(first.Thumbprint, ordertest.NewKey(2)))
-	}))
+	endings := endingtest.New()
+	endings.Add(first.ChangeTo(first.Thumbprint, ordertest.NewKey(2)))
+	shareAccounts(t, o, endings)
 	r := sealtest.Item(p, 1, 0).Request
 	r.Account, r.Names = first.SPKI, []string{"a.test"}
 	for _, entered := range []bool{false, true} {

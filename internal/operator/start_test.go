@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
@@ -92,7 +93,7 @@ func TestAnOperatorIsForgetfulUntilItHasTheAccounts(t *testing.T) {
 func TestAnOperatorIsForgetfulUntilItHasTheNotice(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
-	if shareAccounts(t, o); !o.isCopying() {
+	if shareAccounts(t, o, endingtest.New()); !o.isCopying() {
 		t.Error("it has asked no peer for the notice, and the next operator may be restored")
 	}
 	if hearOfNoNotice(t, o); o.isCopying() {

@@ -9,7 +9,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -55,26 +54,8 @@ func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, erro
 				status, err = logged, unlogged
 			}
 		}
-	} else if status != nil && len(status.Entries) > 0 && status.MissingSigners != 0 && !status.LastChancePassed && o.hasLostItsAccount(status.Entries[0]) {
-		status.LastChancePassed = true
-		status.Detail = "Too few of the entry's validators have signed it, and its account has since been deactivated. Send a new request from another account."
 	}
 	return provisional(id, status, err)
-}
-
-// hasLostItsAccount reports whether an entry whose signatures are due is known to be of a deactivated account, which gets no other.
-func (o *Operator) hasLostItsAccount(e api.Entry) bool {
-	index, view := o.origins.Load(), o.view()
-	if index == nil || e.Batch >= view.Batch && !view.Policy.At(e.Batch).Instant {
-		return false
-	}
-	record, err := index.FoundRequest(e.Index)
-	if err != nil {
-		return false
-	}
-	thumbprint, _ := request.Thumbprint(record.Request.Account) // Without one it finds no account.
-	owner, err := account.ByKey(o.acme.Accounts, thumbprint)
-	return err == nil && owner.Closed && !owner.Disputed && owner.Had(thumbprint)
 }
 
 // provisional takes the log's status and error, or a door's status if the log has none.

@@ -1,43 +1,20 @@
 package nonce
 
 import (
-	"encoding/base64"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 const (
-	// labelSize is six bytes in base64, so that a labelled nonce decodes as a whole.
-	labelSize = 8
-	// ownSize is that of what [Source.Issue] returns.
-	ownSize = 22
-
 	guestLife  = time.Minute
 	clockSlack = 2 * time.Second
 	// mostGuests is for each account, so that none can use up another's.
 	mostGuests = 8
 )
-
-// Label returns a nonce that also says which front door issued it, and when.
-func Label(nonce string, door int, now time.Time) string {
-	label := binary.BigEndian.AppendUint64(nil, uint64(now.Unix())<<8|uint64(uint8(door)))
-	return base64.RawURLEncoding.EncodeToString(label[2:]) + nonce
-}
-
-// Split undoes [Label]. A nonce with no label has door 0.
-func Split(labelled string) (nonce string, door int, issued time.Time) {
-	if len(labelled) != labelSize+ownSize {
-		return labelled, 0, issued
-	}
-	var b [8]byte
-	if _, err := base64.RawURLEncoding.Decode(b[2:], []byte(labelled[:labelSize])); err != nil {
-		return labelled, 0, issued
-	}
-	return labelled[labelSize:], int(b[7]), time.Unix(int64(binary.BigEndian.Uint64(b[:])>>8), 0)
-}
 
 // Guests are other doors' nonces that calls to this one have used. It cannot tell that such a nonce is real, and
 // need not: a client has signed its date, so remembering the recent ones stops every replay. It is safe for concurrent use.
@@ -65,7 +42,7 @@ func (g *Guests) Redeem(account, labelled string, now time.Time) bool {
 			}
 		}
 	}
-	_, _, issued := Split(labelled)
+	_, _, issued := jws.SplitNonce(labelled)
 	used := g.used[account]
 	if slices.Contains(used, labelled) || g.isOld(labelled) || issued.After(now.Add(clockSlack)) || len(used) == mostGuests {
 		return false
@@ -76,6 +53,6 @@ func (g *Guests) Redeem(account, labelled string, now time.Time) bool {
 
 // isOld needs mu.
 func (g *Guests) isOld(labelled string) bool {
-	_, _, issued := Split(labelled)
+	_, _, issued := jws.SplitNonce(labelled)
 	return !issued.After(g.floor)
 }

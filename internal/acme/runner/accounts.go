@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -20,30 +21,22 @@ import (
 )
 
 var (
-	// ErrRecovering means that this operator may not yet know of every deactivation.
-	ErrRecovering = errors.New("this operator is catching up with the others")
+	// ErrRecovering means that this operator's records cannot be read just now.
+	ErrRecovering = errors.New("this operator is opening its accounts")
 	// ErrNoQuorum means that a change was not confirmed. It may still take effect.
 	ErrNoQuorum = errors.New("too few operators have stored the account")
 )
 
-// Accounts runs an [account.Machine]. It is safe for concurrent use.
+// Accounts runs an [account.Machine], and is an [account.Keeper]. It is safe for concurrent use.
 type Accounts struct {
 	*Options
+	ending.Table
 	loop
-	// store is nil while it is being opened. It is trusted once it has been scrubbed and
-	// has recovered, and until then only for the keys in checked.
-	store   atomic.Pointer[accountstore.Store]
-	trusted atomic.Bool
-	copied  atomic.Bool
-	checked checked
-	// doubted has the questions of Asked, by key and signer, in one minute.
-	doubted      checked
-	doubtedIn    atomic.Int64
-	disconnected atomic.Uint64 // a policy.Set, since the last step
-	silent       atomic.Uint64 // a policy.Set
-	behind       atomic.Bool
-	leaseWanted  atomic.Bool // since the last step
-	leaseEnd     atomic.Pointer[time.Time]
+	store      atomic.Pointer[accountstore.Store] // nil while it is being opened
+	copied     atomic.Bool
+	silent     atomic.Uint64 // a policy.Set
+	leaseEnd   atomic.Pointer[time.Time]
+	unimported atomic.Int64
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -59,22 +52,15 @@ type Accounts struct {
 
 func newAccounts(o *Options) *Accounts {
 	return &Accounts{
-		Options: o, loop: loop{wake: make(chan struct{}, 1)}, out: packer{kind: forAccounts, send: o.Send},
+		Options: o, Table: o.Endings, loop: loop{wake: make(chan struct{}, 1)}, out: packer{kind: forAccounts, send: o.Send},
 		tickets: map[account.Ticket]func(error){},
 	}
 }
 
-// Record implements [account.Records]. Its error may be [ErrRecovering]: it is then
-// asking the other operators, and a call a moment later may succeed.
+// Record implements [account.Records]. Its error is [ErrRecovering].
 func (a *Accounts) Record(id string) (account.Record, error) {
 	store := a.store.Load()
 	if store == nil {
-		return account.Record{}, ErrRecovering
-	}
-	if !a.trusted.Load() && !a.checked.has(id) {
-		if a.checked.begin(id) {
-			a.posted.add(func() { a.check(&a.checked, id, id) })
-		}
 		return account.Record{}, ErrRecovering
 	}
 	r, err := store.Record(id)
@@ -85,33 +71,6 @@ func (a *Accounts) Record(id string) (account.Record, error) {
 	return r, nil
 }
 
-// Asked implements [account.Keeper].
-func (a *Accounts) Asked(id, signer string) bool {
-	if minute := time.Now().Unix() / 60; a.doubtedIn.Swap(minute) != minute {
-		a.doubted.forget()
-	}
-	question := id + signer
-	if a.doubted.has(question) {
-		return true
-	}
-	if a.doubted.begin(question) {
-		a.posted.add(func() { a.check(&a.doubted, question, id) })
-	}
-	return false
-}
-
-// check asks a quorum about one key, and ends a question with that.
-func (a *Accounts) check(questions *checked, question, id string) {
-	err := a.propose(func(m *account.Machine) (account.Ticket, error) { return m.Ask(id) }, func(err error) {
-		if questions.end(question, err == nil); err == nil {
-			a.retried = time.Time{}
-		}
-	})
-	if err != nil {
-		questions.end(question, false)
-	}
-}
-
 // Problem returns why this operator can neither confirm an account nor, perhaps, give a
 // verdict, or nil. It waits for no lock and no disk.
 func (a *Accounts) Problem() error {
@@ -120,10 +79,8 @@ func (a *Accounts) Problem() error {
 		return fmt.Errorf("accounts cannot be confirmed: %w", ErrFailing)
 	case a.store.Load() == nil:
 		return errors.New("the accounts are not open, so this operator confirms none and says yes to nothing")
-	case silent != 0 && a.trusted.Load():
-		return fmt.Errorf("accounts cannot be confirmed: operators %v do not answer", silent)
 	case silent != 0:
-		return fmt.Errorf("this operator confirms no account and says yes to nothing: it must ask the others first, and operators %v do not answer", silent)
+		return fmt.Errorf("accounts cannot be confirmed: operators %v do not answer", silent)
 	}
 	return nil
 }
@@ -131,18 +88,7 @@ func (a *Accounts) Problem() error {
 // Unreadable reports whether no account can be looked up, so that every yes has to wait.
 // It waits for no lock and no disk.
 func (a *Accounts) Unreadable() bool {
-	return a.store.Load() == nil || !a.trusted.Load() && (a.failing.Load() || a.silent.Load() != 0)
-}
-
-// IsBehind is [account.Ready.Behind], as of the last step. It waits for no lock.
-func (a *Accounts) IsBehind() bool { return a.behind.Load() }
-
-// IsCurrent reports whether this operator has every ending that is confirmed, so that it need not
-// ask a quorum. That comes true by being asked. It waits for no lock.
-func (a *Accounts) IsCurrent() bool {
-	a.leaseWanted.Store(true)
-	end := a.leaseEnd.Load()
-	return a.trusted.Load() && end != nil && time.Now().Before(*end)
+	return a.store.Load() == nil
 }
 
 // IsCopied reports whether this operator's disk has every account that was confirmed before
@@ -179,12 +125,18 @@ func (a *Accounts) propose(propose func(*account.Machine) (account.Ticket, error
 	case a.machine == nil:
 		return ErrRecovering
 	}
-	a.machine.Tick(time.Since(a.began))
+	a.tick()
 	ticket, err := propose(a.machine)
 	if err == nil {
 		a.tickets[ticket] = done
 	}
 	return err
+}
+
+// tick needs mu.
+func (a *Accounts) tick() {
+	a.machine.Tick(time.Since(a.began))
+	a.machine.Clock = a.Now()
 }
 
 func (a *Accounts) receive(from int, messages []account.Message) {
@@ -193,30 +145,19 @@ func (a *Accounts) receive(from int, messages []account.Message) {
 	if a.machine == nil || a.failing.Load() {
 		return
 	}
+	a.tick()
 	for _, message := range messages {
 		a.machine.Receive(from, message)
 	}
 	a.poke()
 }
 
-// Disconnected is that of [account.Machine]. It waits for no lock.
-func (a *Accounts) Disconnected(peer int) {
-	a.disconnected.Or(uint64(policy.Set(0).With(peer)))
-	a.poke()
-}
-
-// Refusal returns a final no if a request's key may no longer act for its account, and
-// otherwise, or if that is not known yet, a yes.
-func (a *Accounts) Refusal(r *request.Request) request.Verdict {
-	if !a.trusted.Load() {
-		return request.Verdict{}
-	}
-	return a.Fact(r, false).Verdict
-}
-
-// Fact returns the [verdict.Facts.Account] of a native request. One that the log has entered came before any key change.
+// Fact returns the [verdict.Facts.Account] of a native request. One that the log has entered may be mended, whatever has become of its account.
 func (a *Accounts) Fact(r *request.Request, entered bool) verdict.Fact {
-	_, v, err := a.lookUp(r.Account, entered)
+	if entered {
+		return verdict.Of(request.Verdict{})
+	}
+	_, v, err := a.lookUp(r.Account)
 	return verdict.Fact{Known: err == nil, Verdict: v}
 }
 
@@ -227,16 +168,16 @@ func (a *Accounts) warm(thumbprint string) {
 	}
 }
 
-func (a *Accounts) lookUp(key []byte, entered bool) (id string, _ request.Verdict, _ error) {
+func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return "", request.Verdict{}, nil //nolint:nilerr // the validator refuses such a key
 	}
-	owner, err := account.ForSigner(a, thumbprint, thumbprint)
+	owner, err := account.ByKey(a, thumbprint)
 	if err != nil {
 		return "", request.Verdict{}, err
 	}
-	if err := owner.Allows(thumbprint); err != nil && (!entered || !errors.Is(err, account.ErrReplaced)) {
+	if err := owner.Allows(thumbprint); err != nil {
 		return owner.ID, request.Refusal(request.Unauthorized, 0, err.Error()), nil
 	}
 	return owner.ID, request.Verdict{}, nil
@@ -266,7 +207,7 @@ func (a *Accounts) ifAllowed(job validate.Job, proceed func(id string)) {
 	if job.Wanted != nil && job.Wanted.Err() != nil {
 		return
 	}
-	switch id, verdict, err := a.lookUp(job.Request.Account, false); {
+	switch id, verdict, err := a.lookUp(job.Request.Account); {
 	case err != nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -312,7 +253,7 @@ func (a *Accounts) run(ctx context.Context) {
 // serve runs one machine until ctx ends or its store is damaged.
 func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	a.mu.Lock()
-	a.machine, a.began = account.New(account.Config{Policy: a.Policy, Self: a.Self, Life: rand.Uint64(), Storage: store}), time.Now()
+	a.machine, a.began = account.New(account.Config{Policy: a.Policy, Self: a.Self, Life: rand.Uint64(), Storage: store, Keys: a}), time.Now()
 	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
 	a.store.Store(store)
 	a.mu.Unlock()
@@ -329,28 +270,24 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 		}
 		a.poke()
 	}()
+	var importing sync.WaitGroup
+	importing.Go(func() { a.importOld(ctx, store) })
 	a.repeat(ctx, func() (int, time.Duration) {
 		ready := a.step(ctx, store, scrubbed.Load())
 		if store.Damage() != nil {
 			end()
 		}
-		if !a.trusted.Load() {
-			ready.Wait = min(ready.Wait, retryPause)
-		}
 		return len(ready.Records), ready.Wait
 	})
+	importing.Wait()
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.store.Store(nil)
-	a.trusted.Store(false)
 	a.copied.Store(false)
-	a.behind.Store(false)
 	for _, done := range a.tickets {
 		done(ErrRecovering)
 	}
-	a.checked.forget()
-	a.doubted.forget()
 	clear(a.tickets)
 	a.machine = nil
 	return errors.Join(store.Damage(), store.Close())
@@ -358,16 +295,12 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 
 func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
 	a.mu.Lock()
-	a.machine.Tick(time.Since(a.began))
+	a.tick()
 	next := order.NextBatch(a.Log)
 	a.machine.Follow(a.Log.Latest().Newest(a.Policy), next)
-	a.machine.Disconnected(policy.Set(a.disconnected.Swap(0)))
 	a.machine.Overdue = !a.Now().Before(a.Policy.Close(next))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
-	if a.leaseWanted.Swap(false) {
-		a.machine.WantLease()
-	}
 	ready := a.machine.Ready()
 	a.mu.Unlock()
 
@@ -403,17 +336,15 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	}
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
-	end(ready.Taken, account.ErrTaken)
 	a.silent.Store(uint64(ready.Silent))
-	a.behind.Store(ready.Behind)
 	a.copied.Store(ready.Copied && scrubbed)
-	a.leaseEnd.Store(new(a.began.Add(ready.Lease)))
-	if ready.Recovered && scrubbed {
-		a.trusted.Store(true)
-		a.checked.forget()
+	if a.copied.Load() {
 		a.damage = nil
 	}
-	if a.trusted.Load() || time.Since(a.retried) >= retryPause {
+	if len(a.later) > 0 {
+		ready.Wait = min(ready.Wait, retryPause)
+	}
+	if time.Since(a.retried) >= retryPause {
 		later, a.later, a.retried = a.later, nil, time.Now()
 	}
 	return later

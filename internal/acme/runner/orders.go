@@ -207,10 +207,10 @@ func (s *Orders) Finalize(o *order.Order, r *request.Request) error {
 	return err
 }
 
-// Start is [order.Machine.Start] for a client at the given source, and puts the order in line. With a starter it is [order.Machine.Hold].
-func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, starter, source string) error {
+// Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
+func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, source string) error {
 	return s.Do(ctx, o.ID, func(m *order.Machine) error {
-		err := m.Hold(order.AuthzID{Order: o.ID, Name: name}, method, starter)
+		err := m.Start(order.AuthzID{Order: o.ID, Name: name}, method)
 		s.attend(m, o, method, source)
 		return err
 	})

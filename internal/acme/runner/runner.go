@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -77,6 +78,11 @@ type Options struct {
 	Entered func(order mtc.Hash, from, to uint64) (apply.Record, error)
 	// HasEntry reports whether a recent request is known to have one. It is far cheaper than the two before.
 	HasEntry func(request.ID) bool
+	// Endings are the log's. End submits one, and returns nil once a signed slice has it, or the error of [ending.Judge].
+	Endings ending.Table
+	End     func(context.Context, *ending.Ending) error
+	// Current returns nil once the log here has every slice that was signed before the call.
+	Current func(context.Context) error
 	// Held may be nil.
 	Held Held
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
@@ -116,6 +122,7 @@ func newRunner(accounts *Accounts, orders *Orders) *Runner {
 func (r *Runner) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { r.Accounts.run(ctx) })
+	loops.Go(func() { r.Accounts.renewLease(ctx) })
 	loops.Go(func() { r.Orders.run(ctx) })
 	loops.Wait()
 	return nil

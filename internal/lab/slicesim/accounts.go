@@ -1,10 +1,10 @@
 package slicesim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
@@ -16,14 +16,12 @@ type accountRunner struct {
 	keeper       *account.Machine
 	keeperLife   uint64
 	accountAlarm time.Duration
-	recovered    bool
 	tickets      map[account.Ticket]func(confirmed bool)
-	asked        map[string]bool // by key and signer: whether a quorum has answered
 }
 
 func (l *life) openAccounts(life uint64) {
-	l.keeperLife, l.tickets, l.asked = life, map[account.Ticket]func(bool){}, map[string]bool{}
-	l.keeper = account.New(account.Config{Policy: l.given(), Self: l.number, Life: l.keeperLife, Storage: l.accounts})
+	l.keeperLife, l.tickets = life, map[account.Ticket]func(bool){}
+	l.keeper = account.New(account.Config{Policy: l.given(), Self: l.number, Life: l.keeperLife, Storage: l.accounts, Keys: l})
 	l.atAccounts(func() {})
 }
 
@@ -35,7 +33,6 @@ func (l *life) atAccounts(event func()) {
 	event()
 	ready := m.Ready()
 	l.accounts.Commit(l.keeperLife, ready)
-	l.recovered = ready.Recovered
 	for _, out := range ready.Send {
 		l.sendPacket(out.To, accountKind, out.Message)
 	}
@@ -70,26 +67,13 @@ func (l *life) confirm(propose func() (account.Ticket, error), then func(confirm
 	})
 }
 
-// Record and Asked make a life an [account.Keeper].
-func (l *life) Record(id string) (account.Record, error) {
-	if !l.recovered {
-		return account.Record{}, errors.New("recovering")
-	}
-	return l.accounts.Record(id)
-}
+// These make a life an [account.Keeper]. It keeps no lease, so an unknown signer never gets a final no.
+func (l *life) Record(id string) (account.Record, error) { return l.accounts.Record(id) }
+func (l *life) Ended(key string) (*ending.Ending, error) { return l.table().Ended(key) }
+func (l *life) Took(key string) (*ending.Ending, error)  { return l.table().Took(key) }
+func (l *life) IsCurrent() bool                          { return false }
 
-func (l *life) Asked(id, signer string) bool {
-	question := id + signer
-	answered, asking := l.asked[question]
-	if !asking {
-		l.asked[question] = false
-		l.after(0, func() {
-			l.confirm(func() (account.Ticket, error) { return l.keeper.Ask(id) }, func(confirmed bool) {
-				if l.asked[question] = confirmed; !confirmed {
-					delete(l.asked, question)
-				}
-			})
-		})
-	}
-	return answered
+func (l *life) table() ending.Table {
+	log, _ := ending.Open(l.run.policy, l.endings) // Nothing damages the store.
+	return log.At(l.summary.Endings.Count)
 }

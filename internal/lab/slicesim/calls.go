@@ -17,7 +17,7 @@ func (l *life) current(read func()) {
 
 // newAccount calls then once a key's account is confirmed.
 func (l *life) newAccount(key *accountKey, then func()) {
-	l.confirm(func() (account.Ticket, error) { return l.keeper.Register(key.SPKI, nil) }, func(confirmed bool) {
+	l.confirm(func() (account.Ticket, error) { return l.keeper.Register(key.SPKI, account.Contacts{}) }, func(confirmed bool) {
 		if confirmed {
 			then()
 		}

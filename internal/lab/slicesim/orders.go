@@ -153,7 +153,7 @@ func (l *life) finalize(u *pursuit, o *order.Order, key *accountKey, a *account.
 	}
 	first, _ := request.Thumbprint(o.Account) // Every account key has one.
 	s.carried = l.orderer.Passers(o.ID)
-	s.Request = r.signOrder(s, key, order.Proof{Passes: o.Passes, KeyChanges: a.ChangesSince(first)})
+	s.Request = r.signOrder(s, key, order.Proof{Passes: o.Passes, KeyChanges: a.SignedSince(first)})
 	if l.atOrders(func() { err = l.orderer.Finalize(o.ID, s.Request) }); err != nil {
 		return err
 	}

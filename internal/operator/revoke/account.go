@@ -1,8 +1,9 @@
 package revoke
 
 import (
-	"slices"
+	"errors"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -24,10 +25,8 @@ func (q *inquiry) succession(key, signer []byte, otherwise string) ([][]byte, er
 		return nil, refuse(request.Unauthorized, "%v", err)
 	}
 	keys := [][]byte{key}
-	if i := slices.IndexFunc(owner.Former, func(r account.Record) bool { return r.ID == theirs }); i >= 0 {
-		for _, former := range owner.Former[i:] {
-			keys = append(keys, former.Ends[0].Next)
-		}
+	for _, change := range owner.ChangesSince(theirs) {
+		keys = append(keys, change.Next)
 	}
 	return keys, nil
 }
@@ -47,4 +46,8 @@ func (q *inquiry) checkUnlisted(accountKeys ...[]byte) error {
 		return refusal{verdict.ListedAccount()}
 	}
 	return err
+}
+
+func waitsForAccount(err error) bool {
+	return errors.Is(err, account.ErrBehind) || errors.Is(err, account.ErrImporting) || errors.Is(err, ending.ErrNotCopied)
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -20,7 +20,8 @@ func (w *world) list(name string) {
 }
 
 func (w *world) changeKey(from, to string) {
-	w.records[must(request.Thumbprint(key(from)))] = account.Record{Ends: []account.End{{Next: key(to)}}}
+	old := ordertest.NewKey(from)
+	w.keys.Add(old.ChangeTo(must(ending.AccountOf(w.keys, old.Thumbprint)), ordertest.NewKey(to)))
 }
 
 func TestAListedKeyRevokesOnlyItsOwnOrByFreshControl(t *testing.T) {

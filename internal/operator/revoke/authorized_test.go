@@ -2,11 +2,9 @@ package revoke
 
 import (
 	"crypto/sha256"
-	"maps"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -60,29 +58,14 @@ func TestListedKeyAsksForNothing(t *testing.T) {
 	})
 }
 
-// A stale copy learns of a key change only by asking.
-type staleRecords struct {
-	records
-	missed records
-	asked  int
-}
-
-func (r *staleRecords) Asked(_, _ string) bool {
-	if r.asked++; r.asked > 1 {
-		maps.Copy(r.records, r.missed)
-	}
-	return r.asked > 1
-}
-
-func TestSignerThatTheCopyLacksIsAskedAbout(t *testing.T) {
+func TestAnOperatorThatIsBehindGivesAnUnknownSignerNoFinalNo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, index := w.issue("owner", "site", "a.test")
-		missed := records{must(request.Thumbprint(key("owner"))): {Ends: []account.End{{Next: key("heir")}}}}
-		w.Accounts = &staleRecords{records: records{}, missed: missed}
-		if v := w.Screen(w.revocation("heir", site, index)); v.Final {
+		w.keys.Behind = true
+		if v := w.Screen(w.revocation("heir", site, index)); v.Final || v.Yes() {
 			t.Errorf("the front door says %+v", v)
 		}
-		w.Accounts = &staleRecords{records: records{}, missed: missed}
+		w.changeKey("owner", "heir")
 		w.want(w.revocation("heir", site, index), "")
 	})
 }

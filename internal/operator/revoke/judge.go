@@ -122,7 +122,7 @@ func (j *Judge) ScreenKey(spki []byte) request.Verdict {
 // that is not final means "try later".
 func (j *Judge) Screen(r *request.Request) request.Verdict {
 	verdict, err := j.examine(r)
-	if errors.Is(err, account.ErrAsking) {
+	if waitsForAccount(err) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 	} else if err != nil {
 		j.note(err)
@@ -153,7 +153,7 @@ func (j *Judge) Run(ctx context.Context) error {
 
 // note logs why a verdict has to wait, unless that is in the course of things.
 func (j *Judge) note(err error) {
-	if !errors.Is(err, archive.ErrNotYet) && !errors.Is(err, logstore.ErrNotYet) && !errors.Is(err, account.ErrAsking) {
+	if !errors.Is(err, archive.ErrNotYet) && !errors.Is(err, logstore.ErrNotYet) && !waitsForAccount(err) {
 		j.complaints.Do(func() { j.Logger.Warn("a revocation has to wait for its verdict", "error", err) })
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -34,22 +33,11 @@ type world struct {
 	*testing.T
 	*Judge
 	*originstest.Script
-	author  *history.Author
-	records records
-	calls   atomic.Int64    // by the archive, to peers
-	site    request.Verdict // what every challenge comes to
+	author *history.Author
+	keys   *ordertest.Keeper
+	calls  atomic.Int64    // by the archive, to peers
+	site   request.Verdict // what every challenge comes to
 }
-
-type records map[string]account.Record
-
-func (r records) Record(id string) (account.Record, error) {
-	record := r[id]
-	record.ID = id
-	return record, nil
-}
-
-// Asked has the other operators know no more.
-func (records) Asked(_, _ string) bool { return true }
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -68,10 +56,10 @@ func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		shape.Start = time.Now()
 		p, keys := policytest.New(shape, 7)
-		w := &world{T: t, Script: originstest.New(t, p), author: &history.Author{Policy: p, Keys: keys}, records: records{}}
+		w := &world{T: t, Script: originstest.New(t, p), author: &history.Author{Policy: p, Keys: keys}, keys: ordertest.NewKeeper()}
 		store, logger := w.Store, slog.New(slog.DiscardHandler)
 		w.Judge = New(Options{
-			Log: store, Accounts: w.records, Now: time.Now, Logger: logger,
+			Log: store, Accounts: w.keys, Now: time.Now, Logger: logger,
 			Names:    must(nameindex.Open(t.TempDir(), true, store, logger)),
 			Board:    sure(OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger)),
 			Validate: func(job validate.Job) { job.Done(w.site) },
@@ -168,11 +156,10 @@ func TestWhoMayRevoke(t *testing.T) {
 		forged.Revocation.Origin = request.ID{}
 		w.want(forged, "404")
 
-		old, successor := must(request.Thumbprint(key("owner"))), must(request.Thumbprint(key("heir")))
-		w.records[old] = account.Record{Ends: []account.End{{Next: key("heir")}}}
+		w.changeKey("owner", "heir")
 		w.want(w.revocation("heir", site, index), "")
 		w.want(w.revocation("owner", site, index), "another key")
-		w.records[successor] = account.Record{Ends: []account.End{{}}}
+		w.keys.Add(ordertest.NewKey("heir").Deactivate(ordertest.NewKey("owner").Thumbprint))
 		w.want(w.revocation("heir", site, index), "deactivated")
 	})
 }

@@ -40,16 +40,15 @@ func formerKeys(owner *account.Account, ordering string) []string {
 	if owner.Thumbprint == ordering || !owner.Had(ordering) {
 		return nil
 	}
-	return slices.Compact([]string{owner.Former[len(owner.Former)-1].ID, ordering})
+	return slices.Compact([]string{owner.Changes[len(owner.Changes)-1].Thumbprint, ordering})
 }
 
 // checker is the state of an operator's own checks. It tries each challenge once.
 type checker struct {
-	trials   map[mtc.Hash]*trial
-	hearings map[mtc.Hash]*hearing
-	// By front door: what it has made this operator store, its part of trying, and its hearings.
-	spent              [policy.MaxOperator + 1]credit
-	inFlight, heardFor [policy.MaxOperator + 1]int
+	trials map[mtc.Hash]*trial
+	// By front door: what it has made this operator store, and its part of trying.
+	spent    [policy.MaxOperator + 1]credit
+	inFlight [policy.MaxOperator + 1]int
 }
 
 // A trial is an order of which some challenges are being tried.

@@ -36,8 +36,7 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 		c.now += c.policy.Period
 	}
 	c.settle()
-	_, _ = c.operators[1].keeper.Register(closed.SPKI, nil)
-	_, _ = c.operators[1].keeper.End(closed.Thumbprint, closed.Deactivate(closed.Thumbprint))
+	c.endings.Add(closed.Deactivate(closed.Thumbprint))
 	c.settle()
 	with := func(change func(*order.Terms)) order.Terms {
 		terms := c.draft(c.key, 0)

@@ -41,31 +41,12 @@ func (m *Machine) Place(draft *Order) {
 
 // Start takes the client's word that a response is up, unless the authorization has had a
 // challenge. It is then processing, and is tried at the order's [Machine.Turn].
-func (m *Machine) Start(id AuthzID, method request.Method) error { return m.Hold(id, method, "") }
-
-// Hold is [Machine.Start] for a key that may have ended. An authorization has one try, which therefore waits for [Machine.Confirm].
-func (m *Machine) Hold(id AuthzID, method request.Method, starter string) error {
+func (m *Machine) Start(id AuthzID, method request.Method) error {
 	o, err := m.ownOrder(id.Order)
 	if err == nil && o.Authzs[id.Name].State == Pending {
-		m.setAuthz(o, id.Name, Authz{State: Processing, Method: method, Starter: starter, At: m.clock.Unix()})
+		m.setAuthz(o, id.Name, Authz{State: Processing, Method: method, At: m.clock.Unix()})
 	}
 	return err
-}
-
-// Confirm takes the key that acts for an order's account. The held challenges that it started go on, and any others are pending again.
-func (m *Machine) Confirm(id mtc.Hash, thumbprint string) error {
-	o, err := m.ownOrder(id)
-	if err != nil {
-		return err
-	}
-	for name, a := range o.Authzs {
-		if a.Starter == thumbprint {
-			m.setAuthz(o, name, Authz{State: Processing, Method: a.Method, At: a.At})
-		} else if a.Starter != "" {
-			m.setAuthz(o, name, Authz{})
-		}
-	}
-	return nil
 }
 
 // Waits reports whether an order has a challenge that is processing and is not being tried,
@@ -96,7 +77,7 @@ func (m *Machine) untried(o *Order) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		asked := m.door.byOrder[o.ID]
 		for name := range o.Authzs {
-			if a := &o.Authzs[name]; a.State == Processing && a.Starter == "" && (asked == nil || asked.byName[name] == nil) && !yield(name) {
+			if a := &o.Authzs[name]; a.State == Processing && (asked == nil || asked.byName[name] == nil) && !yield(name) {
 				return
 			}
 		}
@@ -125,7 +106,7 @@ func (m *Machine) Finalize(id mtc.Hash, r *request.Request) error {
 		return err
 	case o.Abandoned != "":
 		return ErrNotReady
-	case o.IsFinalized(): // perhaps on the peers' word, which makes no witness
+	case o.IsFinalized(): // perhaps on the peers' word
 	case o.Reserved != mtc.Hash{} && o.Reserved != keyHash:
 		return ErrOtherKey
 	case !o.IsReady() && len(o.Unsent) == 0:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
@@ -44,29 +43,22 @@ func (m *Machine) Facts(c *Case, stamp uint64) (f verdict.Facts) {
 		f.Order.Stamp = o.Stamp
 	}
 	f.Account, f.Pass = m.accountFact(o, c), m.passFact(o, c.passes)
-	// From now on it is a witness, and can answer the order's polls. A door can make up any number of unknown orders.
+	// From now on it can answer the order's polls. A door can make up any number of unknown orders.
 	if f.Account.Holds() && (known || f.Pass.Holds()) && m.finalize(o, c.keyHash) == nil && len(o.Passes) == 0 {
 		m.edit(o).Passes = c.passes.trimmed(m.Policy)
 	}
 	return f
 }
 
-// accountFact says whether the request's signer acts for the account now, or is known to have when it finalized.
+// accountFact says whether the request's signer acts for the order's account. The key changes in its proof may have
+// lost to others, so only the log's count. A request that has an entry may be mended, whatever has become of its account.
 func (m *Machine) accountFact(o *Order, c *Case) verdict.Fact {
 	owner, err := m.accountOf(o.Account, c.Thumbprint, c.Signer)
 	if err = cmp.Or(err, c.untraced); err == nil {
 		err = owner.Allows(c.Signer)
 	}
-	if errors.Is(err, account.ErrReplaced) && !owner.Closed {
-		switch early, known := m.cameFirst(o, c); {
-		case early:
-			err = nil
-		case !known:
-			err = errBehind
-		}
-	}
 	switch {
-	case err == nil:
+	case err == nil, c.Entered:
 		return verdict.Of(request.Verdict{})
 	case errors.Is(err, errBehind):
 		return verdict.Fact{}

@@ -1,7 +1,6 @@
 package order_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -79,25 +78,25 @@ func TestLongFailuresCannotUseUpAnHonestDoorsCredit(t *testing.T) {
 }
 
 // knownKeys are the accounts that can be read.
-type knownKeys map[string]bool
-
-func (knownKeys) Asked(_, _ string) bool { return true }
+type knownKeys struct {
+	*ordertest.Keeper
+	ids map[string]bool
+}
 
 func (known knownKeys) Record(id string) (account.Record, error) {
-	if !known[id] {
-		return account.Record{}, errors.New("asking")
+	if !known.ids[id] {
+		return account.Record{}, account.ErrImporting
 	}
 	return account.Record{ID: id}, nil
 }
 
-// Until it has copied the accounts, an operator learns of each by itself.
 func TestAccountThatIsNotKnownYetHoldsUpNoOtherVerdict(t *testing.T) {
-	c, known := newCast(), knownKeys{}
+	c, known := newCast(), knownKeys{ordertest.NewKeeper(), map[string]bool{}}
 	m := c.operators[2].machine
 	m.Accounts = known
 	for i := range 4 {
 		terms := c.draft(ordertest.NewKey(i), 0)
-		known[ordertest.NewKey(i).Thumbprint] = i%2 == 1
+		known.ids[ordertest.NewKey(i).Thumbprint] = i%2 == 1
 		if fact := m.Facts(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)), 0).Account; fact.Known != (i%2 == 1) {
 			t.Errorf("of account %d it has %+v", i, fact)
 		}

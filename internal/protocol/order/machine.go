@@ -65,9 +65,8 @@ type Config struct {
 	Commits Commits
 	Keys    Keys
 
-	Storage Storage
-	Log     Log
-	// Accounts must return errors until it has recovered.
+	Storage  Storage
+	Log      Log
 	Accounts account.Keeper
 	// Up returns the operators that the core has heard from lately.
 	Up func() policy.Set
@@ -132,7 +131,7 @@ type Machine struct {
 	wards     wards
 	seeks     []*seek // oldest first
 	numbering numbering
-	numbered  uint64                      // the last search or hearing
+	numbered  uint64                      // the last search
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
@@ -144,7 +143,7 @@ func New(c Config) *Machine {
 		door:      door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
 		numbering: newNumbering(c.Commits),
 		wards:     wards{byOrder: map[mtc.Hash]seal.Ward{}},
-		checker:   checker{trials: map[mtc.Hash]*trial{}, hearings: map[mtc.Hash]*hearing{}},
+		checker:   checker{trials: map[mtc.Hash]*trial{}},
 	}
 	m.followPolicy()
 	return m
@@ -166,7 +165,6 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 // order for one that goes on waiting.
 func (m *Machine) review() {
 	m.reviewed = m.now
-	m.reviewHearings()
 	m.reviewPace()
 	m.reviewMusters()
 	m.reviewInquiries()
@@ -222,7 +220,6 @@ func (m *Machine) Receive(from int, message Message) {
 			m.seeks[i].passes[from] = message.Passes
 		}
 	case Found:
-		m.hearWitness(from, message)
 		m.weigh(from, message)
 	}
 }
@@ -245,7 +242,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.checker.hearings)+len(m.seeks) > 0 || m.numbering.awaitsPeers() {
+	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.seeks) > 0 || m.numbering.awaitsPeers() {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send)}

@@ -90,8 +90,6 @@ type Found struct {
 	Order  mtc.Hash
 	Terms  Terms
 	Binding
-	// Witnessed says that the peer itself saw the order finalized, by a key that then acted for the account.
-	Witnessed bool
 }
 
 // Kept comes before a [Found] to an order's own front door, which may have lost the passes.
@@ -195,7 +193,6 @@ func (f Found) Write(w *wire.Writer) {
 	w.Hash(f.KeyHash)
 	w.U64(f.Stamp)
 	w.Bool(f.Stamped)
-	w.Bool(f.Witnessed)
 }
 
 // Parse decodes messages that were written one after another.
@@ -247,7 +244,7 @@ func readMessage(r *wire.Reader) Message {
 	case kindKept:
 		return Kept{r.U64(), slices.Clone(r.Raw(r.Count(policy.MaxOperator * namedPassSize)))}
 	case kindFound:
-		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}, r.Bool()}
+		return Found{r.U64(), r.Hash(), readTerms(r), Binding{r.Hash(), r.Batch(), r.Bool()}}
 	default:
 		r.Fail("unknown kind %d", kind)
 		return nil

@@ -14,7 +14,7 @@ func FuzzParse(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
-		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}, true},
+		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}},
 		Announce{Commit{1, 2, 3, []byte{4}}, true}, Stored{3}, Recall{5}, Recalled{5, []Commit{{Door: 1}}},
 	} {
 		m.Write(&all)
@@ -36,7 +36,7 @@ func FuzzUnmarshal(f *testing.F) {
 	no := request.Refusal(request.DNS, 0, "no")
 	f.Add((&Order{
 		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}},
-		Authzs: []Authz{{State: Invalid, Starter: "key", Results: []OperatorResult{{1, no}}}}, Owner: "owner",
+		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{1, no}}}}, Owner: "owner",
 	}).Append(nil, nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		o, err := Unmarshal(mtc.Hash{}, stored)

@@ -182,9 +182,6 @@ func (s State) String() string {
 type Authz struct {
 	State  State
 	Method request.Method // of the challenge that the client answered, if any
-	// Starter is the thumbprint of the key that started it, while it is Processing and nobody has confirmed that the key
-	// still acts for the account. It is not tried until then.
-	Starter string
 	// At is when the state last changed, in Unix seconds.
 	At int64
 	// Results has the result of each operator that had one, or only the noes if it is Valid.

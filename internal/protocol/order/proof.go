@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
@@ -66,7 +66,7 @@ func ParseProof(p *policy.Policy, b []byte) Proof {
 func (proof Proof) keys(first []byte) ([][]byte, error) {
 	keys := [][]byte{first}
 	for i, signed := range proof.KeyChanges {
-		end, _, err := account.ReadEnd(keys[i], signed)
+		end, err := ending.Read(keys[i], signed)
 		if err != nil {
 			return nil, fmt.Errorf("key change: %w", err)
 		}
@@ -96,7 +96,7 @@ func AccountKeys(p *policy.Policy, r *request.Request) [][]byte {
 // VerifyProof checks that r's account finalized exactly this order with exactly
 // this key. It takes the place of [request.Verifier] for [request.ACME], and
 // depends on nothing but its arguments. Whether the names were validated, and
-// whether the signer still acts for the account, is for [Machine.Judge] to say.
+// whether the signer still acts for the account, is for [Machine.Facts] to say.
 //
 // The CSR's own signature is left to the front door. It shows only that the owner
 // has the subject key, which a native request does not show at all.

@@ -98,17 +98,17 @@ func (m *Machine) answerSeek(from int, s Seek) {
 		m.send(from, Kept{s.Number, o.Passes})
 	}
 	switch {
-	case s.Entered != nil: // A quorum has taken the finalize.
-		m.send(from, s.Entered.found(s.Number, true))
+	case s.Entered != nil:
+		m.send(from, s.Entered.found(s.Number))
 	case err == nil && o.IsFinalized():
-		m.send(from, o.found(s.Number, o.witnessed() == o.KeyHash))
+		m.send(from, o.found(s.Number))
 	case !s.Unsure && (err == nil || errors.Is(err, ErrUnknown)):
 		m.send(from, Found{Number: s.Number, Order: s.Order})
 	}
 }
 
-func (o *Order) found(number uint64, witnessed bool) Found {
-	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}, witnessed}
+func (o *Order) found(number uint64) Found {
+	return Found{number, o.ID, o.Terms, Binding{o.KeyHash, o.Stamp, o.Stamped}}
 }
 
 func (m *Machine) findSeek(number uint64) (i int, open bool) {

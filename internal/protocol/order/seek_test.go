@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -31,23 +30,5 @@ func TestADenialEndsOnlyTheSearchThatItAnswers(t *testing.T) {
 	m = order.New(config)
 	if m.Seek(id); len(deny(m, id, first)) > 0 {
 		t.Error("they end a search after a restart")
-	}
-}
-
-func TestALateDenialIsNotHeardAgainstAFinalize(t *testing.T) {
-	c := newCast()
-	m, terms := c.operators[2].machine, c.draft(c.key, 0)
-	finalized := order.NewCase(c.policy, terms.Request([]byte("key"), order.Proof{}.Marshal(c.policy)))
-	poll := m.Seek(finalized.Order)
-	_, _ = c.operators[1].keeper.Register(c.key.SPKI, nil)
-	_, _ = c.operators[1].keeper.End(c.key.Thumbprint, c.key.ChangeTo(c.key.Thumbprint, ordertest.NewKey("next")))
-	c.settle()
-	m.Facts(finalized, 0)
-	hearing := m.Ready().Send[0].Message.(order.Seek).Number
-	for _, number := range []uint64{poll, hearing} {
-		deny(m, finalized.Order, number)
-		if fact := m.Facts(finalized, 0).Account; fact.Known != (number == hearing) {
-			t.Errorf("after the denials of question %d, where the hearing is %d: %+v", number, hearing, fact)
-		}
 	}
 }

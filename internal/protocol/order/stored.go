@@ -31,7 +31,7 @@ const (
 	partRefusals
 	partLife    // likewise
 	partRemnant // in the place of partTerms
-	partStarter // after its partAuthz
+	partStarter // Only earlier releases write it, after its partAuthz.
 	partGivenUp // after its partResult
 	partBarred  // of earlier releases, like the next two
 	partServed
@@ -64,7 +64,7 @@ func (o *Order) AppendRemnant(to []byte) []byte {
 	return left.appendChanges(w, &blank)
 }
 
-// Restore completes a remnant with the order as the log has it. A quorum has taken that finalize, so it counts as witnessed.
+// Restore completes a remnant with the order as the log has it.
 func (o *Order) Restore(entered *Order) {
 	o.Terms, o.KeyHash, o.Reserved, o.Stamp, o.Stamped = entered.Terms, entered.KeyHash, entered.KeyHash, entered.Stamp, true
 }
@@ -94,13 +94,10 @@ func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {
 			}
 		}
 	}
-	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state or starter does.
-		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State || a.Starter != old.Authzs[name].Starter) {
+	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state does.
+		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State) {
 			w.U8(name)
-			if a.write(&w); part(partStarter, a.Starter != "") {
-				w.U8(name)
-				writeString(&w, a.Starter)
-			}
+			a.write(&w)
 		}
 	}
 	if part(partPasses, !bytes.Equal(o.Passes, old.Passes)) {
@@ -204,7 +201,9 @@ func (o *Order) readPart(r *wire.Reader) {
 	case partAuthz:
 		*at(r, o.Authzs, r.U8()) = Authz{State: readState(r), Method: request.Method(r.U8()), At: r.Time(), Problem: r.Bytes(), Results: readResults(r)}
 	case partStarter:
-		at(r, o.Authzs, r.U8()).Starter = string(r.Bytes())
+		// The challenge was started by a key that may have ended. Its one try is the owner's.
+		*at(r, o.Authzs, r.U8()) = Authz{}
+		r.Bytes()
 	case partGivenUp:
 		at(r, o.Results, r.U8()).GivenUp = true
 	case partBarred, partServed:

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -26,7 +27,8 @@ import (
 // TestTranscripts runs the scripts in testdata, and compares all that the machines
 // ask for with what is written there. -rewrite brings them up to date. The commands:
 //
-//	register, deactivate, change-key   door=N: one owner's account
+//	register door=N                    one owner's account
+//	deactivate, change-key             a slice has that
 //	order door=N names=(A,...)         its one order
 //	challenge name=I
 //	visit by=(N,...) [fail]            operators look at the site
@@ -57,6 +59,7 @@ func TestTranscripts(t *testing.T) {
 type cast struct {
 	policy    *policy.Policy
 	log       ordertest.Log
+	endings   endingtest.Table
 	now       time.Duration
 	operators [5]*player
 	script    strings.Builder
@@ -68,26 +71,16 @@ type cast struct {
 }
 
 type player struct {
-	number   int
-	orders   ordertest.Orders
-	commits  order.Commits
-	accounts *ordertest.Accounts
+	commits           order.Commits
+	number            int
+	orders            ordertest.Orders
+	*ordertest.Keeper // with the cast's endings
 
-	machine   *order.Machine // nil while it is down
-	keeper    *account.Machine
-	started   time.Duration
-	recovered bool
-	checks    []order.Check
-	verdicts  []request.Verdict // that wait for a sync
-}
-
-func (*player) Asked(_, _ string) bool { return true }
-
-func (p *player) Record(id string) (account.Record, error) {
-	if !p.recovered {
-		return account.Record{}, fmt.Errorf("%d is recovering", p.number)
-	}
-	return p.accounts.Record(id)
+	machine  *order.Machine // nil while it is down
+	keeper   *account.Machine
+	started  time.Duration
+	checks   []order.Check
+	verdicts []request.Verdict // that wait for a sync
 }
 
 func newCast() *cast {
@@ -95,7 +88,7 @@ func newCast() *cast {
 	c.policy, _ = policytest.New(policy.Policy{}, 4)
 	c.key = c.first
 	for n := range c.policy.Members().All() {
-		c.operators[n] = &player{number: n, orders: ordertest.Orders{}, accounts: new(ordertest.Accounts)}
+		c.operators[n] = &player{number: n, orders: ordertest.Orders{}, Keeper: &ordertest.Keeper{Accounts: new(ordertest.Accounts), Table: &c.endings}}
 		c.start(c.operators[n])
 	}
 	c.settle()
@@ -108,8 +101,8 @@ func (c *cast) start(p *player) {
 		Life: uint64(c.now), Commits: p.commits, Keys: message.NewKeyring(p.number, policytest.Keys(p.number, 0)),
 		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false },
 	})
-	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
-	p.started, p.recovered = c.now, false
+	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.Accounts, Keys: p})
+	p.started = c.now
 }
 
 func (c *cast) say(format string, args ...any) { fmt.Fprintf(&c.script, format+"\n", args...) }
@@ -140,13 +133,13 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 	id := c.first.Thumbprint
 	switch d.Cmd {
 	case "register":
-		_, err = c.players(d, "door")[0].keeper.Register(c.key.SPKI, nil)
+		_, err = c.players(d, "door")[0].keeper.Register(c.key.SPKI, account.Contacts{})
 	case "deactivate":
-		_, err = c.players(d, "door")[0].keeper.End(c.key.Thumbprint, c.key.Deactivate(id))
+		c.endings.Add(c.key.Deactivate(id))
 	case "change-key":
 		old := c.key
 		c.key = ordertest.NewKey("second")
-		_, err = c.players(d, "door")[0].keeper.End(old.Thumbprint, old.ChangeTo(id, c.key))
+		c.endings.Add(old.ChangeTo(id, c.key))
 	case "order":
 		names, _ := d.Arg("names")
 		c.door = c.players(d, "door")[0]
@@ -174,7 +167,7 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 		n, _ := strconv.Atoi(d.CmdArgs[0].Key)
 		p := c.operators[n]
 		if d.Cmd == "wipe" {
-			p.orders, p.commits, p.accounts = ordertest.Orders{}, order.Commits{}, new(ordertest.Accounts)
+			p.orders, p.commits, p.Accounts = ordertest.Orders{}, order.Commits{}, new(ordertest.Accounts)
 		}
 		if c.now += time.Second; d.Cmd == "stop" {
 			p.machine = nil
@@ -197,7 +190,7 @@ func (c *cast) finalize(name string, to []*player) error {
 	subject, o := ordertest.NewKey(name), c.door.orders[c.order.ID]
 	c.nicknames[fmt.Sprintf("key %.6v", subject.Hash())] = "key " + name
 	owner, _ := account.ByID(c.door, c.first.Thumbprint)
-	proof := order.Proof{Finalize: c.key.Finalize(o.ID, subject, o.Names), Passes: o.Passes, KeyChanges: owner.ChangesSince(c.first.Thumbprint)}
+	proof := order.Proof{Finalize: c.key.Finalize(o.ID, subject, o.Names), Passes: o.Passes, KeyChanges: owner.SignedSince(c.first.Thumbprint)}
 	r := o.Request(subject.SPKI, proof.Marshal(c.policy))
 	if err := order.VerifyProof(c.policy, r); err != nil {
 		return err
@@ -261,64 +254,27 @@ func (c *cast) tell(from int, s sent) {
 
 func (c *cast) stepAccounts(p *player) (busy bool) {
 	ready, out := p.keeper.Ready(), sent{to: map[string]policy.Set{}}
-	p.accounts.Commit(p.keeper.Life, ready)
-	for _, r := range ready.Records {
-		c.say("%d syncs %s", p.number, c.describeRecord(r))
+	p.Commit(p.keeper.Life, ready)
+	for range ready.Records {
+		c.say("%d syncs the first key", p.number)
 	}
 	for _, m := range ready.Send {
 		peer := c.operators[m.To]
-		switch message := m.Message.(type) {
+		switch m.Message.(type) {
 		case account.Offer:
-			out.add(m.To, "keep "+c.describeRecord(message.Record))
+			out.add(m.To, "keep the first key")
 		case account.Kept:
 			out.add(m.To, "kept")
-		case account.Claim:
-			out.add(m.To, "promise the new key to this account")
-		case account.Promise:
-			out.add(m.To, "promised")
-		case account.Pull:
-			if !p.recovered {
-				out.add(m.To, "which keys have ended?")
-			}
-		case account.Page:
-			if !peer.recovered {
-				out.add(m.To, fmt.Sprintf("here are all %d", len(message.Records)))
-			}
 		}
 		if peer.machine != nil {
 			peer.keeper.Receive(p.number, m.Message)
 		}
 	}
 	c.tell(p.number, out)
-	if ready.Recovered && !p.recovered {
-		c.say("%d has recovered", p.number)
-	}
-	p.recovered = ready.Recovered
 	for range ready.Confirmed {
 		c.say("%d confirms it to the client", p.number)
 	}
 	return len(ready.Send) > 0
-}
-
-func (c *cast) describeRecord(r account.Record) string {
-	words := "the first key"
-	if r.ID != c.first.Thumbprint {
-		words = "the second key"
-	}
-	if r.Key == nil && r.Promised != "" {
-		return "its promise of " + words
-	}
-	switch {
-	case len(r.Ends) == 0:
-		return words
-	case r.Ends[0].Next == nil:
-		return words + ", with its signed deactivation"
-	case r.Settled:
-		return words + ", whose change is settled"
-	case r.Backed:
-		return words + ", whose change it backs"
-	}
-	return words + ", with its signed change to the second"
 }
 
 func (c *cast) stepOrders(p *player) (busy bool) {

@@ -16,6 +16,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -26,19 +27,14 @@ const FileName = "accounts.db"
 
 // The tables. Each value follows the checksum of its key and itself.
 const (
-	recordTable  = "records" // thumbprint: record
-	cursorTable  = "cursors" // peer(1) feed(1): change(8) life(8)
-	endingsTable = "endings" // change(8): life(8) thumbprint
-	keysTable    = "keys"    // the same
+	recordTable = "records" // thumbprint: record
+	cursorTable = "cursors" // peer(1) 1: change(8) life(8); peer 0 marks that the feed has the old endings too
+	feedTable   = "keys"    // change(8): life(8) thumbprint
+	// endingsTable, in the same form, lists the keys that earlier releases have ended. It grows no more.
+	endingsTable = "endings"
 )
 
-func tables() []string { return []string{recordTable, cursorTable, endingsTable, keysTable} }
-
-func feeds() []account.Feed { return []account.Feed{account.Endings, account.Keys} }
-
-func tableOf(feed account.Feed) string {
-	return [...]string{account.Endings: endingsTable, account.Keys: keysTable}[feed]
-}
+func tables() []string { return []string{recordTable, cursorTable, endingsTable, feedTable} }
 
 // A Store is an [account.Storage]. One goroutine may write to it while any number read.
 type Store struct {
@@ -74,7 +70,11 @@ func Open(d disk.Disk, dir string) (*Store, error) {
 	if err := f.view(f.checkFrame); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Store{file: f, life: rand.Uint64()}, nil
+	s := &Store{file: f, life: rand.Uint64()}
+	if err := s.feedOldEndings(); err != nil {
+		return nil, errors.Join(fmt.Errorf("converting %s: %w", path, err), f.Close())
+	}
+	return s, nil
 }
 
 // create makes the file under another name, since bbolt can never again open
@@ -134,33 +134,33 @@ func (s *Store) readRecord(tx *bbolt.Tx, id string) account.Record {
 }
 
 // Cursor implements [account.Storage].
-func (s *Store) Cursor(source account.Source) (c account.Cursor, err error) {
+func (s *Store) Cursor(peer int) (c account.Cursor, err error) {
 	err = s.view(func(tx *bbolt.Tx) error {
-		r := wire.NewReader(s.get(tx, cursorTable, sourceKey(source)))
+		r := wire.NewReader(s.get(tx, cursorTable, cursorKey(peer)))
 		c = account.Cursor{Change: r.U64(), Life: r.U64()}
 		return nil
 	})
 	return c, err
 }
 
-func sourceKey(s account.Source) []byte { return []byte{byte(s.Peer), byte(s.Feed)} }
+func cursorKey(peer int) []byte { return []byte{byte(peer), 1} }
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 // line returns change n of a feed, or no ID.
 func (f *file) line(tx *bbolt.Tx, table string, n uint64) (life uint64, id string) {
 	r := wire.NewReader(f.get(tx, table, number(n)))
-	return r.U64(), string(r.Raw(account.IDSize))
+	return r.U64(), string(r.Raw(ending.IDSize))
 }
 
 // Changes implements [account.Storage].
-func (s *Store) Changes(feed account.Feed, after account.Cursor) (records []account.Record, at account.Cursor, err error) {
+func (s *Store) Changes(after account.Cursor) (records []account.Record, at account.Cursor, err error) {
 	err = s.view(func(tx *bbolt.Tx) error {
-		if life, id := s.line(tx, tableOf(feed), after.Change); id != "" && life == after.Life {
+		if life, id := s.line(tx, feedTable, after.Change); id != "" && life == after.Life {
 			at = after
 		}
 		for len(records) < account.PageRecords {
-			life, id := s.line(tx, tableOf(feed), at.Change+1)
+			life, id := s.line(tx, feedTable, at.Change+1)
 			if id == "" {
 				break
 			}
@@ -173,27 +173,33 @@ func (s *Store) Changes(feed account.Feed, after account.Cursor) (records []acco
 
 // Commit writes and syncs records and cursors, all or none. After an error it may be
 // called again with the same ones.
-func (s *Store) Commit(records []account.Record, cursors map[account.Source]account.Cursor) error {
+func (s *Store) Commit(records []account.Record, cursors map[int]account.Cursor) error {
 	if len(records)+len(cursors) == 0 {
 		return nil
 	}
 	defer s.cache.drop(records)
 	return s.update(func(tx *bbolt.Tx) error {
 		for _, r := range records {
-			feed := tx.Bucket([]byte(tableOf(r.Feed())))
-			feed.FillPercent = 1 // it only grows at its end
-			change, err := feed.NextSequence()
-			err = errors.Join(err, s.put(tx, recordTable, []byte(r.ID), r.Marshal()),
-				s.put(tx, tableOf(r.Feed()), number(change), append(number(s.life), r.ID...)))
-			if err != nil {
+			if err := errors.Join(s.put(tx, recordTable, []byte(r.ID), r.Marshal()), s.addLine(tx, feedTable, r.ID)); err != nil {
 				return err
 			}
 		}
-		for source, c := range cursors {
-			if err := s.put(tx, cursorTable, sourceKey(source), append(number(c.Change), number(c.Life)...)); err != nil {
+		for peer, c := range cursors {
+			if err := s.putCursor(tx, peer, c); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+func (s *Store) putCursor(tx *bbolt.Tx, peer int, c account.Cursor) error {
+	return s.put(tx, cursorTable, cursorKey(peer), append(number(c.Change), number(c.Life)...))
+}
+
+func (s *Store) addLine(tx *bbolt.Tx, table, id string) error {
+	lines := tableIn(tx, table)
+	lines.FillPercent = 1 // it only grows at its end
+	change, err := lines.NextSequence()
+	return errors.Join(err, s.put(tx, table, number(change), append(number(s.life), id...)))
 }

@@ -30,7 +30,7 @@ func check(t testing.TB, err error) {
 
 func madeUp(from, to int) (records []account.Record) {
 	for i := from; i < to; i++ {
-		records = append(records, account.Record{ID: fmt.Sprintf("%043d", i*7919%1_000_003), Key: make([]byte, 91), Closed: i%3 == 0})
+		records = append(records, account.Record{ID: fmt.Sprintf("%043d", i*7919%1_000_003), Key: make([]byte, 91), Local: i%3 == 0})
 	}
 	return records
 }
@@ -45,10 +45,10 @@ func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 	dir := t.TempDir()
 	s := must(Open(nil, dir))
 	backup := must(os.ReadFile(s.path))
-	check(t, s.Commit(madeUp(0, 3*account.PageRecords+3), nil))
-	first, at, _ := s.Changes(account.Endings, account.Cursor{})
-	second, end, _ := s.Changes(account.Endings, at)
-	if none, still, _ := s.Changes(account.Endings, end); len(first) != account.PageRecords || len(second) != 1 || none != nil || still != end {
+	check(t, s.Commit(madeUp(0, account.PageRecords+1), nil))
+	first, at, _ := s.Changes(account.Cursor{})
+	second, end, _ := s.Changes(at)
+	if none, still, _ := s.Changes(end); len(first) != account.PageRecords || len(second) != 1 || none != nil || still != end {
 		t.Errorf("pages of %d, %d and %d", len(first), len(second), len(none))
 	}
 	check(t, s.Close())
@@ -57,7 +57,7 @@ func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 	defer s.Close()
 	others := madeUp(3000, 4200)
 	check(t, s.Commit(others, nil))
-	if page, _, _ := s.Changes(account.Endings, end); page[0].ID != others[0].ID {
+	if page, _, _ := s.Changes(end); page[0].ID != others[0].ID {
 		t.Error("after an old disk, a peer would miss the changes whose numbers were used again")
 	}
 }
@@ -80,7 +80,7 @@ func TestAnAccountSurvivesEveryFault(t *testing.T) {
 		return volatiletest.Trial{Work: work, Check: func(dir string) {
 			s := must(Open(nil, dir))
 			defer s.Close()
-			if r, err := s.Record(records[0].ID); stored && !r.Closed {
+			if r, err := s.Record(records[0].ID); stored && !r.Local {
 				t.Errorf("the account is %+v, %v", r, err)
 			}
 		}}
@@ -118,7 +118,7 @@ func damaged(file []byte) map[string][]byte {
 func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 	s, records := must(Open(nil, t.TempDir())), madeUp(0, 120)
 	check(t, s.Commit(records[:60], nil))
-	check(t, s.Commit(records[60:], map[account.Source]account.Cursor{{Peer: 2}: {Change: 1, Life: 2}}))
+	check(t, s.Commit(records[60:], map[int]account.Cursor{2: {Change: 1, Life: 2}}))
 	check(t, s.Close())
 	for what, file := range damaged(must(os.ReadFile(s.path))) {
 		dir := folderWith(t, file)
@@ -154,7 +154,7 @@ const (
 
 func isWhole(s *Store) bool {
 	open, closed, elsewhere := must(s.Record(releasedOpen)), must(s.Record(releasedClosed)), must(s.Record(releasedElsewhere))
-	return open.Key != nil && !open.Closed && slices.Equal(open.Contacts, []string{"mailto:a@a.test"}) && closed.Closed && elsewhere.Closed
+	return open.Key != nil && open.Old == nil && slices.Equal(open.Contacts.URLs, []string{"mailto:a@a.test"}) && closed.Old.HasEnded() && elsewhere.Old.HasEnded()
 }
 
 func TestReleasedFileIsConverted(t *testing.T) {
@@ -163,10 +163,10 @@ func TestReleasedFileIsConverted(t *testing.T) {
 	check(t, Check(dir))
 	for range 2 {
 		s := must(Open(nil, dir))
-		endings, _, _ := s.Changes(account.Endings, account.Cursor{})
-		keys, _, _ := s.Changes(account.Keys, account.Cursor{})
-		if !isWhole(s) || len(endings) != 2 || len(keys) != 1 {
-			t.Errorf("peers are offered %+v and %+v", endings, keys)
+		endings := must(s.OldEndings())
+		keys, _, _ := s.Changes(account.Cursor{})
+		if !isWhole(s) || len(endings) != 2 || len(keys) != 3+len(endings) {
+			t.Errorf("it has %+v to import, and offers peers %+v", endings, keys)
 		}
 		check(t, s.Close())
 	}

@@ -36,7 +36,7 @@ func BenchmarkNewAccount(b *testing.B) {
 		look(made(n, together), nil)
 		err = s.Commit(made(n, together), nil)
 		for range 6 {
-			records, _, err := s.Changes(account.Keys, account.Cursor{Change: uint64(n), Life: s.life})
+			records, _, err := s.Changes(account.Cursor{Change: uint64(n), Life: s.life})
 			look(records, err)
 		}
 	}

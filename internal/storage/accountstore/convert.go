@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -35,11 +36,55 @@ func (f *file) isReleased() (released bool) {
 // copy, so of a damaged file it takes what it can, and sets the rest aside.
 func convert(d disk.Disk, old *file) error {
 	return create(d, old.path, func(s *Store) error {
-		err := old.readReleased(func(records []account.Record) error { return s.Commit(records, nil) })
+		err := old.readReleased(func(records []account.Record) error { return errors.Join(s.Commit(records, nil), s.listEnded(records)) })
 		if errors.Is(err, ErrDamaged) {
 			return SetAside(d, filepath.Dir(old.path))
 		}
 		return err
+	})
+}
+
+func (s *Store) listEnded(records []account.Record) error {
+	return s.update(func(tx *bbolt.Tx) (err error) {
+		for _, r := range records {
+			if r.Old.HasEnded() {
+				err = cmp.Or(err, s.addLine(tx, endingsTable, r.ID))
+			}
+		}
+		return err
+	})
+}
+
+// OldEndings returns the thumbprints of the keys that earlier releases have ended.
+func (s *Store) OldEndings() (ids []string, err error) {
+	err = s.view(func(tx *bbolt.Tx) error {
+		for n := range tableIn(tx, endingsTable).Sequence() {
+			_, id := s.line(tx, endingsTable, n+1)
+			if id == "" {
+				panic("an account is missing")
+			}
+			ids = append(ids, id)
+		}
+		return nil
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// feedOldEndings puts those keys in the feed, once. An earlier release may have listed their registrations nowhere else.
+func (s *Store) feedOldEndings() error {
+	if fed, err := s.Cursor(0); err != nil || fed.Change > 0 {
+		return err
+	}
+	ids, err := s.OldEndings()
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	return s.update(func(tx *bbolt.Tx) (err error) {
+		for _, id := range ids {
+			err = cmp.Or(err, s.addLine(tx, feedTable, id))
+		}
+		return cmp.Or(err, s.putCursor(tx, 0, account.Cursor{Change: uint64(len(ids))}))
 	})
 }
 
@@ -49,7 +94,7 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 	damage := f.view(func(tx *bbolt.Tx) error {
 		for _, table := range []string{releasedAccounts, releasedRelayed} {
 			_ = tableIn(tx, table).ForEach(func(key, _ []byte) error { // it returns only this function's errors
-				if _, ok := account.IDOf(account.Path + string(key[:account.IDSize:len(key)])); !ok {
+				if _, ok := ending.IDOf(ending.PathAccount + string(key[:ending.IDSize:len(key)])); !ok {
 					panic("a key is not a thumbprint")
 				}
 				return nil
@@ -72,12 +117,12 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 		read(releasedAccounts, []byte{first}, func(id, value []byte) { records = append(records, releasedRecord(id, value)) })
 		known := len(records)
 		read(releasedRelayed, []byte{first}, func(key, _ []byte) {
-			id := string(key[:account.IDSize:len(key)])
+			id := string(key[:ending.IDSize:len(key)])
 			i, found := slices.BinarySearchFunc(records[:known], id, func(r account.Record, id string) int { return cmp.Compare(r.ID, id) })
 			if found {
-				records[i].Closed = true
+				records[i].Old = &account.Old{Closed: true}
 			} else {
-				records = append(records, account.Record{ID: id, Closed: true})
+				records = append(records, account.Record{ID: id, Old: &account.Old{Closed: true}})
 			}
 		})
 		if keep == nil {
@@ -96,9 +141,12 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 func releasedRecord(id, value []byte) account.Record {
 	in := wire.NewReader(value)
 	version := in.U8()
-	r := account.Record{ID: string(id), Key: slices.Clone(in.Bytes()), Closed: in.Bool(), Local: true}
+	r := account.Record{ID: string(id), Key: slices.Clone(in.Bytes()), Contacts: account.Contacts{Revision: 1}, Local: true}
+	if in.Bool() {
+		r.Old = &account.Old{Closed: true}
+	}
 	for range in.Count(account.MaxContacts) {
-		r.Contacts = append(r.Contacts, string(in.Raw(in.Count(account.MaxContactSize))))
+		r.Contacts.URLs = append(r.Contacts.URLs, string(in.Raw(in.Count(account.MaxContactSize))))
 	}
 	if thumbprint, _ := request.Thumbprint(r.Key); in.Done() != nil || version != 1 || thumbprint != r.ID {
 		panic("an account does not match its key")

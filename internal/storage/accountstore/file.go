@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
@@ -182,16 +181,14 @@ func checked(key, stored []byte) []byte {
 func (f *file) Scrub() error {
 	err := f.view(func(tx *bbolt.Tx) error {
 		for peer := range 1 << 8 {
-			for _, feed := range feeds() {
-				f.get(tx, cursorTable, sourceKey(account.Source{Peer: peer, Feed: feed}))
-			}
+			f.get(tx, cursorTable, cursorKey(peer))
 		}
 		return f.checkFrame(tx)
 	})
-	for _, feed := range feeds() {
+	for _, table := range []string{endingsTable, feedTable} {
 		for from := uint64(1); from > 0 && err == nil; {
 			err = f.view(func(tx *bbolt.Tx) error {
-				from = f.scrubFeed(tx, tableOf(feed), from)
+				from = f.scrubFeed(tx, table, from)
 				return nil
 			})
 		}

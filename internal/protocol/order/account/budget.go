@@ -13,12 +13,11 @@ import (
 // none that another operator can empty.
 type purse uint8
 
-// The first purses have the numbers of the feeds, and pay for what is copied from those.
 const (
-	offered  = purse(feeds) + iota // what it offered, as the front door
-	answered                       // what it said of the keys that this operator asked about
-	claimed                        // the look-ups that its word led to
-	forged                         // statements that do not verify; an honest peer sends none
+	pulled   purse = iota // what was copied from its feed
+	offered               // what it offered, as the front door
+	answered              // what it said of the keys that this operator asked about
+	forged                // contacts that do not verify; an honest peer sends none
 	purses
 )
 
@@ -30,10 +29,8 @@ const (
 	mostBudget  = 4_000_000
 	// crampedShare is what the budgets are divided by while the disk is short.
 	crampedShare = 100
-	// maxForgeries is how many a peer may send before its statements go unread.
+	// maxForgeries is how many a peer may send before its contacts go unread.
 	maxForgeries = 64
-	// maxRecordSize is about the most that one answer can have this operator store.
-	maxRecordSize = 2*MaxStatementSize + MaxContacts*MaxContactSize
 )
 
 // ErrFull means that this front door has made all the changes that it may in a period.
@@ -70,7 +67,7 @@ func (m *Machine) renewBudget() {
 	for of := range m.budget.spent {
 		for p := range purses {
 			spent := &m.budget.spent[of][p]
-			if m.Large && !m.Cramped && p != forged && p != claimed {
+			if m.Large && !m.Cramped && p != forged {
 				*spent -= min(*spent, m.allowance(of, p)/crampedShare)
 			} else {
 				*spent = 0

@@ -1,7 +1,10 @@
 package account_test
 
 import (
+	"crypto/rsa"
+	"crypto/x509"
 	"errors"
+	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func must[T any](v T, err error) T {
@@ -20,16 +24,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// honest is operators 1 to 5 on a perfect network. The other two say what a test has them say.
+// honest is operators 1 to 5 on a perfect network. The other two are silent.
 type honest struct {
 	operators [6]operator
 	now       time.Duration
 	confirmed []account.Ticket
-	liar      func(to int, m account.Addressed)
 }
 
 func newHonest() *honest {
-	h := &honest{liar: func(int, account.Addressed) {}}
+	h := new(honest)
 	for n := 1; n <= 5; n++ {
 		h.operators[n] = newOperator()
 		h.operators[n].Self = n
@@ -46,8 +49,6 @@ func (h *honest) run(d time.Duration) {
 			for _, m := range ready.Send {
 				if m.To <= 5 {
 					h.operators[m.To].Receive(n, m.Message)
-				} else {
-					h.liar(n, m)
 				}
 			}
 		}
@@ -61,27 +62,22 @@ func (h *honest) confirms(ticket account.Ticket, err error) bool {
 	return err == nil && slices.Contains(h.confirmed, ticket)
 }
 
-// confirmsEnd also allows for the leases of the two that do not answer.
-func (h *honest) confirmsEnd(ticket account.Ticket, err error) bool {
-	h.run(time.Second + account.LeaseTime)
-	return err == nil && slices.Contains(h.confirmed, ticket)
-}
-
 func padded(name ...any) account.Record {
 	r := recordOf(ordertest.NewKey(name...))
-	r.Contacts = slices.Repeat([]string{strings.Repeat("a", account.MaxContactSize)}, account.MaxContacts)
+	r.Contacts.URLs = slices.Repeat([]string{strings.Repeat("a", account.MaxContactSize)}, account.MaxContacts)
 	return r
 }
 
 func TestKeyIsKeptInOneEncoding(t *testing.T) {
-	changed, odd := ordertest.RSAKeyChange()
-	poisoned := account.Record{ID: changed.ID, Key: odd}
-	o := newOperator()
-	o.offer(7, poisoned)
-	if !o.offer(2, changed) {
-		t.Error("after a liar's offer, an honest peer's statement is taken for a forgery")
+	der := must(x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: new(big.Int).Lsh(big.NewInt(3), 2046), E: 65537}))
+	odd := append(slices.Clone(der), 5, 0) // a NULL after the bit string
+	odd[3] += 2
+	o, id := newOperator(), must(request.Thumbprint(der))
+	if o.offer(7, account.Record{ID: id, Key: odd}); !slices.Equal(must(o.store.Record(id)).Key, der) {
+		t.Error("a liar has chosen the encoding")
 	}
-	if stored := account.Unmarshal(poisoned.Marshal()); !slices.Equal(stored.Key, changed.Key) {
+	stored := wire.Writer(id)
+	if stored.Bytes(odd); !slices.Equal(account.Unmarshal(stored).Key, der) {
 		t.Error("a key that an earlier release stored is not mended")
 	}
 }
@@ -101,29 +97,29 @@ func TestWhatLiarsHavePassedOnStopsNoConfirmation(t *testing.T) {
 	h.run(2 * time.Minute)
 
 	k := ordertest.NewKey("owner")
-	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) || !h.confirmsEnd(h.operators[2].End(k.Thumbprint, k.Deactivate(k.Thumbprint))) {
+	if !h.confirms(h.operators[1].Register(k.SPKI, account.Contacts{})) || !h.confirms(h.operators[2].SetContacts(k.SPKI, updated(k, 0, "mailto:a@a.test").Contacts)) {
 		t.Fatal("an honest front door cannot have its changes confirmed")
 	}
-	// An operator that lacks the ending gets it by asking, whatever is ahead of it in the feeds.
+	// An operator that lacks the contacts gets them by asking, whatever is ahead of it in the feeds.
 	rebuilt := h.operators[3]
 	*rebuilt.store = ordertest.Accounts{}
-	if rebuilt.step(); rebuilt.allows(k) != nil {
+	if rebuilt.step(); rebuilt.has(k).Key != nil {
 		t.Fatal("the disk was not lost")
 	}
-	if !h.confirms(rebuilt.Ask(k.Thumbprint)) || rebuilt.allows(k) == nil {
-		t.Error("it does not learn of the deactivation")
+	if !h.confirms(rebuilt.Ask(k.Thumbprint)) || rebuilt.has(k).Contacts.URLs == nil {
+		t.Error("it does not learn of the contacts")
 	}
 }
 
 func TestFeedHasABudget(t *testing.T) {
 	o, at := newOperator(), account.Cursor{}
 	for pages := 0; ; pages++ {
-		page := account.Page{Pull: account.Pull{Life: o.Life, Feed: account.Keys, After: at}, Next: account.Cursor{Change: at.Change + 1}}
+		page := account.Page{Pull: account.Pull{Life: o.Life, After: at}, Next: account.Cursor{Change: at.Change + 1}}
 		for n := range account.PageRecords {
 			page.Records = append(page.Records, padded(pages, n))
 		}
 		o.Receive(7, page)
-		if at = o.step().Cursors[account.Source{Peer: 7, Feed: account.Keys}]; at != page.Next {
+		if at = o.step().Cursors[7]; at != page.Next {
 			return
 		}
 		if pages > 8 {
@@ -148,53 +144,6 @@ func TestDoorStopsBeforeItsPeersWouldStopIt(t *testing.T) {
 	}
 }
 
-func TestFalseClaimDelaysNoConfirmation(t *testing.T) {
-	h, lookUps := newHonest(), 0
-	h.liar = func(from int, m account.Addressed) {
-		if offer, ok := m.Message.(account.Offer); ok {
-			lookUps++
-			offer.Record.Account = ordertest.NewKey("another").Thumbprint
-			h.operators[from].Receive(m.To, account.Kept(offer))
-		}
-	}
-	k := ordertest.NewKey("owner")
-	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) {
-		t.Error("the account is not confirmed")
-	}
-	if h.run(time.Minute); lookUps > 6 || h.operators[1].allows(k) != nil {
-		t.Errorf("after %d look-ups the key has %v", lookUps, h.operators[1].allows(k))
-	}
-}
-
-func TestOnlyKeysInForceCloseAnAccount(t *testing.T) {
-	for name, changes := range map[string][]policytest.Change{
-		"evicted": {policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9)},
-		"rekeyed": {policytest.Rotate(6), policytest.Rotate(7)},
-	} {
-		o, k := newOperator(), ordertest.NewKey(1)
-		closed := account.Record{ID: k.Thumbprint, Closed: true}
-		o.offer(6, closed)
-		o.offer(7, closed)
-		o.Follow(must(o.Policy.Amend(policytest.Amendment(o.Policy, changes...), 10)), 12)
-		for from := 2; from <= 4; from++ {
-			if o.offer(from, closed); (o.allows(k) != nil) != (from == 4) {
-				t.Errorf("with two %s, and the word of %d in force: %v", name, from-1, o.allows(k))
-			}
-		}
-	}
-}
-
-func TestARecordOfAnEarlierReleaseIsRead(t *testing.T) {
-	k := ordertest.NewKey(1)
-	r, stored := recordOf(k, k.Deactivate(k.Thumbprint)), wire.Writer{}
-	r.Write(&stored)
-	stored.U64(10) // when its end was learnt of
-	stored.U64(3)
-	if got := account.Unmarshal(stored); len(got.Ends) != 1 || got.Counted != 3 || account.Unmarshal(got.Marshal()).Counted != 3 {
-		t.Errorf("it reads %+v", got)
-	}
-}
-
 func TestAnswersHaveABudget(t *testing.T) {
 	o := newOperator()
 	answer := func(r account.Record) account.Record {
@@ -202,14 +151,14 @@ func TestAnswersHaveABudget(t *testing.T) {
 		o.step()
 		return must(o.store.Record(r.ID))
 	}
-	for n := 0; len(answer(padded(n)).Contacts) > 0; n++ {
+	for n := 0; len(answer(padded(n)).Contacts.URLs) > 0; n++ {
 		if n > 2000 {
 			t.Fatal("a peer's answers have had 7 MB stored in one period")
 		}
 	}
-	open, closed := ordertest.NewKey("open"), ordertest.NewKey("closed")
-	if answer(recordOf(open)).Key == nil || answer(recordOf(closed, closed.Deactivate(closed.Thumbprint))).Key != nil {
-		t.Error("a bare key is refused, or a statement is still stored")
+	k := ordertest.NewKey("owner")
+	if r := answer(updated(k, 0, "mailto:a@a.test")); r.Key == nil || r.Contacts.Signed != nil {
+		t.Error("a bare key is refused, or contacts are still stored")
 	}
 }
 
@@ -257,9 +206,7 @@ func TestANewcomersCopyIsCompleteOnlyOnceItIsInForce(t *testing.T) {
 		o.Tick(time.Duration(i) * time.Hour)
 		o.Follow(p, next)
 		for peer := 1; peer <= 4; peer++ {
-			for _, feed := range []account.Feed{account.Endings, account.Keys} {
-				o.Receive(peer, account.Page{Pull: account.Pull{Feed: feed, Sent: time.Duration(i) * time.Hour}})
-			}
+			o.Receive(peer, account.Page{Pull: account.Pull{Sent: time.Duration(i) * time.Hour}})
 		}
 		if copied := o.step().Copied; copied != (next == 12) {
 			t.Errorf("in batch %d, copied is %v", next, copied)

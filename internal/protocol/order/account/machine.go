@@ -16,8 +16,6 @@ const (
 	repeatEvery = 250 * time.Millisecond
 	// confirmWithin outlasts a restart of the peers or a burst's backlog, and not the patience of a client.
 	confirmWithin = 20 * time.Second
-	// pollWithin is how long an operator asks the others before it answers one offer.
-	pollWithin = confirmWithin / 4
 	// maxOffers is how many of one peer's a Ready answers. An answer can be far larger.
 	// An honest peer sends fewer: see maxUnanswered.
 	maxOffers = 1024
@@ -26,17 +24,11 @@ const (
 // Storage is the durable state: all that earlier [Ready] values held.
 type Storage interface {
 	Records
-	// Changes returns the next [PageRecords] records of a feed, or as many as there
+	// Changes returns the next [PageRecords] records of the feed, or as many as there
 	// are. It starts again from the beginning if the feed has no such cursor.
-	Changes(feed Feed, after Cursor) ([]Record, Cursor, error)
+	Changes(after Cursor) ([]Record, Cursor, error)
 	// Cursor returns how far a peer's feed has been copied.
-	Cursor(Source) (Cursor, error)
-}
-
-// A Source is one feed of one peer.
-type Source struct {
-	Peer int
-	Feed Feed
+	Cursor(peer int) (Cursor, error)
 }
 
 // Config is what a Machine works with.
@@ -46,6 +38,8 @@ type Config struct {
 	// Life is random, and differs at each start.
 	Life    uint64
 	Storage Storage
+	// Keys answers polls. It reads the same storage.
+	Keys Keys
 }
 
 // A Ticket names a front door's wait for a quorum.
@@ -54,30 +48,20 @@ type Ticket uint64
 // Ready is what the machine wants done. Records and Cursors must be on disk
 // before the rest is acted on, and before the next call of [Machine.Ready].
 type Ready struct {
-	Records []Record // in order of ID
-	Cursors map[Source]Cursor
+	Records []Record       // in order of ID
+	Cursors map[int]Cursor // by peer
 
 	Send []Addressed
 	// Confirmed are the waits in which a quorum has the record on disk, and this
 	// operator has what they knew. Failed are those that found no quorum in time.
 	Confirmed, Failed []Ticket
-	// Taken are the key changes that were not made, for [ErrTaken] or since the old key has ended otherwise.
-	Taken []Ticket
-	// Recovered says that the storage has every ending that was confirmed before
-	// this start. It stays true. Until then a record can be trusted only after a
-	// [Machine.Ask] about its key.
-	Recovered bool
-	// Copied says that it has every account too. Until then the others must not count on this
-	// operator to remember one. It stays true.
+	// Copied says that the storage has every record that was confirmed before this start. Until then
+	// the others must not count on this operator to remember one. It stays true.
 	Copied bool
-	// Lease is the time until which the storage has every ending that is confirmed. See [Machine.WantLease].
-	Lease time.Duration
 
 	// Silent are the peers that have left this operator's last questions unanswered, if
 	// the rest are no quorum.
 	Silent policy.Set
-	// Behind says that more waits are open than a peer may be asked about at once.
-	Behind bool
 
 	// Wait is the longest time until the next Tick.
 	Wait time.Duration
@@ -91,9 +75,11 @@ type Addressed struct {
 	Message Message
 }
 
-// A Machine is one operator's part in keeping accounts. It is for one goroutine at a time.
+// A Machine is one operator's part in storing registrations and contacts. It is for one goroutine at a time.
 type Machine struct {
 	Config
+	// Clock is the time of day, which the caller keeps set.
+	Clock time.Time
 	// Cramped says that the disk is short. The caller may set it at any time.
 	Cramped bool
 	// Large, likewise, says that the accounts have outgrown their part of the disk.
@@ -103,7 +89,6 @@ type Machine struct {
 	Overdue bool
 	// The operators in force, and those in force for the batch after.
 	members, coming policy.Set
-	next            uint64 // the first batch that is not published
 
 	now time.Duration
 	out Ready
@@ -114,8 +99,7 @@ type Machine struct {
 	outboxes [policy.MaxOperator + 1]outbox
 	tickets  Ticket
 	copier   copier
-	lease    lease
-	rivals   rivals
+	polls    map[string]*poll
 	budget   spending
 	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -123,15 +107,15 @@ type Machine struct {
 // New returns a machine that has just started.
 func New(c Config) *Machine {
 	return &Machine{
-		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(), next: c.Policy.First(),
-		tickets: Ticket(c.Life), changed: map[string]Record{}, rivals: rivals{claims: map[string]map[string]rival{}},
-		copier: copier{cursors: map[Source]Cursor{}, asked: map[Source]Pull{}},
+		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(),
+		tickets: Ticket(c.Life), changed: map[string]Record{}, polls: map[string]*poll{},
+		copier: copier{cursors: map[int]Cursor{}, asked: map[int]Pull{}},
 	}
 }
 
 // Follow gives the newest policy, and the first batch that is not published.
 func (m *Machine) Follow(p *policy.Policy, next uint64) {
-	m.Policy, m.next, m.members, m.coming = p, next, p.At(next).Members(), p.At(next+1).Members()
+	m.Policy, m.members, m.coming = p, p.At(next).Members(), p.At(next+1).Members()
 	if !m.members.Has(m.Self) {
 		m.copier.joined = m.now + 1
 	}
@@ -161,90 +145,24 @@ func (m *Machine) record(id string) (Record, error) {
 	return r, err
 }
 
-// Register makes an account for a key, unless there is one, and has it confirmed.
-func (m *Machine) Register(key []byte, contacts []string) (Ticket, error) {
-	id, err := request.Thumbprint(key)
-	if err != nil {
-		return 0, err
-	}
-	return m.propose(id, func(r *Record) error {
-		if r.isReserved() {
-			return ErrTaken
-		}
-		if r.Key == nil {
-			r.Key, r.Contacts, r.Local = key, contacts, true
-		}
-		return nil
-	})
+// Register makes an account for a key, unless there is one, and has it confirmed. The contacts are from [ReadContacts], or empty.
+func (m *Machine) Register(key []byte, contacts Contacts) (Ticket, error) {
+	return m.propose(Record{Key: key, Contacts: contacts, Local: true})
 }
 
-// SetContacts has a revision of an account's contacts confirmed. A higher one stands.
-func (m *Machine) SetContacts(id string, contacts []string, revision uint64) (Ticket, error) {
-	return m.propose(id, func(r *Record) error {
-		r.Contacts, r.Revision = contacts, revision
-		return nil
-	})
-}
-
-// End takes a key's last word, which has passed [ReadEnd], and has it confirmed. It refuses one
-// that contradicts an earlier, since that would close the account, or that names a key in use.
-//
-// It is stored here only once a peer has answered. One that nobody else had would come back
-// with this operator after a crash, when the owner has made another.
-func (m *Machine) End(thumbprint string, e End) (Ticket, error) {
-	r, err := m.record(thumbprint)
-	if err != nil {
-		return 0, err
-	}
-	if r.hasEnd(e.Next) {
-		return m.Confirm(thumbprint)
-	}
-	if err := m.checkEnd(r, e); err != nil {
-		return 0, err
-	}
-	claim, err := m.claim(e)
-	if err != nil {
-		return 0, err
-	}
-	r.Ends = []End{e}
-	waiting := m.begin(r)
-	waiting.unstored, waiting.claim = true, claim
-	return waiting.Ticket, nil
-}
-
-func (m *Machine) checkEnd(r Record, e End) error {
-	taken := false
-	for _, open := range m.rounds {
-		if other := &open.Record; open.unstored && other.ID == r.ID && !other.hasEnd(e.Next) {
-			r.Ends = other.Ends
-		}
-	}
-	if id, err := request.Thumbprint(e.Next); err == nil {
-		next, err := m.record(id)
-		if err != nil {
-			return err
-		}
-		taken = next.Key != nil
-	}
-	switch {
-	case r.hasEnd(nil) || r.Closed:
-		return ErrDeactivated
-	case len(r.Ends) > 0:
-		return ErrReplaced
-	case taken:
-		return ErrTaken
-	case r.Key == nil:
-		return errUnproved
-	case m.isSpent(m.Self, offered):
-		return ErrFull
-	}
-	return nil
+// SetContacts has contacts confirmed that [ReadContacts] has found a key to have signed. Any that beat them stand.
+func (m *Machine) SetContacts(key []byte, contacts Contacts) (Ticket, error) {
+	return m.propose(Record{Key: key, Contacts: contacts})
 }
 
 // Confirm has a quorum keep what this operator knows of a key, which may be
 // nothing, and learns what they know.
 func (m *Machine) Confirm(thumbprint string) (Ticket, error) {
-	return m.propose(thumbprint, func(*Record) error { return nil })
+	r, err := m.record(thumbprint)
+	if err != nil {
+		return 0, err
+	}
+	return m.begin(r).Ticket, nil
 }
 
 // Ask learns what a quorum knows of a key. It offers nothing, so it costs this operator
@@ -253,7 +171,7 @@ func (m *Machine) Ask(thumbprint string) (Ticket, error) {
 	return m.begin(Record{ID: thumbprint}).Ticket, nil
 }
 
-// Recall is Ask, but fails unless a quorum has the key, and its end, as this operator does.
+// Recall is Ask, but fails unless a quorum has the key, and its signed contacts, as this operator does.
 // It then does all that Confirm would.
 func (m *Machine) Recall(thumbprint string) (Ticket, error) {
 	r, err := m.record(thumbprint)
@@ -265,12 +183,8 @@ func (m *Machine) Recall(thumbprint string) (Ticket, error) {
 	return waiting.Ticket, nil
 }
 
-func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error) {
-	r, err := m.record(id)
-	if err == nil {
-		err = change(&r)
-	}
-	if err == nil {
+func (m *Machine) propose(r Record) (_ Ticket, err error) {
+	if r.ID, err = request.Thumbprint(r.Key); err == nil {
 		err = m.merge(m.Self, offered, r)
 	}
 	if errors.Is(err, errOverBudget) {
@@ -278,7 +192,7 @@ func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error)
 	} else if err != nil {
 		return 0, err
 	}
-	return m.begin(r).Ticket, nil
+	return m.Confirm(r.ID)
 }
 
 // Receive takes a message from a peer.
@@ -286,27 +200,24 @@ func (m *Machine) Receive(from int, message Message) {
 	switch message := message.(type) {
 	case Offer:
 		m.offers[from]++
-		if m.offers[from] > maxOffers || m.registersReserved(message.Record) || m.merge(from, offered, message.Record) != nil {
+		if m.offers[from] > maxOffers || m.merge(from, offered, message.Record) != nil {
 			return
 		}
-		m.answerOffer(from, message)
+		if ours, err := m.record(message.Record.ID); err == nil {
+			m.send(from, message.answer(ours))
+		}
 	case Kept:
 		m.copier.unanswered[from] = 0
 		m.answered(from, message.Ticket)
 		m.takeKept(from, message)
-	case Claim:
-		if m.offers[from]++; m.offers[from] > maxOffers {
-			return
+	case Question:
+		if m.offers[from]++; m.offers[from] <= maxOffers {
+			m.answerQuestion(from, message)
 		}
-		if given, err := m.promise(from, message.Signed); err == nil {
-			m.send(from, Promise{message.Ticket, given})
-		}
-	case Promise:
-		m.copier.unanswered[from] = 0
-		m.answered(from, message.Ticket)
-		m.takePromise(from, message)
+	case Reply:
+		m.takeReply(from, message)
 	case Pull:
-		m.copier.asked[Source{from, message.Feed}] = message
+		m.copier.asked[from] = message
 	case Page:
 		m.copier.unanswered[from] = 0
 		m.takePage(from, message)
@@ -323,27 +234,18 @@ func (m *Machine) Tick(uptime time.Duration) {
 
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
-	m.seekBackers()
 	m.rounds = slices.DeleteFunc(m.rounds, m.review)
 	m.sendOffers()
 	clear(m.offers[:])
 	m.answerPulls()
 	m.pullIfDue()
-	m.pullMissed()
-	m.renewLease()
 
 	out := m.out
 	for _, id := range slices.Sorted(maps.Keys(m.changed)) {
 		out.Records = append(out.Records, m.changed[id])
 	}
-	out.Recovered, out.Copied, out.Wait = m.recovered(), m.copied(), m.copier.due-m.now
-	out.Silent, out.Behind = m.silent(), len(m.rounds) > maxUnanswered
-	if m.copier.missed != 0 {
-		out.Wait = min(out.Wait, m.copier.missedDue-m.now)
-	}
-	if out.Lease = m.leaseEnd(); m.now < m.lease.wanted {
-		out.Wait = min(out.Wait, m.lease.due-m.now)
-	}
+	out.Copied, out.Wait = m.copied(), m.copier.due-m.now
+	out.Silent = m.silent()
 	if len(m.rounds) > 0 {
 		out.Wait = min(out.Wait, repeatEvery)
 	}

@@ -3,138 +3,75 @@ package account
 import (
 	"bytes"
 	"errors"
-	"maps"
-	"slices"
 
-	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxRevisionStep keeps a liar from using up an account's revisions.
-const maxRevisionStep = 1 << 20
+var errUnproved = errors.New("the record has a key or contacts that do not verify")
 
-var errUnproved = errors.New("the record has a key or a statement that does not verify")
+// ErrDatedAhead means that contacts were signed with a nonce from the future. They would beat the owner's next change.
+var ErrDatedAhead = errors.New("the nonce is dated ahead")
 
-// merge adds what another copy of a record has to this operator's own, if a purse
-// can pay for it.
+// merge adds what another copy of a record has to this operator's own, if a purse can pay for it.
 func (m *Machine) merge(from int, p purse, theirs Record) error {
-	return m.mergeWithin(from, p, !m.isSpent(from, p), theirs)
-}
-
-// mergeAnswer is merge for a record that this operator asked for. A bare key is always
-// affordable, so a spent purse puts off only the keys whose endings it has missed.
-func (m *Machine) mergeAnswer(from int, theirs Record) error {
-	spent := m.isSpent(from, answered)
-	if spent {
-		theirs.Contacts, theirs.Revision = nil, 0
-	}
-	return m.mergeWithin(from, answered, !spent || len(theirs.Ends) == 0, theirs)
-}
-
-func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record) error {
-	err := m.unite(from, p, affordable, theirs)
-	if e, stands := theirs.change(); err == nil && stands && theirs.Backed {
-		return m.countBacker(from, theirs.ID, e)
-	}
-	return err
-}
-
-func (m *Machine) unite(from int, p purse, affordable bool, theirs Record) error {
 	r, err := m.record(theirs.ID)
-	if err != nil {
+	if err != nil || theirs.Key == nil {
 		return err
 	}
-	before := r.Marshal()
-
-	// A successor comes with the change that names it. If that was dropped, the key must not become an account.
-	if r.Key == nil && theirs.Key != nil && (p == offered || theirs.Account == "" || theirs.Feed() == Endings) {
+	isNew, isNewer := r.Key == nil, theirs.Contacts.Signed != nil && theirs.Contacts.Beats(&r.Contacts) && !bytes.Equal(theirs.Contacts.Signed, r.Contacts.Signed)
+	switch spent := m.isSpent(from, p); {
+	case !isNew && !isNewer:
+		return nil
+	case spent && p == answered && isNew: // A door can always afford a key that it has asked about.
+		theirs.Contacts, isNewer = Contacts{}, false
+	case spent, isNewer && from != m.Self && m.isSpent(from, forged):
+		return errOverBudget
+	}
+	if isNew {
 		if id, _ := request.Thumbprint(theirs.Key); id != r.ID {
 			return errUnproved
 		}
-		r.Key, r.Contacts, r.Local = canonical(theirs.Key), theirs.Contacts, theirs.Local && from == m.Self
+		r.Key, r.Local = ending.Canonical(theirs.Key), theirs.Local && from == m.Self
 	}
-	if r.Key != nil && hasNewerContacts(theirs, r) {
-		r.Contacts, r.Revision = theirs.Contacts, theirs.Revision
+	if isNew && theirs.Contacts.Signed == nil { // An account of the first release may have no other copy.
+		r.Contacts = Contacts{URLs: theirs.Contacts.URLs}
 	}
-	if theirs.Closed && !r.Closed {
-		m.countCloser(&r, from)
-	}
-	var successors []Record
-	for _, e := range theirs.Ends {
-		if r.hasEnd(e.Next) || e.Next != nil && (len(r.Ends) == maxEnds && !m.wouldChoose(r, e) || r.Settled) {
-			continue
-		}
-		r.Ends = r.Ends[:min(len(r.Ends), maxEnds-1)] // A deactivation always has room.
-		if !affordable || m.isSpent(from, forged) {
-			return errOverBudget
-		}
-		if successors, err = m.addEnd(from, &r, e, successors); err != nil {
+	if isNewer {
+		if err := m.takeContacts(from, &r, theirs.Contacts.Signed); err != nil {
 			return err
 		}
 	}
-
-	if bytes.Equal(before, r.Marshal()) {
-		return nil
-	}
-	if !affordable {
-		return errOverBudget
-	}
-	for _, changed := range append(successors, r) {
-		m.spend(from, p, max(len(changed.Marshal()), budgetUnit))
-		m.changed[changed.ID] = changed
-	}
+	m.spend(from, p, max(len(r.Marshal()), budgetUnit))
+	m.changed[r.ID] = r
 	return nil
 }
 
-// countCloser counts a peer's word that an account is closed.
-func (m *Machine) countCloser(r *Record, from int) {
-	m.recount(r)
-	r.Closers = r.Closers.With(from) & m.members
-	r.Closed = r.Closers.Len() > m.Policy.Faults()
-}
-
-// recount drops the word of each operator that has since left, or changed its key.
-func (m *Machine) recount(r *Record) {
-	then, now := m.Policy.At(r.Counted), m.Policy.At(m.next)
-	var same policy.Set
-	for n := range (then.Members() & m.members).All() {
-		if then.Operator(n).PeerKey.Equal(now.Operator(n).PeerKey) {
-			same = same.With(n)
-		}
-	}
-	r.Closers, r.Backers, r.Counted = r.Closers&same, maps.Clone(r.Backers), now.First()
-	maps.DeleteFunc(r.Backers, func(n int, _ string) bool { return !same.Has(n) })
-}
-
-// hasNewerContacts breaks a tie between two changes the same way everywhere, as it does between
-// two front doors that have each registered the key.
-func hasNewerContacts(theirs, ours Record) bool {
-	if theirs.Revision == ours.Revision {
-		return slices.Compare(theirs.Contacts, ours.Contacts) > 0
-	}
-	return theirs.Revision > ours.Revision && theirs.Revision-ours.Revision <= maxRevisionStep
-}
-
-// addEnd adds a statement to r. If that hands the account to another key, it appends
-// that key's record to successors.
-func (m *Machine) addEnd(from int, r *Record, claimed End, successors []Record) ([]Record, error) {
-	e, account, err := ReadEnd(r.Key, claimed.Signed)
-	if err != nil || !bytes.Equal(e.Next, claimed.Next) {
+func (m *Machine) takeContacts(from int, r *Record, signed []byte) error {
+	c, err := ReadContacts(r.Key, signed)
+	switch {
+	case err != nil, !c.Beats(&r.Contacts): // Its sender has said that it does.
 		m.spend(from, forged, 1)
-		return nil, errUnproved
+		return errUnproved
+	case c.Date > m.Clock.Add(clockSlack).Unix():
+		return ErrDatedAhead
 	}
-	r.Ends = append(slices.Clip(r.Ends), e)
-	if e.Next == nil {
-		return successors, nil
+	r.Contacts = c
+	return nil
+}
+
+// countUnsigned takes an earlier release's contacts once more peers have given them in one round than can lie.
+func (m *Machine) countUnsigned(from int, waiting *round, theirs Record) {
+	r, err := m.record(theirs.ID)
+	if err != nil || r.Key == nil || theirs.Contacts.Signed != nil || !theirs.Contacts.Beats(&r.Contacts) || !m.members.Has(from) {
+		return
 	}
-	id, err := request.Thumbprint(e.Next)
-	if err != nil {
-		return nil, errUnproved
+	if waiting.unsigned == nil {
+		waiting.unsigned = map[string]int{}
 	}
-	next, err := m.record(id)
-	if err != nil || next.Account != "" {
-		return successors, err
+	given := string((&Record{Contacts: theirs.Contacts}).Marshal())
+	if waiting.unsigned[given]++; waiting.unsigned[given] > m.Policy.Faults() {
+		r.Contacts = theirs.Contacts
+		m.changed[r.ID] = r
 	}
-	next.Key, next.Account = e.Next, account
-	return append(successors, next), nil
 }

@@ -5,17 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
-)
-
-// A Feed lists an operator's records in the order in which they changed there.
-type Feed uint8
-
-// The feeds. Their numbers are stored.
-const (
-	Endings Feed = iota // few, and needed before any yes
-	Keys                // all the others: many, and copied at leisure
-	feeds
 )
 
 // A Cursor is a place in a feed: the number of a change, and the life of the
@@ -39,22 +30,18 @@ type Offer struct {
 // offered, it is left out: the door that reads these is the busiest operator in a burst.
 type Kept Offer
 
-// A Claim asks a peer to keep a key for one account, before a change to that key.
-type Claim struct {
-	Ticket Ticket
-	Signed []byte // the inner JWS of the change
-}
+// A Question asks for a peer's [Stance] on a key.
+type Question struct{ ID string }
 
-// A Promise answers a Claim. If it is given, it is on disk.
-type Promise struct {
-	Ticket Ticket
-	Given  bool
+// A Reply answers a Question.
+type Reply struct {
+	ID     string
+	Stance Stance
 }
 
 // A Pull asks for what follows a place in a feed.
 type Pull struct {
 	Life  uint64 // of the operator that asks, so that no old answer counts
-	Feed  Feed
 	After Cursor
 	Sent  time.Duration // since that life began
 }
@@ -71,8 +58,8 @@ const (
 	kindKept
 	kindPull
 	kindPage
-	kindClaim
-	kindPromise
+	kindQuestion
+	kindReply
 	kindKeptAsOffered
 )
 
@@ -91,7 +78,6 @@ func (k Kept) Write(w *wire.Writer) {
 // answer returns what a peer says that now has a record.
 func (o Offer) answer(has Record) Kept {
 	var offered, kept wire.Writer
-	o.Record.Local = has.Local // which says nothing to another operator
 	o.Record.Write(&offered)
 	if has.Write(&kept); bytes.Equal(offered, kept) {
 		has = Record{}
@@ -99,16 +85,16 @@ func (o Offer) answer(has Record) Kept {
 	return Kept{o.Ticket, has}
 }
 
-func (c Claim) Write(w *wire.Writer) {
-	w.U8(kindClaim)
-	w.U64(uint64(c.Ticket))
-	w.Bytes(c.Signed)
+func (q Question) Write(w *wire.Writer) {
+	w.U8(kindQuestion)
+	w.Raw([]byte(q.ID))
 }
 
-func (p Promise) Write(w *wire.Writer) {
-	w.U8(kindPromise)
-	w.U64(uint64(p.Ticket))
-	w.Bool(p.Given)
+func (r Reply) Write(w *wire.Writer) {
+	w.U8(kindReply)
+	w.Raw([]byte(r.ID))
+	w.U8(int(r.Stance.Kind))
+	w.Bytes([]byte(r.Stance.Next))
 }
 
 func (p Page) Write(w *wire.Writer) {
@@ -130,7 +116,6 @@ func (o Offer) write(w *wire.Writer, kind int) {
 func (p Pull) write(w *wire.Writer, kind int) {
 	w.U8(kind)
 	w.U64(p.Life)
-	w.U8(int(p.Feed))
 	w.U64(p.After.Change)
 	w.U64(p.After.Life)
 	w.U64(uint64(p.Sent))
@@ -148,10 +133,14 @@ func Parse(packet []byte) ([]Message, error) {
 			messages = append(messages, Kept{Ticket(r.U64()), ReadRecord(r)})
 		case kindKeptAsOffered:
 			messages = append(messages, Kept{Ticket: Ticket(r.U64())})
-		case kindClaim:
-			messages = append(messages, Claim{Ticket(r.U64()), r.Raw(r.Count(MaxStatementSize))})
-		case kindPromise:
-			messages = append(messages, Promise{Ticket(r.U64()), r.Bool()})
+		case kindQuestion:
+			messages = append(messages, Question{readID(r)})
+		case kindReply:
+			reply := Reply{readID(r), Stance{StanceKind(r.U8()), string(readField(r, ending.IDSize))}}
+			if reply.Stance.Kind >= stanceKinds {
+				r.Fail("unknown stance %d", reply.Stance.Kind)
+			}
+			messages = append(messages, reply)
 		case kindPull:
 			messages = append(messages, readPull(r))
 		case kindPage:
@@ -171,9 +160,5 @@ func Parse(packet []byte) ([]Message, error) {
 }
 
 func readPull(r *wire.Reader) Pull {
-	p := Pull{r.U64(), Feed(r.U8()), Cursor{r.U64(), r.U64()}, time.Duration(r.U64())}
-	if p.Feed >= feeds {
-		r.Fail("unknown feed %d", p.Feed)
-	}
-	return p
+	return Pull{r.U64(), Cursor{r.U64(), r.U64()}, time.Duration(r.U64())}
 }

@@ -40,22 +40,25 @@ func (b *outbox) isFull() bool {
 
 // sendOffers gives what room there is to the oldest rounds that a quorum can still answer in time,
 // and then to the rest. Otherwise, once a backlog has grown, every answer would come too late.
+// Questions go first: they are for owners that have an account, who must not wait behind a burst of new ones.
 func (m *Machine) sendOffers() {
 	var (
-		awaited policy.Set
-		late    []*round
+		awaited      policy.Set
+		timely, late []*round
 	)
 	for _, r := range m.rounds {
 		if m.now-r.offered >= 4*repeatEvery && r.spared&^r.unanswered != 0 {
 			r.spared, r.offered = 0, m.now
 		}
-		if awaited |= m.peers() &^ r.kept &^ r.claimants; m.isInTime(r) {
+		if awaited |= m.peers() &^ r.kept; !m.isInTime(r) {
+			late = append(late, r)
+		} else if r.Record.Key == nil {
 			m.offerToAll(r)
 		} else {
-			late = append(late, r)
+			timely = append(timely, r)
 		}
 	}
-	for _, r := range late {
+	for _, r := range append(timely, late...) {
 		m.offerToAll(r)
 	}
 	for peer := range awaited.All() {
@@ -65,7 +68,7 @@ func (m *Machine) sendOffers() {
 
 // isInTime reports whether a quorum could answer before a round fails, at the pace of their last answers.
 func (m *Machine) isInTime(r *round) bool {
-	can := r.kept | r.claimants | r.unanswered
+	can := r.kept | r.unanswered
 	for peer := range m.peers().All() {
 		b := &m.outboxes[peer]
 		delay := b.delay
@@ -80,7 +83,7 @@ func (m *Machine) isInTime(r *round) bool {
 }
 
 func (m *Machine) offerToAll(r *round) {
-	for peer := range (m.peers() &^ r.kept &^ r.claimants &^ r.spared &^ r.unanswered).All() {
+	for peer := range (m.peers() &^ r.kept &^ r.spared &^ r.unanswered).All() {
 		m.offer(peer, r)
 	}
 }
@@ -95,11 +98,7 @@ func (m *Machine) offer(peer int, r *round) {
 	}
 	b.offers, b.bytes = append(b.offers, sentOffer{r.Ticket, r, m.now}), b.bytes+r.size
 	r.spared, r.unanswered = r.spared.With(peer), r.unanswered.With(peer)
-	if r.claim != nil {
-		m.send(peer, Claim{r.Ticket, r.claim})
-	} else {
-		m.send(peer, r.Offer)
-	}
+	m.send(peer, r.Offer)
 }
 
 func (m *Machine) probeIfQuiet(peer int) {

@@ -8,10 +8,15 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"strings"
+	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -61,17 +66,28 @@ func (k *Key) Finalize(id mtc.Hash, subject *Key, names []string) []byte {
 	return k.Sign(order.PathFinalize+id.String(), fmt.Sprintf(`{"csr":%q}`, encode(csr)))
 }
 
-// Deactivate returns the statement that closes an account.
-func (k *Key) Deactivate(id string) account.End {
-	return account.End{Signed: k.Sign(account.Path+id, `{"status":"deactivated"}`)}
+// Deactivate returns the ending that closes an account.
+func (k *Key) Deactivate(id string) *ending.Ending {
+	return &ending.Ending{Account: id, Thumbprint: k.Thumbprint, Key: k.SPKI, Signed: k.Sign(ending.PathAccount+id, `{"status":"deactivated"}`)}
 }
 
-// ChangeTo returns the statement that hands an account to another key.
-func (k *Key) ChangeTo(id string, next *Key) account.End {
-	return account.End{Signed: k.Sign(account.PathKeyChange, string(next.agreeToSucceed(id, k.jwk()))), Next: next.SPKI}
+// ChangeTo returns the ending that hands an account to another key.
+func (k *Key) ChangeTo(id string, next *Key) *ending.Ending {
+	return &ending.Ending{
+		Account: id, Thumbprint: k.Thumbprint, Key: k.SPKI, NextThumbprint: next.Thumbprint, Next: next.SPKI,
+		Signed: k.Sign(ending.PathKeyChange, string(next.agreeToSucceed(id, k.jwk()))),
+	}
+}
+
+// Contacts returns those of a call to a path, with a nonce of a given date.
+func (k *Key) Contacts(path string, date time.Time, urls ...string) account.Contacts {
+	payload, _ := json.Marshal(map[string][]string{"contact": append([]string{}, urls...)}) // Strings always encode.
+	nonce := jws.LabelNonce(strings.Repeat("A", 22), 1, date)
+	signed := k.sign(fmt.Sprintf(`"kid":"any","nonce":%q`, nonce), path, string(payload))
+	return account.Contacts{URLs: urls, Signed: signed, IsUpdate: path != account.PathNewAccount, Date: date.Unix()}
 }
 
 // agreeToSucceed returns the inner JWS of a change to this key.
 func (k *Key) agreeToSucceed(id, oldJWK string) []byte {
-	return k.sign(`"jwk":`+k.jwk(), account.PathKeyChange, fmt.Sprintf(`{"account":%q,"oldKey":%s}`, door+account.Path+id, oldJWK))
+	return k.sign(`"jwk":`+k.jwk(), ending.PathKeyChange, fmt.Sprintf(`{"account":%q,"oldKey":%s}`, door+ending.PathAccount+id, oldJWK))
 }

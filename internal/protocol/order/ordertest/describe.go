@@ -34,9 +34,6 @@ func Describe(p *policy.Policy, message order.Message) string {
 		if m.Stamped {
 			text += fmt.Sprintf(" and stamp %d", m.Stamp)
 		}
-		if m.Witnessed {
-			text += ", as I saw myself"
-		}
 		return text
 	case order.Announce:
 		if m.Awaited {

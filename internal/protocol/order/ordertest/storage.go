@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
@@ -54,8 +55,8 @@ func (s Orders) Order(id mtc.Hash) (*order.Order, error) {
 // Accounts is an [account.Storage]. The zero value is empty.
 type Accounts struct {
 	records map[string]account.Record
-	cursors map[account.Source]account.Cursor
-	feeds   [2][]change
+	cursors map[int]account.Cursor
+	feed    []change
 }
 
 type change struct {
@@ -65,16 +66,16 @@ type change struct {
 
 // Clone returns a backup.
 func (s *Accounts) Clone() *Accounts {
-	return &Accounts{maps.Clone(s.records), maps.Clone(s.cursors), [2][]change{slices.Clone(s.feeds[0]), slices.Clone(s.feeds[1])}}
+	return &Accounts{maps.Clone(s.records), maps.Clone(s.cursors), slices.Clone(s.feed)}
 }
 
 // Commit stores what a Ready holds, in the given life of its operator.
 func (s *Accounts) Commit(life uint64, ready account.Ready) {
 	if s.records == nil {
-		s.records, s.cursors = map[string]account.Record{}, map[account.Source]account.Cursor{}
+		s.records, s.cursors = map[string]account.Record{}, map[int]account.Cursor{}
 	}
 	for _, r := range ready.Records {
-		s.records[r.ID], s.feeds[r.Feed()] = r, append(s.feeds[r.Feed()], change{life, r.ID})
+		s.records[r.ID], s.feed = r, append(s.feed, change{life, r.ID})
 	}
 	maps.Copy(s.cursors, ready.Cursors)
 }
@@ -85,17 +86,26 @@ func (s *Accounts) Record(id string) (account.Record, error) {
 	return r, nil
 }
 
-func (s *Accounts) Cursor(source account.Source) (account.Cursor, error) {
-	return s.cursors[source], nil
-}
+func (s *Accounts) Cursor(peer int) (account.Cursor, error) { return s.cursors[peer], nil }
 
-func (s *Accounts) Changes(feed account.Feed, after account.Cursor) (records []account.Record, at account.Cursor, _ error) {
-	changes := s.feeds[feed]
-	if n := after.Change; n > 0 && n <= uint64(len(changes)) && changes[n-1].life == after.Life {
+func (s *Accounts) Changes(after account.Cursor) (records []account.Record, at account.Cursor, _ error) {
+	if n := after.Change; n > 0 && n <= uint64(len(s.feed)) && s.feed[n-1].life == after.Life {
 		at = after
 	}
-	for _, c := range changes[at.Change:min(uint64(len(changes)), at.Change+account.PageRecords)] {
+	for _, c := range s.feed[at.Change:min(uint64(len(s.feed)), at.Change+account.PageRecords)] {
 		records, at = append(records, s.records[c.id]), account.Cursor{Change: at.Change + 1, Life: c.life}
 	}
 	return records, at, nil
 }
+
+// A Keeper is an [account.Keeper] that is current unless it is told otherwise.
+type Keeper struct {
+	*Accounts
+	*endingtest.Table
+	Behind bool
+}
+
+// NewKeeper returns one that knows of no key.
+func NewKeeper() *Keeper { return &Keeper{Accounts: new(Accounts), Table: endingtest.New()} }
+
+func (k *Keeper) IsCurrent() bool { return !k.Behind }

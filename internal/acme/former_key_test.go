@@ -49,80 +49,54 @@ func (w *world) verdictOf(n int, r *request.Request) (v request.Verdict) {
 	return v
 }
 
-func TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		_, r := w.finalizedWithout(a, 5, 7)
-		w.ok(w.changeKey(a, newKey()))
-		w.stop(2)
-		w.start(2) // A witness remembers.
-		if v := w.verdictOf(5, r); !v.Yes() {
-			w.t.Errorf("the fifth passer says %+v", v)
-		}
-	})
-}
-
-func TestAWitnessThatMissedTheQuestionIsAskedAgain(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		_, r := w.finalizedWithout(a, 5, 7)
-		w.ok(w.changeKey(a, newKey()))
-		w.stop(6)
-		time.AfterFunc(time.Second/2, func() { w.start(6) })
-		if v := w.verdictOf(5, r); !v.Yes() {
-			w.t.Errorf("the fifth passer says %+v", v)
-		}
-	})
-}
-
-func TestFormerKeyGetsNoYesWithoutFiveWitnesses(t *testing.T) {
-	for name, test := range map[string]func(*world, *acmeclient.Account) *request.Request{
-		"four saw it, and two have it on their word": func(w *world, a *acmeclient.Account) *request.Request {
-			o, r := w.finalizedWithout(a, 5, 6, 7)
-			for _, n := range []int{6, 7} {
-				w.ok(w.at(n, a).Poll(w.ctx, &acmeclient.Order{URL: urlAt(n, o.URL)}))
-			}
-			w.ok(w.changeKey(a, newKey()))
-			return r
-		},
-		"the fifth is down": func(w *world, a *acmeclient.Account) *request.Request {
-			_, r := w.finalizedWithout(a, 5, 7)
-			w.ok(w.changeKey(a, newKey()))
-			w.stop(6)
-			return r
-		},
-		"they saw another subject key": func(w *world, a *acmeclient.Account) *request.Request {
-			_, r := w.finalizedWithout(a, 5)
-			w.ok(w.changeKey(a, newKey()))
-			terms := order.TermsOf(r)
-			return terms.Request(spki(newKey()), r.Proof)
-		},
-		"the account is deactivated": func(w *world, a *acmeclient.Account) *request.Request {
-			_, r := w.finalizedWithout(a, 5)
-			w.ok(w.deactivate(a))
-			return r
-		},
+// Operator 1 has seen the finalize before the ending, and operator 5 has not.
+func TestAnEndedKeysOrderThatHasNoEntryGetsNoYes(t *testing.T) {
+	for name, end := range map[string]func(*world, *acmeclient.Account) error{
+		"replaced":    func(w *world, a *acmeclient.Account) error { return w.changeKey(a, newKey()) },
+		"deactivated": (*world).deactivate,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {
-				r := test(w, w.owner())
-				time.Sleep(time.Second)
-				began := time.Now()
-				if v := w.verdictOf(5, r); v.Yes() || v.Final == (name == "the fifth is down") || time.Since(began) > 3*time.Second {
-					w.t.Errorf("after %v it says %+v", time.Since(began), v)
+				a := w.owner()
+				_, r := w.finalizedWithout(a, 5)
+				w.ok(end(w, a))
+				for _, n := range []int{1, 5} {
+					if v := w.verdictOf(n, r); !v.Final {
+						w.t.Errorf("operator %d says %+v", n, v)
+					}
 				}
 			})
 		})
 	}
 }
 
-func TestAnEntryShowsThatAFinalizeCameBeforeAKeyChange(t *testing.T) {
+// A thief's proof can have a change of the stolen key, which the owner's has beaten in the log.
+func TestAKeyChangeThatLostMakesNoSigner(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, thief := w.owner(), newKey()
+		lost := must(a.Sign(w.ctx, a.Directory.KeyChange, keyChange(a, thief)))
+		o, r := w.finalizedWithout(a, 5)
+		w.ok(w.changeKey(a, newKey()))
+		a.Key = thief
+		subject, proof := newKey(), order.ParseProof(w.policy, r.Proof)
+		proof.Finalize, proof.KeyChanges = must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(subject, "a.test")))), [][]byte{lost}
+		r = new(order.TermsOf(r)).Request(spki(subject), proof.Marshal(w.policy))
+		if w.ok(order.VerifyProof(w.policy, r)); !w.verdictOf(5, r).Final {
+			t.Error("it gets no final no")
+		}
+	})
+}
+
+func TestAnEntryMayBeMendedAfterItsAccountHasEnded(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		o := w.ready(a, "a.test")
 		w.stop(7)
 		w.ok(a.Finalize(w.ctx, o, newKey()))
-		w.ok(w.changeKey(a, newKey()))
+		key := newKey()
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.ok(w.deactivate(a))
 		w.start(7)
 		time.Sleep(5 * time.Second)
 		w.stop(5)

@@ -1,4 +1,4 @@
-package account
+package ending
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ func TestEveryEncodingOfAnRSAKeyBecomesOne(t *testing.T) {
 		for _, i := range c.lengths {
 			odd[i] += 2
 		}
-		if got := canonical(odd); !bytes.Equal(got, key) {
+		if got := Canonical(odd); !bytes.Equal(got, key) {
 			t.Errorf("with a NULL %s: got %x", name, got)
 		}
 	}
@@ -37,6 +37,6 @@ func TestEveryEncodingOfAnRSAKeyBecomesOne(t *testing.T) {
 
 func BenchmarkCanonical(b *testing.B) {
 	for key := rsaKey(); b.Loop(); {
-		canonical(key)
+		Canonical(key)
 	}
 }

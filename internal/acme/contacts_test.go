@@ -1,0 +1,55 @@
+package acme
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+func (w *world) setContacts(a *acmeclient.Account, urls ...string) error {
+	return errorOf(a.Post(w.ctx, a.URL, map[string]any{"contact": urls}, nil))
+}
+
+func (w *world) wantContacts(a *acmeclient.Account, want ...string) {
+	w.t.Helper()
+	var got accountObject
+	if must(a.Post(w.ctx, a.URL, nil, &got)); !slices.Equal(got.Contact, want) {
+		w.t.Errorf("the contacts are %v, want %v", got.Contact, want)
+	}
+}
+
+// acme-tiny sends its contact at every run.
+func TestAnUnchangedContactIsNoChange(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{NewAccounts: 2}}, func(w *world) {
+		a := w.owner()
+		for range 30 {
+			w.ok(w.setContacts(a, "mailto:a@a.test"))
+		}
+		w.ok(w.setContacts(a, "mailto:b@a.test"))
+		w.refused(w.setContacts(a, "mailto:c@a.test"), http.StatusTooManyRequests, typeRateLimited)
+	})
+}
+
+func TestAChangeOfContactsThatWouldLoseGetsBadNonce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		early := must(a.Sign(w.ctx, a.URL, map[string]any{"contact": []string{"mailto:early@a.test"}}))
+		time.Sleep(time.Second)
+		w.ok(w.setContacts(a, "mailto:late@a.test"))
+		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, a.URL, early)), 400, typeBadNonce)
+		w.wantContacts(a, "mailto:late@a.test")
+	})
+}
+
+func TestAClientThatTakesBadNonceAsFinalChangesContactsTwiceAtOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{FreshNonces: true})
+		a := w.owner()
+		w.ok(w.setContacts(a, "mailto:z@a.test"))
+		w.ok(w.setContacts(a, "mailto:a@a.test"))
+		w.wantContacts(a, "mailto:a@a.test")
+	})
+}

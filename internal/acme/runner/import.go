@@ -1,0 +1,89 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	// importsAtOnce is well under the polls that a machine remembers.
+	importsAtOnce = 256
+	// importWithin is how long one ending may hold up the next pass over the rest.
+	importWithin = 5 * time.Second
+	importPause  = time.Second / 2
+)
+
+// importOld submits the endings that earlier releases have left in a store, until the log has settled each, or ctx ends.
+func (a *Accounts) importOld(ctx context.Context, store *accountstore.Store) {
+	left, err := store.OldEndings()
+	for ; err != nil && pace.For(ctx, retryPause); left, err = store.OldEndings() {
+	}
+	rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] }) // Each door then spends its share on others.
+	a.unimported.Store(int64(len(left)))
+	for submitted := false; len(left) > 0 && ctx.Err() == nil; {
+		var pass errgroup.Group
+		pass.SetLimit(importsAtOnce)
+		for i, id := range left {
+			submit, done, _ := account.Importable(a, a.inForce(), a.poll, id) // After an error it is tried again.
+			if done {
+				left[i] = ""
+				a.unimported.Add(-1)
+			}
+			for _, e := range submit {
+				submitted = true
+				pass.Go(func() error {
+					ctx, cancel := context.WithTimeout(ctx, importWithin)
+					defer cancel()
+					return a.End(ctx, e)
+				})
+			}
+		}
+		_ = pass.Wait() // The next pass reads each outcome from the log.
+		if left = slices.DeleteFunc(left, func(id string) bool { return id == "" }); len(left) > 0 {
+			pace.For(ctx, importPause)
+		} else if submitted {
+			a.Logger.Info("the log has every key change and deactivation of the last release")
+		}
+	}
+}
+
+// Importing returns an error until this operator's old endings are in the log. It waits for no lock and no disk.
+func (a *Accounts) Importing() error {
+	if n := a.unimported.Load(); n > 0 {
+		return fmt.Errorf("%d key changes and deactivations of the last release are not in the log yet; their accounts wait, and no operator may be rebuilt until then", n)
+	}
+	return nil
+}
+
+// Vouch is that of slicedriver.Tools.
+func (a *Accounts) Vouch(e *ending.Ending) verdict.Fact {
+	return verdict.Fact{Known: account.Vouch(a, a.inForce(), a.poll, e)}
+}
+
+func (a *Accounts) inForce() *policy.Policy {
+	return a.Log.Latest().Newest(a.Policy).At(order.NextBatch(a.Log))
+}
+
+func (a *Accounts) poll(thumbprint string) account.Stances {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	defer a.poke()
+	if a.machine == nil {
+		return nil
+	}
+	a.tick()
+	return a.machine.Poll(thumbprint)
+}
