@@ -262,12 +262,13 @@ func TestWaitEndsIfTheCertificateExpiredUncollected(t *testing.T) {
 }
 
 func TestARejectionIsFinalOnlyOnAnHonestDoorsWord(t *testing.T) {
-	for _, finals := range []int{0, 2, 7} {
+	for _, finals := range []int32{0, 2, 7} {
 		simulate(t, fmt.Sprint(finals, " doors say that it is"), func(t *testing.T, w *world) {
 			r := w.acknowledged(t)
+			var answers atomic.Int32 // The first doors that are asked say it.
 			for operator := 1; operator <= 7; operator++ {
 				w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
-					*s = api.Status{ID: s.ID, State: api.Rejected, SoFar: operator > finals}
+					*s = api.Status{ID: s.ID, State: api.Rejected, SoFar: answers.Add(1) > finals}
 					return nil
 				}}), operator)
 			}

@@ -27,7 +27,7 @@ func TestTheLogOutranksTheNoesAtADoor(t *testing.T) {
 	for _, peer := range []int{2, 3, 4} {
 		o.desk.Receive(peer, native.Marshal(native.Answer{ID: id, Verdict: request.Refusal(request.Unauthorized, 0, "no")}))
 	}
-	if here := o.desk.Status(id); here == nil || here.State != api.Rejected {
+	if here := o.desk.Status(id); here == nil || here.State != api.Rejected || !here.SoFar {
 		t.Fatalf("the desk says %+v", here)
 	}
 	script.Grant(r) // through another door

@@ -355,3 +355,17 @@ func TestDoorsThatAskForASlowCheckShareItsJob(t *testing.T) {
 		}
 	})
 }
+
+func TestWithASeatEmptyTwoNoesAnswerTheOwnerAndSpoilNoStanding(t *testing.T) {
+	pending(t, func(o *office) {
+		ca := policytest.NewCA(policy.Policy{Instant: true})
+		ca.Amend([]policytest.Change{policytest.Evict(7)})
+		o.step(func() { o.machine.Policy, o.machine.Batch = ca.Policy, ca.Policy.First() })
+		o.say(noSite, 5, 6)
+		o.say(request.Verdict{}, 2, 3, 4, 1)
+		e := o.entries("a")[0]
+		if s := o.Status(e.ID); s == nil || s.State != api.Rejected || !s.SoFar || o.Standing(e.Owner) == line.Failed {
+			o.t.Errorf("its owner is told %+v, and stands as %v", s, o.Standing(e.Owner))
+		}
+	})
+}
