@@ -360,9 +360,12 @@ func TestWithASeatEmptyTwoNoesAnswerTheOwnerAndSpoilNoStanding(t *testing.T) {
 	pending(t, func(o *office) {
 		ca := policytest.NewCA(policy.Policy{Instant: true})
 		ca.Amend([]policytest.Change{policytest.Evict(7)})
-		o.step(func() { o.machine.Policy, o.machine.Batch = ca.Policy, ca.Policy.First() })
+		others := ca.Policy.Members() &^ policy.Set(0).With(1) // Its own verdict would count for the standing.
+		o.step(func() {
+			o.machine.World = native.World{Policy: ca.Policy, Batch: ca.Policy.First(), Up: others, Able: others}
+		})
 		o.say(noSite, 5, 6)
-		o.say(request.Verdict{}, 2, 3, 4, 1)
+		o.say(request.Verdict{}, 2, 3, 4)
 		e := o.entries("a")[0]
 		if s := o.Status(e.ID); s == nil || s.State != api.Rejected || !s.SoFar || o.Standing(e.Owner) == line.Failed {
 			o.t.Errorf("its owner is told %+v, and stands as %v", s, o.Standing(e.Owner))
