@@ -49,10 +49,10 @@ The first test of damage passed without reaching the code that it was for, twice
 
 ## Room
 
-Endings are kept for ever, so the share that honest owners need is also what a liar can add each hour. The first guess was 4 MiB for a door. An address may store 100 KiB an hour, so about 41 addresses could then have stopped every deactivation at a door.
+Endings are kept for ever, so the share that honest owners need is also what a liar can add each hour. The first guess was 4 MiB for a door. An address may store 300 KiB an hour, so about 14 addresses could then have stopped every deactivation at a door.
 It is now 16 MiB, below the 28 MB an hour that a liar could add to the old store. Changes may fill only 12. The rest holds about 21,000 deactivations with P-256 keys, each of which needs a new account.
 
-Still open: about 125 addresses can use up one door's key changes for an hour, and a liar can add 16 MiB an hour without end. `kv` keeps each byte twice.
+A door charges an address 25 times as much once half of the changes' share is used. Still open, by arithmetic and not by a run: about 550 addresses can use up one door's key changes for an hour, and a liar can add 16 MiB an hour without end. `kv` keeps each byte twice.
 
 ## Changed from the design
 

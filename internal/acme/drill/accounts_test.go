@@ -115,9 +115,14 @@ func TestADeactivationStopsNoOrderAfterALongOutage(t *testing.T) {
 }
 
 func changeKey(t *testing.T, a *acmeclient.Account, to crypto.Signer) {
+	check(t, askToChangeKey(t, a, to))
+	a.Key = to
+}
+
+func askToChangeKey(t *testing.T, a *acmeclient.Account, to crypto.Signer) error {
 	options := (&jose.SignerOptions{EmbedJWK: true}).WithHeader("url", a.Directory.KeyChange)
 	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: to}, options))
 	inner := must(signer.Sign(must(json.Marshal(map[string]any{"account": a.URL, "oldKey": jose.JSONWebKey{Key: a.Key.Public()}}))))
-	must(a.Post(t.Context(), a.Directory.KeyChange, json.RawMessage(inner.FullSerialize()), nil))
-	a.Key = to
+	_, err := a.Post(t.Context(), a.Directory.KeyChange, json.RawMessage(inner.FullSerialize()), nil)
+	return err
 }

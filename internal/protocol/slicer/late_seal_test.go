@@ -5,11 +5,32 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// docs/design/threat-model.md states this limit. An order is sealed, and no slice has it when every operator comes to refuse it.
-func TestYesesOutlastAnAccountByMinutesAtMost(t *testing.T) {
+func TestNoYesOutlastsItsAccount(t *testing.T) {
+	for _, deactivated := range []bool{true, false} {
+		c := newCast(t, hourly, 4)
+		all, order := c.newest.Everyone(), c.order()
+		order.Account = sealtest.Account(1).SPKI
+		c.op(1).issue()
+		c.op(2).crash() // It lies, and holds the seal back.
+		c.wait(2 * time.Second)
+		held := c.sealAs(2, all&^only(2), sealtest.Wrap(c.founding, order))
+		if deactivated {
+			c.expect(c.op(1).end(sealtest.Deactivation(1, 1)), 5*time.Second, Granted)
+		}
+		c.forge(2, 1, message.SliceSeal, held)
+		c.wait(10 * time.Second)
+		if entries, _ := c.op(1).find(order.ID(c.founding)); (len(entries) == 0) != deactivated {
+			t.Errorf("deactivated: %t, and the order has %d entries", deactivated, len(entries))
+		}
+	}
+}
+
+// An order is sealed, and no slice has it when every operator comes to refuse it.
+func TestYesesLapseWithinMinutes(t *testing.T) {
 	for cut, issued := range map[time.Duration]bool{2 * time.Second: true, 6 * time.Minute: false} {
 		c := newCast(t, hourly, 4)
 		all := c.newest.Everyone()
@@ -18,7 +39,7 @@ func TestYesesOutlastAnAccountByMinutesAtMost(t *testing.T) {
 		id := c.op(2).submit(c.order())
 		c.expect(id, c.founding.Tick()/2, Sealed)
 		for _, a := range c.actors {
-			a.refuses = request.Refusal(request.Unauthorized, 0, "the account is deactivated")
+			a.refuses = request.Refusal(request.Unauthorized, 0, "the domain is refused")
 		}
 		c.lose = dropping(all, all)
 		c.wait(cut)
