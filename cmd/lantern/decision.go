@@ -179,10 +179,7 @@ After a failure, run the same command again.`,
 				err = nil
 			}
 			if err == nil {
-				cmd.Printf("Operators %v now ask for the renewals. Any others that can read the notice will fetch it from them.\n", took)
-				if !d.Outranks.IsZero() {
-					cmd.Println("Earlier releases cannot read this one: upgrade each operator that is not named.")
-				}
+				cmd.Printf("Operators %v now ask for the renewals. The others will fetch it from them.\n", took)
 				cmd.Printf("Revoke no sooner than %s, unless the fault is urgent.\n", decision.RevokeFrom(p, d, time.Now()).Format(time.RFC3339))
 			}
 			return err

@@ -56,7 +56,7 @@ func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Ver
 		return notYet("this operator does not know that the request was held")
 	case it.Stamp < parcel.Batch && !it.IsOrder() && !it.Held:
 		return notYet("the request has the stamp of an earlier batch")
-	case it.CountsIn(p, parcel.Batch) && (it.Held || f.Unexpired || it.ID.CountsIn(p, parcel.Batch)):
+	case it.CountsIn(p, parcel.Batch) && (!it.Mends() || it.Held || f.Unexpired || it.ID.CountsIn(p, parcel.Batch)):
 		return request.Verdict{}
 	case it.Request.Batch > parcel.Batch || it.Stamp > parcel.Batch:
 		return notYet("the request's batch has yet to open")
