@@ -18,6 +18,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -114,16 +115,18 @@ func servedBy(key int, contacts ...string) string {
 	return fmt.Sprintf("key %[1]d reads valid %[2]v; key %[1]d finds it: true", key, contacts)
 }
 
-// dispute has the account's first key name two successors at once, at doors whose disks are slow. The second release stores both, and closes the account.
-func (h *history) dispute(doors ...*cluster.Node) *history {
+// dispute has the account's first key name two successors at once, at doors that are far apart. The second release stores both, and closes the account.
+func (h *history) dispute() *history {
+	far := scenario.Link{RoundTrip: tomlfile.Duration{Duration: time.Second}}
+	mend, err := h.Strike(scenario.Event{Action: scenario.Degrade, Operators: []int{1, 2}, Peers: []int{1, 2, 3, 4}, Link: far})
+	check(h.T, err)
 	var calls sync.WaitGroup
-	for _, door := range doors {
-		door.SetSyncDelay(time.Second)
-		defer door.SetSyncDelay(0)
+	for _, door := range h.Operators[:2] {
 		send := h.change(door, 0)
 		calls.Go(func() { _ = send() }) // Either may be refused.
 	}
 	calls.Wait()
+	check(h.T, mend())
 	return h
 }
 
@@ -147,7 +150,7 @@ func (b builds) importAccounts(t *testing.T) {
 
 	upgrade(b.of(second).release)
 	add("changed long ago", c.newHistory(one).update(one, setContact).rotate(one), servedBy(1, contact))
-	add("disputed", c.newHistory(one).dispute(one, two), "")
+	add("disputed", c.newHistory(one).dispute(), "")
 
 	upgrade(b.release)
 	add("plain", c.newHistory(two).update(two, setContact), servedBy(0, contact))
@@ -159,9 +162,10 @@ func (b builds) importAccounts(t *testing.T) {
 	ready := o.validate(c.register(one, o.key))
 
 	c.stop(absent)
-	add("changed while one was away", moved.rotate(one), servedBy(1))
-	add("deactivated while one was away", c.newHistory(one).update(one, deactivate), "")
-	c.wantAccounts("before", c.Operators[:3], accounts, want)
+	missed := map[string]*history{"changed while one was away": moved.rotate(one), "deactivated while one was away": c.newHistory(one).update(one, deactivate)}
+	want["changed while one was away"] = servedBy(1)
+	c.wantAccounts("before", []*cluster.Node{two}, missed, want)
+	maps.Copy(accounts, missed)
 
 	c.strike(scenario.PowerCut, c.Operators[:3]...)
 	c.install(b.current)
