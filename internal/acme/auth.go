@@ -60,10 +60,8 @@ func (s *Server) workerFor(c *call) func(key []byte) bool {
 func (s *Server) admitSigner(c *call) error {
 	// A stock client exits at a 503, so even a door with no room for held calls waits out a slow round.
 	for began := time.Now(); !s.Accounts.IsCurrentFor(c.arrived) || s.Issuer.CatchingUp(); {
-		switch left := s.hasLeft(); {
-		case left && c.PathValue("order") != "" && len(c.message.Unverified()) == 0:
-			return nil // It can never be current again, and its owners know no other URL for their certificates.
-		case left:
+		switch {
+		case s.hasLeft() && time.Since(began) >= leaversSearch: // Its peers may never answer again.
 			return errLeft()
 		case !c.pause() && (time.Since(began) >= overtime || !pace.For(c.Context(), account.LeaseTime/10)):
 			if why, _ := s.closed(); why != nil {

@@ -326,3 +326,17 @@ func TestADoorThatCannotCatchUpCallsNoOrderProcessing(t *testing.T) {
 		w.refused(w.at(1, a).Poll(w.ctx, o), 503, typeServerInternal)
 	})
 }
+
+func TestADoorKnowsSinceWhenItHasBeenInTouch(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		door, began := w.operator(1).Accounts, time.Now()
+		if time.Sleep(time.Minute); door.InTouchSince().After(began) {
+			t.Error("its lease has lapsed with no fault")
+		}
+		w.without(1, func() { time.Sleep(5 * time.Second) })
+		healed := time.Now()
+		if time.Sleep(time.Second); door.InTouchSince().Before(healed) || !door.IsCurrent() {
+			t.Errorf("the cut healed at %v, and it says %v", healed, door.InTouchSince())
+		}
+	})
+}

@@ -27,6 +27,8 @@ type outcome struct {
 	acknowledged bool
 	// untilClose says that it can have no certificate before the open batch closes.
 	untilClose bool
+	// unreadable says that the log cannot tell just now, so the order may have been called valid.
+	unreadable bool
 	// revoked says why its entry is no longer mended. It stays processing, since a late signature would complete it.
 	revoked *problem
 }
@@ -54,7 +56,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{failure: whyInvalid(v.Policy, o, status)}
 	}
 	if status == nil {
-		return outcome{}
+		return outcome{unreadable: errors.As(err, new(*api.RetryError)) && !s.isHeld(o)}
 	}
 	closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < v.Next })
 	return outcome{

@@ -81,11 +81,15 @@ func TestOperatorThatCannotReadAnOutcomeEndsNoOrder(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
-		for _, err := range []error{api.ErrExpired, &api.RetryError{Reason: "catching up"}} {
-			w.unreadable.Store(&err)
-			if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
-				t.Errorf("with %v the order is %s, with Retry-After %v", err, o.Status, o.RetryAfter)
-			}
+		w.unreadable.Store(new(error(&api.RetryError{Reason: "catching up"})))
+		w.refused(a.Poll(w.ctx, o), 503, typeServerInternal, "fetching its log") // It may have been called valid.
+		time.AfterFunc(time.Second, func() { w.unreadable.Store(nil) })
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
+			t.Errorf("a second later the order is %s", o.Status)
+		}
+		w.unreadable.Store(new(api.ErrExpired))
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing || o.RetryAfter > pollAgain {
+			t.Errorf("past the horizon the order is %s, with Retry-After %v", o.Status, o.RetryAfter)
 		}
 	})
 }

@@ -2,6 +2,8 @@ package acme
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -88,6 +90,7 @@ func (r *waitingRoom) empty(ctx context.Context, rate int) {
 // awaitNews shows an order. If that is processing, the answer is to be held.
 func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 	base, poll := c.base, &heldPoll{order: o.ID, deadline: c.deadline}
+	var processing bool // It was, at some time since the call came.
 	poll.look = func() (response, error) {
 		o, err := s.Orders.Find(poll.order)
 		if err == nil {
@@ -107,6 +110,8 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 			return out, nil
 		case !known.acknowledged && s.hasLeft(): // It may never learn how the order ends.
 			return response{}, errLeft()
+		case known.unreadable && !processing:
+			return response{}, errUnreadable
 		case known.untilClose:
 			poll.news = s.room.join()
 		default:
@@ -115,11 +120,18 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		if s.published() != next || !known.untilClose && pace.IsClosed(changed) {
 			poll.news = ended()
 		}
+		processing = true
 		out.held, poll.optional = poll, known.untilClose // Some clients sleep for minutes after any answer, so news of others is none.
 		return out, nil
 	}
-	return poll.look()
+	for {
+		if out, err := poll.look(); !errors.Is(err, errUnreadable) || !c.pause() {
+			return out, err
+		}
+	}
 }
+
+var errUnreadable = fmt.Errorf("%w: this operator is fetching its log", order.ErrUnsure)
 
 func ended() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())

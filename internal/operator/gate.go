@@ -29,6 +29,13 @@ func (o *Operator) current(ctx context.Context, withSignatures bool) error {
 // confirmSlices renews the lease of the ACME accounts, and waits for as long as ctx lets it.
 func (o *Operator) confirmSlices(ctx context.Context) error { return o.confirm(ctx, false) }
 
+func (o *Operator) inTouchSince() time.Time {
+	if !o.hasStarted() {
+		return time.Now()
+	}
+	return o.acme.Accounts.InTouchSince()
+}
+
 func (o *Operator) confirm(ctx context.Context, withSignatures bool) error {
 	var barrier uint64
 	h, err := o.ready()

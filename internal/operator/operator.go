@@ -167,6 +167,7 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	o.board = revoke.OpenBoard(with.Disk, filepath.Join(c.Data, revoke.NoticeFile), o.store, log)
+	o.board.InTouchSince = o.inTouchSince
 	o.openDesk()
 	o.network.ReceiveNative = o.onceStarted(o.desk.Receive)
 	o.network.ReceiveACME = o.onceStarted(func(from int, packet []byte) { o.acme.Receive(from, packet) })

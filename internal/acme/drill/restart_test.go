@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
@@ -149,8 +150,20 @@ func TestDoorKeepsItsWordAcrossARestart(t *testing.T) {
 		check(t, lab.Operator(n).Stop())
 	}
 	check(t, door.Start())
+	waiter.eventually(func() error {
+		status, err := client.NewOperator(door.URL, nil).Status(ctx, o.Request, 0)
+		if err == nil && status.Certificate == nil {
+			t.Errorf("with no quorum, the request is %v", status.State)
+		}
+		return err
+	})
+	// The door cannot tell whether the account's key has ended since.
+	if p, _ := errors.AsType[*acmeclient.Problem](a.Poll(ctx, o)); p == nil || p.Status != http.StatusServiceUnavailable {
+		t.Errorf("with no quorum, the order is %s: %v", o.Status, p)
+	}
+	check(t, lab.Operator(5).Start())
 	waiter.eventually(func() error { return a.Poll(ctx, o) })
 	if o.Status != "valid" {
-		t.Errorf("with no quorum, the order is %s", o.Status)
+		t.Errorf("with its quorum back, the order is %s", o.Status)
 	}
 }

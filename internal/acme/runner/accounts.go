@@ -35,6 +35,7 @@ type Accounts struct {
 	store      atomic.Pointer[accountstore.Store] // nil while it is being opened
 	copied     atomic.Bool
 	silent     atomic.Uint64 // a policy.Set
+	leaseStart atomic.Pointer[time.Time]
 	leaseEnd   atomic.Pointer[time.Time]
 	unimported atomic.Int64
 	// posted has the look-ups of callers that must not wait for the disk.

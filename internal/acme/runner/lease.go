@@ -26,6 +26,9 @@ func (a *Accounts) renewLease(ctx context.Context) {
 		round, cancel := context.WithTimeout(ctx, renewWithin)
 		pause := renewEvery / 10
 		if a.Current(round) == nil {
+			if !a.IsCurrent() {
+				a.leaseStart.Store(new(time.Now()))
+			}
 			a.leaseEnd.Store(new(asked.Add(account.LeaseTime)))
 			pause = renewEvery
 		}
@@ -42,6 +45,14 @@ func (a *Accounts) IsCurrentFor(moment time.Time) bool {
 
 // IsCurrent implements [account.Keeper].
 func (a *Accounts) IsCurrent() bool { return a.IsCurrentFor(time.Now()) }
+
+// InTouchSince returns when this operator last got its quorum back, which is now if it has none. It waits for no lock.
+func (a *Accounts) InTouchSince() time.Time {
+	if !a.IsCurrent() {
+		return time.Now()
+	}
+	return *a.leaseStart.Load()
+}
 
 // ConfirmEnd is [Options.End]. If the log has ended the key, by this ending or another, it returns once no door can overlook that.
 func (a *Accounts) ConfirmEnd(ctx context.Context, e *ending.Ending) error {

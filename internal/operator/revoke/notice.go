@@ -46,6 +46,9 @@ var errUnheard = errors.New("too few peers have lately said whether there is a n
 // may bring one, and the one of the highest rank stands, whatever becomes of its signers.
 // It is safe for concurrent use.
 type Board struct {
+	// InTouchSince, which may be nil, returns when the operator last got its quorum back. A poll from before that counts for nothing.
+	InTouchSince func() time.Time
+
 	log    *logstore.Store
 	disk   disk.Disk
 	path   string
@@ -100,7 +103,7 @@ func (b *Board) IsCopied() bool { return b.heard.Load() != nil }
 
 // doubt returns an error if the board may have missed a notice.
 func (b *Board) doubt() error {
-	if at := b.heard.Load(); at == nil || time.Since(*at) > sureFor {
+	if at := b.heard.Load(); at == nil || time.Since(*at) > sureFor || b.InTouchSince != nil && at.Before(b.InTouchSince()) {
 		return errUnheard
 	}
 	return nil

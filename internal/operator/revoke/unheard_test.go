@@ -45,3 +45,15 @@ func TestABoardThatMayHaveMissedANoticeSaysSo(t *testing.T) {
 		sure(b)
 	}
 }
+
+func TestABoardIsUnsureAfterACutUntilItHasPolledAgain(t *testing.T) {
+	log := logtest.New(t, 1)
+	b := sure(OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), log.Store, logtest.Logger(t)))
+	healed := time.Now()
+	b.InTouchSince = func() time.Time { return healed }
+	for _, polled := range []time.Duration{-5 * time.Second, time.Millisecond} {
+		if b.heard.Store(new(healed.Add(polled))); (b.doubt() == nil) != (polled > 0) {
+			t.Errorf("with a poll that began %v after the cut, it says %v", polled, b.doubt())
+		}
+	}
+}
