@@ -15,7 +15,7 @@ import (
 // updateAccount reads, changes or deactivates an account (sections 7.3.2 and 7.3.6).
 func (s *Server) updateAccount(r *http.Request) (response, error) {
 	c, err := s.asOwner(r)
-	if errors.Is(err, account.ErrDeactivated) && len(c.message.Unverified()) > 0 {
+	if errors.Is(err, account.ErrDeactivated) && len(c.message.Unverified()) > 0 && s.limits.seek(r) == nil {
 		// A client that tries again takes this refusal for success.
 		if logged, _ := s.Accounts.Ended(c.account.Thumbprint); logged != nil {
 			err = cmp.Or(s.confirmEnd(c, logged), err)

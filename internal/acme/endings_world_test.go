@@ -27,6 +27,7 @@ type logCopy struct {
 	w      *world
 	door   int
 	table  endingtest.Table
+	count  int // under the world's endings.mu
 	copied atomic.Bool
 }
 
@@ -55,7 +56,8 @@ func (l *logCopy) current(context.Context) error {
 	}
 	l.w.endings.mu.Lock()
 	defer l.w.endings.mu.Unlock()
-	l.table.Add(l.w.endings.list...)
+	l.table.Add(l.w.endings.list[l.count:]...)
+	l.count = len(l.w.endings.list)
 	l.copied.Store(true)
 	return nil
 }

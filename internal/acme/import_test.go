@@ -2,17 +2,22 @@ package acme
 
 import (
 	"archive/zip"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 )
 
 // oldKey returns one of the keys of an account in testdata/dae14858-accounts.zip.
@@ -159,4 +164,28 @@ func (w *world) vouchersBesideLiars(e *ending.Ending, lie account.Stance) (yeses
 		}
 	}
 	return yeses
+}
+
+// The first release kept no signatures. Three operators know of each deactivation, and the rest have to ask them.
+func TestTheImportTakesMoreUnsignedDeactivationsThanOnePollHolds(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const accounts = 4500
+		for n := 1; n <= 3; n++ {
+			dir := t.TempDir()
+			db := must(bbolt.Open(filepath.Join(dir, accountstore.FileName), 0o600, nil))
+			w.ok(errors.Join(db.Update(func(tx *bbolt.Tx) (err error) {
+				must(tx.CreateBucket([]byte("accounts")))
+				relayed := must(tx.CreateBucket([]byte("relayed")))
+				for i := range accounts {
+					err = cmp.Or(err, relayed.Put(append([]byte(oldKey("closed", i).Thumbprint), 4), nil))
+				}
+				return err
+			}), db.Close()))
+			w.restartFrom(n, dir)
+		}
+		time.Sleep(2 * time.Minute)
+		if err := w.operator(1).Accounts.Importing(); err != nil || !must(account.ByID(w.operator(7).Accounts, oldID("closed"))).Closed {
+			t.Errorf("the import is not done: %v", err)
+		}
+	})
 }

@@ -17,10 +17,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // unheld takes calls to an operator that has not started, as if each had waited its time.
@@ -101,4 +104,18 @@ func TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin(t *testing.T)
 	_, poll := inPause(t)
 	_, err := poll("published", true)
 	knownbug.Shows(t, err)
+}
+
+func TestKnownBugAnEndedKeyReadsItsOrderUntilSlicesBegin(t *testing.T) {
+	dir, poll := inPause(t)
+	spki, _ := acmeclient.SPKI(ed25519.NewKeyFromSeed(make([]byte, 32)))
+	id, _ := request.Thumbprint(spki)
+	accounts, err := accountstore.Open(nil, filepath.Dir(dir))
+	logtest.Must(t, err)
+	logtest.Must(t, errors.Join(accounts.Commit([]account.Record{{ID: id, Key: spki, Old: &account.Old{Closed: true}}}, nil), accounts.Close()))
+	var failure error
+	if _, err := poll("finalized", true); err == nil {
+		failure = errors.New("it has read the order's names")
+	}
+	knownbug.Shows(t, failure)
 }

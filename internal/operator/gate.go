@@ -42,7 +42,8 @@ func (o *Operator) confirm(ctx context.Context, withSignatures bool) error {
 	if err != nil || !h.Ask(ctx, func(c *slicer.Core) { barrier = c.Barrier() }) {
 		return slicehost.ErrCatchingUp()
 	}
-	if !until(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier }) {
+	// A core that is opened again confirms no barrier of its last life.
+	if until(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier || o.host.Load() != h }); h.View().Confirmed < barrier {
 		return &api.RetryError{Reason: "too few operators are reachable to tell whether this one has missed anything", After: time.Second}
 	}
 	if stored := h.View().Stored; withSignatures && !until(ctx, o.confirmed.wait, func() bool { return o.view().Signed() >= stored }) {

@@ -9,7 +9,6 @@ Model-run tests and readings gave these. None has been traced to its end, and no
 | In a burst at starved doors, 3,380 of 9,010 owners got 503 at new-order | One run. It may be the known fall of a door that is short of CPU |
 | After resolvers were silent for 30 s and then lost 30%, five requests from early in the outage had no outcome after 100 s | At c1c5f990 and at d4102cb7 |
 | The status of an entry that was 40 batches old got `tryLater`, after seven amendments | Once, and not again in 3,500 calls |
-| For about a second after a cut heals, `/v1/notice` can be old and lack its mark | 2 of 4 tries |
 | Ctrl-C leaves the background children of a shell hook running. `--timeout` and SIGTERM end them | One test |
 | `request --new` refuses a damaged `pending.json` | Once |
 | mod_md did not try again within 80 s after a 429 was lifted | Once |

@@ -39,6 +39,9 @@ func TestAccountsOutliveTheirDoor(t *testing.T) {
 	open, closed := must(at(1).Register(ctx, newKey())), must(at(1).Register(ctx, newKey()))
 	check(t, lab.Sites.AddRecord(fmt.Sprintf(`%s CAA 0 issue "%s; accounturi=%s"`, name, sites.CAAIdentity, open.URL)))
 	must(closed.Post(ctx, closed.URL, map[string]string{"status": "deactivated"}, nil))
+	if _, err := closed.Post(ctx, closed.URL, map[string]string{"status": "deactivated"}, nil); err == nil || !strings.Contains(err.Error(), "is deactivated") {
+		t.Errorf("a repeated deactivation gets %v", err)
+	}
 	former := open.Key
 	changeKey(t, open, newKey())
 

@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
@@ -21,7 +20,7 @@ import (
 const (
 	// importsAtOnce is well under the polls that a machine remembers.
 	importsAtOnce = 256
-	// importWithin is how long one ending may hold up the next pass over the rest.
+	// importWithin is how long one ending may hold up the rest.
 	importWithin = 5 * time.Second
 	importPause  = time.Second / 2
 )
@@ -33,31 +32,38 @@ func (a *Accounts) importOld(ctx context.Context, store *accountstore.Store) {
 	}
 	rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] }) // Each door then spends its share on others.
 	a.unimported.Store(int64(len(left)))
-	for submitted := false; len(left) > 0 && ctx.Err() == nil; {
-		var pass errgroup.Group
-		pass.SetLimit(importsAtOnce)
-		for i, id := range left {
-			submit, done, _ := account.Importable(a, a.inForce(), a.poll, id) // After an error it is tried again.
-			if done {
-				left[i] = ""
-				a.unimported.Add(-1)
+	for len(left) > 0 && ctx.Err() == nil {
+		var rest []string
+		for some := range slices.Chunk(left, importsAtOnce) {
+			if some = a.importSome(ctx, some); len(some) > 0 && pace.For(ctx, importPause) {
+				some = a.importSome(ctx, some) // while the machine still has the answers to its polls
 			}
-			for _, e := range submit {
-				submitted = true
-				pass.Go(func() error {
-					ctx, cancel := context.WithTimeout(ctx, importWithin)
-					defer cancel()
-					return a.End(ctx, e)
-				})
-			}
+			rest = append(rest, some...)
 		}
-		_ = pass.Wait() // The next pass reads each outcome from the log.
-		if left = slices.DeleteFunc(left, func(id string) bool { return id == "" }); len(left) > 0 {
+		if left = rest; len(left) > 0 {
 			pace.For(ctx, importPause)
-		} else if submitted {
-			a.Logger.Info("the log has every key change and deactivation of the last release")
 		}
 	}
+}
+
+// importSome submits what it can for some keys, and returns those that are not done.
+func (a *Accounts) importSome(ctx context.Context, ids []string) (left []string) {
+	ctx, cancel := context.WithTimeout(ctx, importWithin)
+	defer cancel()
+	var submitting sync.WaitGroup
+	defer submitting.Wait()
+	for _, id := range ids {
+		submit, done, _ := account.Importable(a, a.inForce(), a.poll, id) // After an error it is tried again.
+		if done {
+			a.unimported.Add(-1)
+		} else {
+			left = append(left, id)
+		}
+		for _, e := range submit {
+			submitting.Go(func() { _ = a.End(ctx, e) }) // The next look reads the outcome from the log.
+		}
+	}
+	return left
 }
 
 // Importing returns an error until this operator's old endings are in the log. It waits for no lock and no disk.

@@ -9,3 +9,5 @@
 **Tests.** `TestADoorThatWasCutOffScreensAFinalizeOnlyOnceItHasCaughtUp`.
 
 **Cost.** A door that cannot catch up within the call answers 503, and the order stays ready.
+
+**Since.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), the lease covers the lists too. They can be 2 s old at most.

@@ -16,3 +16,5 @@ A former key can still read a pending order there: `TestKnownBugAFormerKeyReadsA
 **Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`. The script that found it also counted reads of the finalized order and its certificate. Those are public, and are still served, so it was rerun without them.
 
 **Cost.** With no quorum for over 20 s, reading an order that is ready or has failed gets 503.
+
+**Since fixed in full.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), every signed call needs the lease. `TestAFormerKeyReadsNoOrderAtADoorThatIsCutOff`.

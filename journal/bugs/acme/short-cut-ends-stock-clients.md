@@ -9,3 +9,5 @@
 **Test.** `TestDoorWithNoQuorumMakesAnOrder`.
 
 **Cost.** A former key can make an order at a door that is cut off, which counts against the account's limit there. It gets no certificate, since each verdict asks again.
+
+**Since replaced.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), the call is held and repeated until the cut ends. `TestStockClientsOutlastACutAtEveryStepOfAnOrder`.

@@ -12,3 +12,5 @@
 
 **What is left.** A stock client gives up if its newOrder or finalize fails, so those calls go by the door's own copy after 5 s with no quorum. A thief at a door that is cut off can then spoil an order. It gets no certificate.
 Polls and challenges go by the copy too, which is stale only while a link is down or has lost an offer.
+
+**Since fixed in full.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), every signed call needs the lease. `TestAFormerKeyReadsNoOrderAtADoorThatIsCutOff`.

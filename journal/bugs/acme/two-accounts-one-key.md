@@ -22,3 +22,5 @@ The claim is the inner JWS, which the new key has signed and which changes nothi
 **Tests.** `TestTwoDoorsDoNotHandAKeyToTwoAccounts`, `TestNoRaceHandsAKeyToTwoAccounts`, `TestAKeyIsPromisedToOneAccountForGood`, `TestAKeyChangeLeavesOnlyWithFivePromises`, `TestALiarThatRegistersTheNewKeyStopsNoChange`, `TestDoorHandsAKeyToOneAccount`.
 
 **Cost.** A round trip and a sync more for each key change. Two claims that split the operators both lose. Earlier releases drop a packet that has a claim, so a key change at an upgraded door gets 503 until five have upgraded.
+
+**Since fixed in full.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), the first change to a key wins, whatever a door does.

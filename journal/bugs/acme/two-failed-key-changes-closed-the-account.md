@@ -24,3 +24,5 @@ A read of the account under a new key confirms that key first, since its owner w
 
 **What remains.** It takes five that promised the lesser key: `TestKnownBugTwoFailedChangesWaitForFiveThatPromisedTheLesser`. Four are what a thief can get, from two liars and two that missed the true change.
 A promise in the second after a start does not count. Of 1,500 such random runs, 983 had a dispute, ten of those stayed unsettled, and none lost a confirmed change.
+
+**Since fixed in full.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), the first change in the log stands.

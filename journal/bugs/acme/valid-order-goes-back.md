@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What is left.** A door that can read neither says `processing`. A 503 would be truer, and would end every certbot that waits there.
+
+**Since fixed.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), a door that is behind or cannot read its log holds the poll, and then says 503. `TestADoorThatCannotCatchUpCallsNoOrderProcessing`.

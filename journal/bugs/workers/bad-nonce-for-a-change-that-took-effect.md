@@ -15,3 +15,5 @@
 **Test.** `TestKnownBugAKeyChangeThatTookEffectGetsBadNonceFromTheNextCore`.
 
 **Cost.** None.
+
+**Since fixed.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), a change that the log has gets 200 whatever its nonce. `TestAKeyChangeThatTookEffectGets200FromTheNextCore`.

@@ -210,9 +210,9 @@ func TestAKeyThatTheLogHasGivenAwayIsNoAccount(t *testing.T) {
 	}
 }
 
-// A client signs the same payload to give an authorization up. That a lying door can name the account's URL for that is a
-// limit which docs/design/threat-model.md states.
-func TestOnlyAnAccountsOwnURLDeactivatesIt(t *testing.T) {
+// A client signs the same payload to give an authorization up. That does not close its account, unless the
+// door has given the account's URL for it. docs/design/threat-model.md states that limit.
+func TestALyingDoorCanCloseAnAccount(t *testing.T) {
 	k := ordertest.NewKey(1)
 	for path, closes := range map[string]bool{"/acme/authz/0/0": false, ending.PathAccount + k.Thumbprint: true} {
 		if _, err := ending.Read(k.SPKI, k.Sign(path, `{"status":"deactivated"}`)); (err == nil) != closes {

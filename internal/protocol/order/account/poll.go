@@ -42,6 +42,9 @@ func (m *Machine) Poll(thumbprint string) Stances {
 }
 
 func (m *Machine) answerQuestion(from int, q Question) {
+	if logged, _ := m.Keys.Ended(q.ID); logged != nil { // The asker will find that in its log. A stance costs signature checks.
+		return
+	}
 	switch stance, _, err := stanceOn(m.Keys, q.ID); {
 	case err != nil: // It is asked again.
 	case from == m.Self:
