@@ -68,7 +68,7 @@ func TestAnOrderWithAShortEntryStaysProcessing(t *testing.T) {
 	}
 	must(a.Post(ctx, a.URL, map[string]string{"status": "deactivated"}, nil))
 	status = must(client.NewOperator(lab.Operator(1).URL, nil).Status(ctx, o.Request, 0))
-	if !status.LastChancePassed || !strings.Contains(status.Detail, "deactivated") {
+	if status.LastChancePassed || !status.MissingSigners.Has(5) { // Its entry may still be mended.
 		t.Errorf("once its account is deactivated, it says: %s", status.Detail)
 	}
 }

@@ -9,3 +9,5 @@
 **Test.** The drill `TestAnOrderWithAShortEntryStaysProcessing`.
 
 **Cost.** Two more reads for the status of a short entry.
+
+**Since replaced.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), an entry is mended whatever becomes of its account.
