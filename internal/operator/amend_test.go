@@ -43,6 +43,9 @@ func open(t *testing.T, c *config.Config) *Operator {
 
 // runCore runs the core of a log that began in format 3, with no peers.
 func runCore(t *testing.T, o *Operator) *slicehost.Host {
+	if o.acme == nil { // The core asks it of orders and accounts.
+		logtest.Must(t, o.openACME())
+	}
 	var running sync.WaitGroup
 	running.Go(func() { _ = o.runCore(t.Context(), nil) })
 	t.Cleanup(running.Wait)

@@ -121,6 +121,7 @@ func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
+	logtest.Must(t, missed.openACME())
 	go func() { done <- missed.runCore(ctx, nil) }()
 	go func() { done <- missed.followCore(ctx) }()
 	go func() { done <- missed.recallAmendments(ctx) }()

@@ -72,7 +72,7 @@ func Explain(p *policy.Policy, d *request.Decision, all bool) string {
 			d.RevokeFrom(p).Format(time.RFC3339))
 		b.WriteString("If it is submitted after its last renewal was due, wait that much longer: submit prints the time.\n")
 		if !d.Outranks.IsZero() {
-			fmt.Fprintf(&b, "It replaces any notice that starts by %s. Owners with a release before dae14858 cannot read it.\n", d.Outranks.Format(time.RFC3339))
+			fmt.Fprintf(&b, "It replaces any notice that starts by %s.\n", d.Outranks.Format(time.RFC3339))
 		}
 	} else {
 		b.WriteString("REVOKES, for good:\n")
