@@ -9,10 +9,13 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Askers are the front doors that want a job's verdict, beside the one that asked first. That one may have
-// filled its own turn, so each step of the job waits in all of their turns. It runs once, in the first to come.
+// Askers are the front doors that want a job's verdict. The first may have filled its own turn, so each step of the
+// job waits in all of their turns, and runs once, in the first to come. The job may be submitted for each of them,
+// since it can also be held up on its way here. Only the first to arrive runs.
 // The zero value has none. It is safe for concurrent use.
 type Askers struct {
+	arrived atomic.Bool
+
 	mu      sync.Mutex
 	doors   policy.Set
 	waiting []*waiter
@@ -42,6 +45,9 @@ func (a *Askers) Doors() policy.Set {
 	defer a.mu.Unlock()
 	return a.doors
 }
+
+// Arrived reports whether a validator has the job.
+func (a *Askers) Arrived() bool { return a.arrived.Load() }
 
 // add queues a step. The askers may be nil.
 func (a *Askers) add(pool *schedule.Pool, task schedule.Task, ticket schedule.Ticket) {

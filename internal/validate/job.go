@@ -32,7 +32,7 @@ type Job struct {
 	AccountSettled bool
 	// Door is the front door that asks.
 	Door int
-	// Askers, if set, are the others that ask later.
+	// Askers, if set, are all that ask, also later.
 	Askers *Askers
 	// LastCall, if set, is when a passing no becomes final, so that the owner hears it before the
 	// request expires. It takes no job's first retry away, nor its first half of a period.
@@ -74,6 +74,9 @@ type Challenge struct {
 
 // Submit queues a job. It never blocks.
 func (v *Validator) Submit(job Job) {
+	if job.Askers != nil && job.Askers.arrived.Swap(true) {
+		return
+	}
 	v.counters.pending.Add(1)
 	r := job.Request
 	ticket := schedule.Ticket{Group: uint8(job.Door), Account: maphash.Bytes(v.seed, r.Account), Weight: uint8(len(r.Names))}

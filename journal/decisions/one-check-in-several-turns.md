@@ -14,6 +14,9 @@ An operator runs one check of a native request, however many doors ask. It waits
 
 A visit that also waits for a glance already worked so, and the two share that code (`validate/askers.go`). The 5 s stay, so that ordinary checks wait in one queue only.
 
+**A wrong guess.** The first version shared only the validator's own queues. `ci/room-and-noes.toml` then had 100 of 500 good requests expire, against none: it holds jobs up before the validator, and the second checks had rescued them.
+Real jobs can wait there too, as a revocation does in its door's queue. So until the validator has a job, it is submitted once for each later asker, and only the first to arrive runs.
+
 ## Measured
 
 7,454 native requests in two batches of 40 s. A tenth are for silent sites, and a fortieth for silent name servers. One operator is dead and one 2 s slow. All shared three cores, sometimes with other tests.

@@ -219,10 +219,11 @@ func (d *Desk) effects() (_ []native.Packet, jobs []validate.Job, issuing []func
 	d.advance()
 	ready := d.machine.Ready()
 	for _, c := range ready.Checks {
-		jobs = append(jobs, d.job(c))
+		c.Runner = d.watchCheck(c)
+		jobs = append(jobs, d.job(c, c.Door))
 	}
 	for _, c := range ready.Shared {
-		c.Runner.(*watch).askers.Set(c.Others)
+		jobs = append(jobs, d.share(c)...)
 	}
 	for _, c := range ready.Dropped {
 		w := c.Runner.(*watch)
@@ -233,20 +234,37 @@ func (d *Desk) effects() (_ []native.Packet, jobs []validate.Job, issuing []func
 	return ready.Packets, jobs, issuing
 }
 
-// job needs mu.
-func (d *Desk) job(c *native.Check) validate.Job {
+// watchCheck needs mu, like the next two.
+func (d *Desk) watchCheck(c *native.Check) *watch {
 	names := 0
 	if c.Request.Method.IsChallenge() {
 		names = len(c.Request.Names)
 	}
 	w := d.watch(c.Door, names)
-	wanted, drop := context.WithCancel(context.Background())
-	c.Runner, w.drop = w, drop
+	w.wanted, w.drop = context.WithCancel(context.Background())
+	return w
+}
+
+// share has a check wait in its later askers' turns too. Until the validator has it, that takes a job
+// for each, since what comes before the validator also goes by door.
+func (d *Desk) share(c *native.Check) (jobs []validate.Job) {
+	w := c.Runner.(*watch)
+	if w.askers.Set(c.Others.With(c.Door)); w.askers.Arrived() || !c.Request.Method.IsChallenge() {
+		return nil
+	}
+	for door := range (c.Others &^ w.submitted).All() {
+		w.submitted, jobs = w.submitted.With(door), append(jobs, d.job(c, door))
+	}
+	return jobs
+}
+
+func (d *Desk) job(c *native.Check, door int) validate.Job {
+	w := c.Runner.(*watch)
 	return validate.Job{
-		ID: c.ID, Request: c.Request, Door: c.Door, LastCall: d.lastCall(c.Request), Started: func() { d.started(w) },
-		Askers: &w.askers, Wanted: wanted,
+		ID: c.ID, Request: c.Request, Door: door, LastCall: d.lastCall(c.Request), Started: func() { d.started(w) },
+		Askers: &w.askers, Wanted: w.wanted,
 		Need: func() validate.Need {
-			if wanted.Err() != nil {
+			if w.wanted.Err() != nil {
 				return validate.Unwanted
 			}
 			return validate.Urgent

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -340,20 +341,32 @@ func TestADoorThatIsBehindSendsNoOwnerOfAShortEntryAway(t *testing.T) {
 }
 
 func TestDoorsThatAskForASlowCheckShareItsJob(t *testing.T) {
-	inOffice(t, 0, func(o *office) {
-		set(o, &o.silent, true)
-		ask := native.Marshal(native.Ask{Request: o.entries("a")[0].Request})
-		for range 3 {
-			for _, door := range []int{7, 2, 3} {
-				o.Receive(door, ask)
+	for arrives, want := range map[bool][]int{true: {7}, false: {7, 2, 3}} { // One that is held up before the validator is sent for each.
+		inOffice(t, 0, func(o *office) {
+			set(o, &o.silent, true)
+			v, err := validate.New(o.policy, validate.Config{}, nil, o.t.TempDir(), slog.New(slog.DiscardHandler))
+			if err != nil {
+				o.t.Fatal(err)
 			}
-			time.Sleep(5 * time.Second)
-		}
-		o.wantChecked("for three doors", "a")
-		if got := locked(o, &o.jobs)[0].Askers.Doors(); got != policy.Set(0).With(2).With(3) {
-			o.t.Errorf("it also waits in the turns of %v", got)
-		}
-	})
+			ask := native.Marshal(native.Ask{Request: o.entries("a")[0].Request})
+			for range 3 {
+				for _, door := range []int{7, 2, 3} {
+					o.Receive(door, ask)
+				}
+				if time.Sleep(5 * time.Second); arrives {
+					v.Submit(locked(o, &o.jobs)[0])
+				}
+			}
+			var doors []int
+			for _, job := range locked(o, &o.jobs) {
+				doors = append(doors, job.Door)
+				v.Submit(job)
+			}
+			if got := locked(o, &o.jobs)[0].Askers.Doors(); !slices.Equal(doors, want) || got != policy.Set(0).With(2).With(3).With(7) || v.Stats().Pending != 1 {
+				o.t.Errorf("it has jobs for %v, of which %d run, in the turns of %v", doors, v.Stats().Pending, got)
+			}
+		})
+	}
 }
 
 func TestWithASeatEmptyTwoNoesAnswerTheOwnerAndSpoilNoStanding(t *testing.T) {

@@ -1,12 +1,14 @@
 package desk
 
 import (
+	"context"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -73,8 +75,12 @@ func (d *Desk) Load() slicer.Load {
 type watch struct {
 	door            int
 	waiting, trying int
-	drop            func()          // of a job
-	askers          validate.Askers // likewise
+
+	// The rest is for a job.
+	wanted    context.Context
+	drop      func()
+	askers    validate.Askers
+	submitted policy.Set // the later askers that have had a job
 }
 
 // watch needs mu.
