@@ -43,6 +43,16 @@ In the shared check, a liar that asked first could have spoilt an honest door's 
 - Forgetting is one stored number. Each order has the count of starts at which it was placed, and is cut down when it is read.
 - After a restart, no poll asks the peers about its order any more.
 
+We ran 1,333 orders in 24 s, a tenth of them bad, on seven operators that shared four cores, before and after in turn:
+
+| | Before | After |
+|---|---|---|
+| Median wait, s | 1.24, 1.23, 1.25 | 1.25, 1.23, 1.25 |
+| 99th percentile, s | 1.96, 1.92, 1.98 | 1.96, 1.86, 2.00 |
+| Certificates for a CPU-second of the busiest operator | 131, 140, 132 | 134, 138, 118 |
+
+The machine was shared, and we do not know whether the 118 is its doing. Nothing was measured near capacity.
+
 ## The twins and the salvage stay
 
 With a restore now safe, damage could be treated as a lost disk, which would delete about 450 lines. We kept them. One bad bit would then end every open order of the door, and all the keys and stamps that it holds for other doors, which makes it one of the two faulty.
