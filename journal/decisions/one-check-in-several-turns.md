@@ -32,6 +32,8 @@ The lab's own limit of open files was lowered, to stand for a larger run. One ru
 | 5,200 | now | 4,828 | 3.7 s, 6.3 s | 0 | 0 |
 | 3,000 | dae14858 | all | 76 s, never | 2,594 | 21,740 |
 
+The rows for "now" are from before the wrong guess was mended. After it, at 5,200: 4,927 files, 3.8 s and 6.3 s, and none lost.
+
 So the extra visits took 70% more of the sites' sockets, and at this size that alone slowed nobody. The waits, the lost owners and the false reasons all came once the lab's sites could accept no connection.
 The operators then said "connected, then timed out waiting for an answer", which was what they saw. The new program was not run at 3,000, which is less than it needs too.
 

@@ -11,3 +11,5 @@
 The drill itself passed 80 times of 80 before the fix, with two clusters on one core. So this is a way for it to fail, and is not known to be the one that was seen.
 
 **Cost.** None.
+
+**Tried again,** after the search began to go by a signed slice: the drill passed 13 times of 13, on three cores. A reading of its path found no further cause. The one failure stays unexplained.
