@@ -53,3 +53,16 @@ func TestAClientThatTakesBadNonceAsFinalChangesContactsTwiceAtOnce(t *testing.T)
 		w.wantContacts(a, "mailto:a@a.test")
 	})
 }
+
+func TestADoorThatMissedAChangeOfContactsAsksForThem(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		w.without(7, func() {
+			w.ok(w.setContacts(a, "mailto:a@a.test"))
+			w.ok(w.changeKey(a, key))
+		})
+		there := w.at(7, a)
+		there.Key, there.URL = key, urlAt(7, a.URL)
+		w.wantContacts(there, "mailto:a@a.test")
+	})
+}

@@ -82,6 +82,32 @@ func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 	start()
 }
 
+// The door has no lease meanwhile, so it serves no call that an account has signed.
+func TestStockClientsOutlastAnOutageOf45Seconds(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(time.Hour)})
+	signalPeers := func(s syscall.Signal) {
+		for n := 5; n <= 7; n++ {
+			check(t, syscall.Kill(lab.Operator(n).PID(), s))
+		}
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	signalPeers(syscall.SIGSTOP)
+	time.Sleep(3 * time.Second)
+	for name, setUp := range map[string]setUp{"certbot": certbot, "lego": lego, "dehydrated": dehydrated} {
+		running.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				o := newOwner(t, lab, 1, name+".test")
+				names, run := setUp(o)
+				o.verify(run(false), names...)
+			})
+		})
+	}
+	time.Sleep(42 * time.Second)
+	signalPeers(syscall.SIGCONT)
+}
+
 func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'\ninstant = false"})
