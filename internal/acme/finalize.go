@@ -100,7 +100,7 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 				return response{}, newProblem(http.StatusForbidden, typeOrderNotReady, "%s; make a new one", tooLate)
 			}
 			return response{}, whyUnendorsed(s.newest(), o)
-		case known == outcome{} && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
+		case known.isOpen() && s.hasLeft(): // Its seal may be too late, and it cannot pack the order again.
 			return response{}, errLeft()
 		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage == slicer.Included || stage == slicer.Complete):
 			return s.showOutcome(c.base, o, known), nil

@@ -113,7 +113,7 @@ func (s *Server) untilSure(c *call, id mtc.Hash, look func(context.Context, mtc.
 
 // lacksStamp reports whether an order may have ended by a stamp that this operator, which has not endorsed it, does not know.
 func (s *Server) lacksStamp(ctx context.Context, o *order.Order) bool {
-	return o.IsFinalized() && !o.Stamped && len(o.Unsent) == 0 && s.published() > o.Batch+1 && s.outcome(ctx, o) == outcome{}
+	return o.IsFinalized() && !o.Stamped && len(o.Unsent) == 0 && s.published() > o.Batch+1 && s.outcome(ctx, o).isOpen()
 }
 
 // isGone reports whether an order has ended, and has no failure to show. One that was told

@@ -2,17 +2,25 @@ package acme
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
-// pollAt returns an order's status at an operator.
+// mayHaveEnded stands for the refusal of an operator at which an order may have ended.
+const mayHaveEnded = "how the order has ended"
+
+// pollAt returns an order's status at an operator, or mayHaveEnded.
 func (w *world) pollAt(n int, a *acmeclient.Account, o *acmeclient.Order) (string, error) {
 	there := &acmeclient.Order{URL: urlAt(n, o.URL)}
 	err := w.at(n, a).Poll(w.ctx, there)
+	if err != nil && strings.Contains(err.Error(), mayHaveEnded) {
+		return mayHaveEnded, nil
+	}
 	return there.Status, err
 }
 
@@ -29,7 +37,7 @@ func TestAnOrderWithTwoStampsIsNotInvalidAndThenValid(t *testing.T) {
 		w.nextBatch()
 		before := must(w.pollAt(7, a, o))
 		w.locked(func() { w.withholding = 0 })
-		if after := must(w.pollAt(1, a, o)); before != statusProcessing || after != statusValid || must(w.pollAt(7, a, o)) != statusValid {
+		if after := must(w.pollAt(1, a, o)); before != mayHaveEnded || after != statusValid || must(w.pollAt(7, a, o)) != statusValid {
 			t.Errorf("it is %s at operator 7, and then %s at its door", before, after)
 		}
 	})
@@ -74,7 +82,7 @@ func TestALyingDoorCannotHaveItsOrderCalledInvalidAndThenValid(t *testing.T) {
 		w.locked(func() { w.withholding = 0 })
 		w.restartFrom(1, acted)
 		time.Sleep(time.Minute)
-		if after := must(w.pollAt(7, a, o)); before != statusProcessing || after != statusValid {
+		if after := must(w.pollAt(7, a, o)); before != mayHaveEnded || after != statusValid {
 			t.Errorf("it is %s at operator 7, and then %s", before, after)
 		}
 	})
@@ -82,7 +90,7 @@ func TestALyingDoorCannotHaveItsOrderCalledInvalidAndThenValid(t *testing.T) {
 
 // If the door and one more lie, four that have a stamp leave a quorum for another.
 func TestAnOrderEndsByItsStampOnlyIfThreePeersBesideItsDoorHaveThat(t *testing.T) {
-	for want, stamped := range map[string][]int{statusProcessing: {1, 5, 6, 7}, statusInvalid: {4, 5, 6, 7}} {
+	for want, stamped := range map[string][]int{mayHaveEnded: {1, 5, 6, 7}, statusInvalid: {4, 5, 6, 7}} {
 		t.Run(want, func(t *testing.T) {
 			inInstantWorld(t, func(w *world) {
 				a, key := w.owner(), newKey()
@@ -138,4 +146,25 @@ func (w *world) wantEverywhere(want string, a *acmeclient.Account, o *acmeclient
 			w.t.Errorf("it is %s at operator %d", status, n)
 		}
 	}
+}
+
+func TestARestartedDoorThatCannotTellDoesNotTakeValidBack(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.wantEverywhere(statusValid, a, o)
+		w.stop(1)
+		w.unreadable.Store(new(error(&api.RetryError{Reason: "too few others have since said that they store the entry's signatures"})))
+		w.start(1)
+		if status := must(w.pollAt(1, a, o)); status != mayHaveEnded {
+			t.Errorf("it was valid, and is %s", status)
+		}
+		time.AfterFunc(5*time.Second, func() {
+			w.unreadable.Store(nil)
+			w.notify()
+		})
+		if status := must(w.pollAt(1, a, o)); status != statusValid {
+			t.Errorf("a poll that is held until the door can tell gets %s", status)
+		}
+	})
 }

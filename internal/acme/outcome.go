@@ -27,13 +27,15 @@ type outcome struct {
 	acknowledged bool
 	// untilClose says that it can have no certificate before the open batch closes.
 	untilClose bool
-	// unreadable says that the log cannot tell just now, so the order may have been called valid.
-	unreadable bool
 	// revoked says why its entry is no longer mended. It stays processing, since a late signature would complete it.
 	revoked *problem
+	// unsure is [order.Order.MayHaveEnded].
+	unsure bool
 }
 
 func (o outcome) isFinal() bool { return o.issued != nil || o.failure != nil }
+
+func (o outcome) isOpen() bool { return !o.isFinal() && !o.acknowledged }
 
 func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 	if o.Abandoned != "" {
@@ -56,7 +58,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{failure: whyInvalid(v.Policy, o, status)}
 	}
 	if status == nil {
-		return outcome{unreadable: errors.As(err, new(*api.RetryError)) && !s.isHeld(o)}
+		return outcome{unsure: o.MayHaveEnded(v) && !errors.Is(err, api.ErrExpired) && !s.isHeld(o)}
 	}
 	closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < v.Next })
 	return outcome{

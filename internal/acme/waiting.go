@@ -110,8 +110,8 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 			return out, nil
 		case !known.acknowledged && s.hasLeft(): // It may never learn how the order ends.
 			return response{}, errLeft()
-		case known.unreadable && !processing:
-			return response{}, errUnreadable
+		case known.unsure && !processing:
+			return response{}, errMayHaveEnded
 		case known.untilClose:
 			poll.news = s.room.join()
 		default:
@@ -125,13 +125,13 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		return out, nil
 	}
 	for {
-		if out, err := poll.look(); !errors.Is(err, errUnreadable) || !c.pause() {
+		if out, err := poll.look(); !errors.Is(err, errMayHaveEnded) || !c.pause() {
 			return out, err
 		}
 	}
 }
 
-var errUnreadable = fmt.Errorf("%w: this operator is fetching its log", order.ErrUnsure)
+var errMayHaveEnded = fmt.Errorf("%w: this operator is fetching its log, or asking the others how the order has ended", order.ErrUnsure)
 
 func ended() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -68,6 +68,12 @@ func (o *Order) Status(v View) Status {
 	return StatusProcessing
 }
 
+// MayHaveEnded reports whether "processing" is only a guess. The operator may have said "valid" or "invalid" before a
+// restart, so it must say that it cannot tell.
+func (o *Order) MayHaveEnded(v View) bool {
+	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || o.hasMissedItsBatches(v))
+}
+
 func (o *Order) statusBeforeFinalize(v View) Status {
 	status := StatusReady
 	for name := range o.Authzs {
