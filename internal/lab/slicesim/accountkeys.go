@@ -3,11 +3,16 @@ package slicesim
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -75,49 +80,79 @@ func (r *run) wrongWithEnding(slice uint64, it seal.Item) string {
 	return ""
 }
 
-// enterEnding adds an ending to the ledger, and checks that each key still has one account and one end.
+// auditKeys checks what a new slice has taken against the earlier ones, whatever the rule for yeses makes of it.
+func (r *run) auditKeys(s *slice, proposal *apply.Proposal) {
+	named := map[*accountKey]bool{}
+	for _, e := range s.Change.Endings {
+		key, next := r.keyOf(e.Key), r.keyOf(e.Next)
+		switch {
+		case key == nil: // enterEnding refuses it.
+		case key.endedBy != nil || named[key]:
+			r.violate("ended key", "slice %d ends %v a second time", s.head.Number, key)
+		case key.account() != e.Account:
+			r.violate("two accounts", "in slice %d, %v of account %.8s acts for account %.8s", s.head.Number, key, key.account(), e.Account)
+		case next != nil && (next.namedIn() > 0 || named[next]):
+			r.violate("two accounts", "slice %d gives %v to account %.8s, and the log has it in another", s.head.Number, next, e.Account)
+		}
+		named[key], named[next] = true, true
+	}
+	for _, record := range s.Change.Records {
+		copies := r.copiesIn(proposal, record)
+		if at := r.byID[record.ID]; at != nil && copies != nil && !slices.ContainsFunc(copies, func(it seal.Item) bool { return r.wrongWithSigner(at, it) == "" }) {
+			r.auditSigner(s, at, copies[0])
+		}
+	}
+}
+
+// copiesIn returns the items of which a record may be. Their signers can differ.
+func (r *run) copiesIn(proposal *apply.Proposal, record apply.Record) (copies []seal.Item) {
+	for _, sealed := range proposal.Seals {
+		if parcel := r.parcels[sealed.Parcel.Name]; parcel != nil && parcel.Door == record.Door {
+			copies = append(copies, slices.DeleteFunc(slices.Clone(parcel.Items), func(it seal.Item) bool { return it.ID != record.ID })...)
+		}
+	}
+	return copies
+}
+
+// wrongWithSigner says why a request's first entry, or a revocation, may not rest on the key that signed it, or returns "".
+func (r *run) wrongWithSigner(s *site, it seal.Item) string {
+	switch key := r.signedBy(s, it.Request); {
+	case key == nil || len(s.entries) > 0:
+	case key.endedBy != nil:
+		return fmt.Sprintf("%v, which slice %d ended", key, key.endedBy.slice)
+	case !r.keyOf(s.Account).leadsTo(key):
+		return fmt.Sprintf("%v, which never followed the key that made the order", key)
+	}
+	return ""
+}
+
+// auditSigner checks an item that the ledger is about to take.
+func (r *run) auditSigner(s *slice, at *site, it seal.Item) {
+	switch key, wrong := r.signedBy(at, it.Request), r.wrongWithSigner(at, it); {
+	case wrong != "":
+		r.violate("ended key", "slice %d takes %v, signed by %s", s.head.Number, at, wrong)
+	case key != nil && key.endedBy != nil:
+		r.count("entries mended after their key's end")
+	case key != r.keyOf(at.Account):
+		r.count("orders finalized by a later key")
+	}
+}
+
+// enterEnding adds an ending to the ledger, and checks that it is its owner's.
 func (r *run) enterEnding(s *slice, it seal.Item, record ending.Record) {
 	word := r.wordIn(it)
-	if word == nil {
-		r.violate("ending", "slice %d ends the key %.8s, whose owner has not signed that", s.head.Number, record.Thumbprint)
+	if word == nil || record.Account != word.account || r.keyOf(record.Key) != word.key || r.keyOf(record.Next) != word.next {
+		r.violate("ending", "slice %d ends the key %.8s, and its owner has not signed that", s.head.Number, record.Thumbprint)
 		return
 	}
-	key, next := word.key, word.next
-	switch {
-	case record.Account != word.account || record.Thumbprint != key.Thumbprint || record.IsChange() != (next != nil) || next != nil && !bytes.Equal(record.Next, next.SPKI):
-		r.violate("ending", "slice %d has another ending of %v than its owner signed", s.head.Number, key)
-	case key.endedBy != nil:
-		r.violate("ended key", "slice %d ends %v, as slice %d did", s.head.Number, key, key.endedBy.slice)
-	case key.account() != word.account:
-		r.violate("two accounts", "in slice %d, %v of account %.8s acts for account %.8s", s.head.Number, key, key.account(), word.account)
-	case next.namedIn() > 0:
-		r.violate("two accounts", "slice %d gives %v to account %.8s, and slice %d had it in account %.8s", s.head.Number, next, word.account, next.namedIn(), next.account())
-	}
-	r.tracef("slice %d ends %v of account %.8s, for %v", s.head.Number, key, word.account, next)
-	if word.slice, key.endedBy = s.head.Number, word; next != nil {
+	r.tracef("slice %d ends %v of account %.8s, for %v", s.head.Number, word.key, word.account, word.next)
+	if word.slice, word.key.endedBy = s.head.Number, word; word.next != nil {
 		r.count("key changes")
-		next.takenBy = word
+		word.next.takenBy = word
 	} else {
 		r.count("accounts deactivated")
 	}
 	r.rob(word)
-}
-
-// auditSigner checks that a request's first entry, or a revocation, rests on a key that acts for its account.
-func (r *run) auditSigner(s *slice, at *site, it seal.Item) {
-	switch key := r.signedBy(at, it.Request); {
-	case key == nil:
-	case len(at.entries) > 0:
-		if key.endedBy != nil {
-			r.count("entries mended after their key's end")
-		}
-	case key.endedBy != nil:
-		r.violate("ended key", "slice %d takes %v, signed by %v, which slice %d ended", s.head.Number, at, key, key.endedBy.slice)
-	case !r.keyOf(at.Account).leadsTo(key):
-		r.violate("ended key", "slice %d takes %v, signed by %v, which never followed the key that ordered it", s.head.Number, at, key)
-	case r.keyOf(at.Account) != key:
-		r.count("orders finalized by a later key")
-	}
 }
 
 // auditEndingsAnswer checks that what an honest door tells the owner of an ending is so in a signed slice.
@@ -140,13 +175,19 @@ func (r *run) auditEndingsAnswer(u *pursuit, a slicer.Answer) {
 	}
 }
 
-// A callStart is when a call began, and the last slice that was published by then.
+// A callStart is when a call began, and the last slice whose endings may have been confirmed by then.
 type callStart struct {
 	at        time.Duration
 	published uint64
 }
 
-func (r *run) callStart() callStart { return callStart{r.now, r.published} }
+func (r *run) callStart() callStart {
+	slice := r.published
+	for slice > 0 && r.now-r.slice(slice).publishedAt < account.LeaseTime {
+		slice--
+	}
+	return callStart{r.now, slice}
+}
 
 // auditServed checks an honest door's word that a key acts for an account. A key that the log takes stops being its own account, and that is its only move.
 func (l *life) auditServed(key *accountKey, id string, since callStart) {
@@ -164,11 +205,27 @@ func (l *life) auditServed(key *accountKey, id string, since callStart) {
 }
 
 // auditRefused checks an honest door's word that a key does not act for an account, of which the owner has heard.
-func (l *life) auditRefused(key *accountKey, h *subscriber, since callStart) {
-	r := l.run
+func (l *life) auditRefused(key *accountKey, id string, since callStart) {
+	r, h := l.run, l.run.subscriberOf(id)
+	if h == nil {
+		return
+	}
 	began := key == h.first && key.takenBy == nil && h.confirmedAt != 0 && h.confirmedAt < since.at && !r.hasForgotten(h.confirmedAt)
 	given := key.takenBy != nil && key.takenBy.account == h.id && key.takenBy.slice <= since.published
 	if l.honest() && key.endedBy == nil && (began || given) {
 		r.violate("account", "door %d does not let %v act for its account %.8s", l.number, key, h.id)
+	}
+}
+
+// auditRegistration checks that a quorum may have an account which an honest door has just confirmed.
+func (r *run) auditRegistration(h *subscriber) {
+	var holders policy.Set
+	for _, p := range r.processes {
+		if record, _ := p.accounts.Record(h.id); record.Key != nil || !p.honest() || p.forgotAt != 0 { // It is in memory.
+			holders = holders.With(p.number)
+		}
+	}
+	if holders.Len() < r.policy.Quorum {
+		r.violate("account", "account %.8s is confirmed, and only %v have it", h.id, holders)
 	}
 }

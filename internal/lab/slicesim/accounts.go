@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 )
 
 // This is what package runner does for the real machine of package account.
@@ -16,6 +17,7 @@ type accountRunner struct {
 	keeper       *account.Machine
 	keeperLife   uint64
 	accountAlarm time.Duration
+	leaseEnd     time.Duration
 	tickets      map[account.Ticket]func(confirmed bool)
 }
 
@@ -29,6 +31,7 @@ func (l *life) openAccounts(life uint64) {
 func (l *life) atAccounts(event func()) {
 	m := l.keeper
 	m.Follow(l.given(), order.NextBatch(windows{l.process}))
+	m.Clock = l.clock()
 	m.Tick(l.run.now - l.born)
 	event()
 	ready := m.Ready()
@@ -67,13 +70,22 @@ func (l *life) confirm(propose func() (account.Ticket, error), then func(confirm
 	})
 }
 
-// These make a life an [account.Keeper]. It keeps no lease, so an unknown signer never gets a final no.
+// These make a life an [account.Keeper].
 func (l *life) Record(id string) (account.Record, error) { return l.accounts.Record(id) }
 func (l *life) Ended(key string) (*ending.Ending, error) { return l.table().Ended(key) }
 func (l *life) Took(key string) (*ending.Ending, error)  { return l.table().Took(key) }
-func (l *life) IsCurrent() bool                          { return false }
+func (l *life) IsCurrent() bool                          { return l.run.now < l.leaseEnd }
 
 func (l *life) table() ending.Table {
 	log, _ := ending.Open(l.run.policy, l.endings) // Nothing damages the store.
 	return log.At(l.summary.Endings.Count)
+}
+
+// vouch is that of [slicedriver.Tools]. No run has an earlier release's endings.
+func (l *life) vouch(e *ending.Ending) verdict.Fact {
+	poll := func(thumbprint string) (stances account.Stances) {
+		l.atAccounts(func() { stances = l.keeper.Poll(thumbprint) })
+		return stances
+	}
+	return verdict.Fact{Known: account.Vouch(l, l.given().At(l.served), poll, e)}
 }

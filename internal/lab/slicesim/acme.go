@@ -22,12 +22,12 @@ import (
 type orderRunner struct {
 	orderer    *order.Machine
 	orderAlarm time.Duration
-	seeks      map[uint64]func(error)
+	seeks      map[uint64]func(order.Sought)
 }
 
 func (l *life) openOrders(life uint64) {
 	r := l.run
-	l.orders, l.seeks = ordertest.Orders{}, map[uint64]func(error){}
+	l.orders, l.seeks = ordertest.Orders{}, map[uint64]func(order.Sought){}
 	l.orderer = order.New(order.Config{
 		Policy: l.given(), Self: l.number, Life: life, Secret: [32]byte{byte(l.number)}, Timeout: giveUpAfter,
 		Commits: l.commits, Keys: keyring{r.verifier, l.process},
@@ -76,7 +76,7 @@ func (l *life) atOrders(event func()) {
 	for _, sought := range ready.Sought {
 		if then := l.seeks[sought.Number]; then != nil {
 			delete(l.seeks, sought.Number)
-			then(sought.Err)
+			then(sought)
 		}
 	}
 }
@@ -137,26 +137,26 @@ func (l *life) receiveOrders(from int, packet []byte) {
 }
 
 // loggedOrder returns an order as the index has it, or [order.ErrUnknown], or [order.ErrUnsure].
-func (l *life) loggedOrder(id mtc.Hash) (*order.Order, error) {
+func (l *life) loggedOrder(id mtc.Hash) (_ *order.Order, err error) {
+	err = order.ErrUnknown
 	for _, s := range l.run.byOrder[id].finalizations() {
-		if entries, _, _ := (origins{&job{life: l}}).Find(s.id); entries != nil {
-			return order.Entered(id, s.Request, l.run.entries[entries[0].Index].stamp), nil
+		if entries, sure := l.findOld(s.id); entries != nil {
+			return order.Entered(id, s.Request, l.run.entries[entries[len(entries)-1].Index].stamp), nil
+		} else if !sure {
+			err = order.ErrUnsure
 		}
 	}
-	if l.summary.Recovering {
-		return nil, order.ErrUnsure
-	}
-	return nil, order.ErrUnknown
+	return nil, err
 }
 
 // seek asks the peers about an order.
-func (l *life) seek(s *site, then func(error)) {
+func (l *life) seek(s *site, then func(order.Sought)) {
 	knew := l.run.knowers(s)
 	l.run.count("orders sought")
 	l.atOrders(func() {
-		l.seeks[l.orderer.Seek(s.placed.ID)] = func(err error) {
-			l.auditSought(s, knew, err)
-			then(err)
+		l.seeks[l.orderer.Seek(s.placed.ID)] = func(sought order.Sought) {
+			l.auditSought(s, knew, sought.Err)
+			then(sought)
 		}
 	})
 }

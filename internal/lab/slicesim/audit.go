@@ -351,7 +351,9 @@ func (r *run) auditPublish(p *process, signed *window.SignedSlice) {
 	case p.logged < signed.Number:
 		r.violate("whole", "operator %d publishes slice %d, and lacks its entries", p.number, signed.Number)
 	default:
-		r.published = max(r.published, signed.Number)
+		for ; r.published < signed.Number; r.published++ {
+			r.slice(r.published + 1).publishedAt = r.now
+		}
 	}
 }
 

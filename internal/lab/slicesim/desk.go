@@ -57,7 +57,10 @@ func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 		return f
 	}
 	if s.order.placed != nil {
-		own := d.orderer.Facts(order.NewCase(d.run.policy, it.Request), it.Stamp)
+		c := order.NewCase(d.run.policy, it.Request)
+		entries, _ := d.findOld(it.ID)
+		c.Entered = it.Related.Count() > 0 && entries != nil
+		own := d.orderer.Facts(c, it.Stamp)
 		f.Account, f.Pass, f.Order = own.Account, own.Pass, own.Order
 		d.auditPass(s, it, f.Pass.Holds())
 		return f

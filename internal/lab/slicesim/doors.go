@@ -15,6 +15,7 @@ type pursuit struct {
 
 	came    time.Duration
 	life    *life // that has it
+	resumed *life // that has been asked for an order which it had lost
 	calling *life // that holds a call of its client
 	passers policy.Set
 	quorum  time.Duration // since when a quorum has passed it; 0 if not yet

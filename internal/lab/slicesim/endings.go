@@ -185,7 +185,7 @@ func (r *run) tryKeys(word *lastWord) {
 		if door != nil && key != nil {
 			door.authenticate(word.account, key, func(*account.Account) {})
 			door.authenticate(key.Thumbprint, key, func(*account.Account) {})
-			door.newAccount(key, func() {})
+			door.newAccount(key, func(string) {})
 		}
 	}
 }

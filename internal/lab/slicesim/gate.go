@@ -1,6 +1,10 @@
 package slicesim
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+)
 
 // A gate is a read that waits for a quorum to confirm that an operator has missed nothing, as in Operator.Current.
 type gate struct {
@@ -10,7 +14,7 @@ type gate struct {
 
 func (l *life) afterBarrier(read func()) { l.gates = append(l.gates, gate{l.core.Barrier(), read}) }
 
-// passGates does the reads that are due. One is always waiting, to check that the barrier keeps its promise.
+// passGates does the reads that are due. One is always waiting, to renew the lease on accounts and to check that the barrier keeps its promise.
 func (l *life) passGates() {
 	r := l.run
 	l.gates = slices.DeleteFunc(l.gates, func(g gate) bool {
@@ -20,8 +24,9 @@ func (l *life) passGates() {
 		g.read()
 		return true
 	})
-	if published := r.published; len(l.gates) == 0 {
+	if published, asked := r.published, r.now; len(l.gates) == 0 {
 		l.afterBarrier(func() {
+			l.leaseEnd = asked + account.LeaseTime
 			if l.indexed < published {
 				r.violate("stale", "operator %d passes a barrier at slice %d, and slice %d was published before it", l.number, l.indexed, published)
 			}

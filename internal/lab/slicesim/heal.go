@@ -98,6 +98,9 @@ func (r *run) watch() {
 		}
 		return
 	}
+	if r.ended && r.now > r.healBy+10*healingTime+64*r.policy.Period {
+		r.violate("progress", "the run does not end: owed %t, %s", r.owed(), r.unfinished())
+	}
 	if due := max(r.closeOf(r.open), r.settled); r.now > due+closeBound {
 		r.violate("progress", "batch %d is %v overdue", r.open, r.now-due)
 	}

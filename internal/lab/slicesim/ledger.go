@@ -35,9 +35,10 @@ type ledger struct {
 // A slice is one that has been decided.
 type slice struct {
 	slicer.Step
-	head    *window.Slice
-	at      time.Duration // when it was first decided
-	signers policy.Set    // whether or not the signature got anywhere
+	head        *window.Slice
+	at          time.Duration // when it was first decided
+	publishedAt time.Duration // when an honest operator first published it, or a later one
+	signers     policy.Set    // whether or not the signature got anywhere
 }
 
 // An entry is one of the log's.
@@ -241,6 +242,7 @@ func (r *run) enter(s *slice, at *site, record apply.Record, bytes []byte) {
 	}
 	if at.isOrder() {
 		r.auditOrder(at, e)
+		r.auditEntered(at.order)
 	}
 	r.count("entries")
 	if at.held {

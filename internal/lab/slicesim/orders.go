@@ -22,10 +22,14 @@ import (
 type placement struct {
 	placed     *order.Order // or nil
 	subscriber *subscriber
-	madeIn     uint64        // the batch that was open
-	responses  []string      // by name: the thumbprint in the one that is up, if any
-	seen       []policy.Set  // by name: who has seen that
-	carried    policy.Set    // whose passes its request has
+	fickle     bool // its client gives an authorization up
+	finalized  bool
+	madeAt     time.Duration
+	madeIn     uint64       // the batch that was open
+	responses  []string     // by name: the thumbprint in the one that is up, if any
+	seen       []policy.Set // by name: who has seen that
+	carried    policy.Set   // whose passes its request has
+	told
 	rival      *site         // the same order with another key, or nil
 	answeredAt time.Duration // when its last response went up
 	readyAt    time.Duration // when its last challenge ended
@@ -53,7 +57,7 @@ func (l *life) draft(h *subscriber, a *account.Account, key []byte, names int) *
 func (r *run) addOrder(h *subscriber, o *order.Order, key []byte, door int) *site {
 	s := r.addSite(o.Request(key, nil))
 	s.placement = placement{placed: o, subscriber: h, madeIn: r.open, responses: make([]string, len(o.Names)), seen: make([]policy.Set, len(o.Names))}
-	s.door, r.byOrder[o.ID] = door, s
+	s.door, s.madeAt, s.finalAuthzs, r.byOrder[o.ID] = door, r.now, map[int]finalWord{}, s
 	return s
 }
 
@@ -65,8 +69,9 @@ func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
 		if r.drawSite(s); s.flaw != noFlaw || s.aged != 0 {
 			s.flaw, s.aged, s.good = noFlaw, 0, true
 		}
+		s.fickle = !r.Steady && !r.steadyDisks && !r.ended && r.OneIn(6)
 		// Its challenge has one try, and a newcomer gets none.
-		s.good = s.good && r.settled != 0 && !r.Amend && !h.restless
+		s.good = s.good && r.settled != 0 && !r.Amend && !h.restless && !s.fickle
 		l.atOrders(func() { l.orderer.Place(s.placed) })
 		r.take(s, l.number)
 		r.mayEnd(s)
@@ -77,22 +82,42 @@ func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
 // poll is one call of a client at its order's door. The door itself keeps a finalized order in its core.
 func (l *life) poll(u *pursuit) {
 	r, s := l.run, u.site
-	o := l.orders[s.placed.ID]
-	finalized := o != nil && o.IsOwn() && len(o.Unsent) > 0
-	if finalized {
+	o, err := l.findOrder(s, false)
+	if err != nil && !errors.Is(err, order.ErrUnknown) {
+		return
+	}
+	inCore := err == nil && len(o.Unsent) > 0
+	if inCore {
 		l.give(u, l.orderer.Passers(o.ID))
 	}
 	switch {
-	case finalized && (r.signerOf(s, s.Request) == s.subscriber.key || len(s.entries) > 0):
-	case finalized && u.calling != l: // The client finalizes again, with its new key.
+	case u.calling == l, inCore && (r.signerOf(s, s.Request) == s.subscriber.key || len(s.entries) > 0):
+	case inCore: // The client finalizes again, with its new key.
 		l.call(u)
-	case finalized:
-	case o == nil || !o.IsOwn() || o.Has(order.Invalid) || o.Has(order.Deactivated),
+	case u.began != 0 && (err != nil || !o.IsOwn()) && u.resumed != l:
+		l.finalizeAgain(u)
+	case err != nil || !o.IsOwn() || o.Has(order.Invalid) || o.Has(order.Deactivated) || o.IsFinalized() && u.began != 0,
 		o.PastTrying(r.newest, order.NextBatch(windows{l.process}), l.clock()) && (u.began != 0 || !o.IsReady()):
 		l.giveUp(u)
-	case u.calling != l:
+	default:
 		l.call(u)
 	}
+}
+
+// finalizeAgain repeats a client's call at a door that has since lost or forgotten its order.
+func (l *life) finalizeAgain(u *pursuit) {
+	s := u.site
+	u.calling = l
+	l.seek(s, func(sought order.Sought) {
+		u.calling, u.resumed = nil, l
+		if o, err := l.findOrder(s, false); err == nil && o.IsFinalized() && (o.Stamped || sought.Unstamped) {
+			l.run.count("orders finalized again at a door that had lost them")
+			l.atOrders(func() {
+				_ = l.orderer.Adopt(order.Found{Order: o.ID, Terms: o.Terms, Binding: order.Binding{KeyHash: o.KeyHash}}) // Finalize fails likewise.
+				_ = l.orderer.Finalize(o.ID, s.Request)                                                                   // The next poll gives up.
+			})
+		}
+	})
 }
 
 func (l *life) call(u *pursuit) {
@@ -113,8 +138,8 @@ func (l *life) giveUp(u *pursuit) {
 // advance answers a client's challenges, and finalizes as soon as it may.
 func (l *life) advance(u *pursuit, key *accountKey, a *account.Account) {
 	r, s := l.run, u.site
-	o := l.orders[s.placed.ID]
-	if u.done || o == nil || !o.IsOwn() || len(o.Unsent) > 0 && r.signerOf(s, s.Request) == key {
+	o, err := l.findOrder(s, true)
+	if u.done || err != nil || !o.IsOwn() || len(o.Unsent) > 0 && r.signerOf(s, s.Request) == key {
 		return
 	}
 	for name, authz := range o.Authzs {
@@ -147,6 +172,9 @@ func (r *run) dawdle(s *site) {
 
 func (l *life) finalize(u *pursuit, o *order.Order, key *accountKey, a *account.Account) (err error) {
 	r, s := l.run, u.site
+	if status := o.Status(l.view()); status != order.StatusReady && status != order.StatusProcessing {
+		return order.ErrNotReady
+	}
 	if u.began == 0 {
 		r.count("orders finalized")
 		s.good = s.good && s.slow == 0 || !r.Amend && !s.subscriber.restless && (l.orderer.Passers(o.ID)&r.healed).Len() >= r.policy.Quorum
@@ -184,6 +212,7 @@ func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Re
 		panic(err)
 	}
 	proof.Finalize = key.Sign(order.PathFinalize+s.order.placed.ID.String(), fmt.Sprintf(`{"csr":%q}`, base64.RawURLEncoding.EncodeToString(csr)))
+	s.order.finalized = true
 	r.signatures[string(proof.Finalize)] = signature{key, s}
 	return s.order.placed.Request(s.Key, proof.Marshal(r.policy))
 }
@@ -195,15 +224,4 @@ func (l *life) settle(s *site, a slicer.Answer) {
 		refusals = append(refusals, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})
 	}
 	l.atOrders(func() { l.orderer.Settle(s.placed.ID, refusals) })
-}
-
-// planVisits has a client ask other doors about its order, now and then.
-func (r *run) planVisits(s *site) {
-	for range r.IntN(4) {
-		r.after(r.MostlyShort(2*r.storm), func() {
-			if l := r.anyDoor(); l != nil && l.number != s.door && l.lacking == 0 {
-				l.seek(s, func(error) {})
-			}
-		})
-	}
 }

@@ -41,6 +41,7 @@ func (a *traitor) hatch(h *subscriber, key *accountKey, subject []byte, kind plo
 	r.tracef("%d makes %v, with plot %d", a.number, s, kind)
 	s.good, s.responses[0], s.responses[1] = false, key.Thumbprint, key.Thumbprint
 	s.Request = r.signOrder(s, key, order.Proof{})
+	r.planVisits(s)
 	names, wait := 2, time.Duration(0)
 	switch kind {
 	case nameNotTried:

@@ -59,13 +59,14 @@ type life struct {
 	*process
 	orderRunner
 	accountRunner
-	core    *slicer.Core
-	summary slicer.Summary // after the last step
-	wal     *wal.Log
-	born    time.Duration
-	lacking uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
-	native  *native.Machine
-	passed  map[request.ID]policy.Set // what that has found fit to issue
+	core      *slicer.Core
+	summary   slicer.Summary // after the last step
+	wal       *wal.Log
+	inherited uint64 // the log's size when its recovery ended
+	born      time.Duration
+	lacking   uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
+	native    *native.Machine
+	passed    map[request.ID]policy.Set // what that has found fit to issue
 
 	heard   policy.Set // the peers whose pulse it has had
 	inbox   []func()
@@ -144,6 +145,7 @@ func (p *process) start() {
 		p.life.openAccounts(c.Boot)
 	}
 	p.life.openOrders(c.Boot)
+	p.life.revisit()
 	if lacking == 0 {
 		r.auditStart(p.life)
 	}
@@ -239,7 +241,10 @@ func (l *life) step() {
 		input()
 	}
 	ready := l.core.Advance()
-	l.summary = l.core.Summary()
+	recovering := l.summary.Recovering
+	if l.summary = l.core.Summary(); recovering && l.summary.Head != nil {
+		l.inherited = l.summary.Head.Size
+	}
 	r.notePolicy(l.summary.Policy)
 	if l.honest() {
 		r.auditMemory(l)

@@ -75,7 +75,7 @@ func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
 }
 
 func (o origins) FindOld(id request.ID) (entries []slicer.Entry, _ error) {
-	if o.run.count("look-ups of an order past the horizon"); !o.gap.IsEmpty() && id.Batch() < o.gap.To {
+	if !o.gap.IsEmpty() && id.Batch() < o.gap.To {
 		return nil, slicedriver.ErrNotIndexed
 	}
 	if s := o.run.byID[id]; s != nil {
@@ -134,4 +134,11 @@ func (o origins) Opening(closed uint64) ([]byte, error) {
 		return nil, nil
 	}
 	return s.After.Opening(), nil
+}
+
+// findOld returns the entries of a request from any batch, unless the origins cannot tell.
+func (l *life) findOld(id request.ID) (_ []slicer.Entry, sure bool) {
+	entries, err := origins{&job{life: l}}.FindOld(id)
+	closing := l.run.closings[l.served-1]
+	return entries, entries != nil || err == nil && !l.summary.Recovering && (closing == nil || l.indexed >= closing.head.Number)
 }

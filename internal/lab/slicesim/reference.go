@@ -25,6 +25,7 @@ func (r *run) auditRecords(s *slice) {
 		return
 	}
 	r.auditSeals(proposal.Proposal, s.head.Closes())
+	r.auditKeys(s, proposal.Proposal)
 	records, entries, endings := s.Change.Records, s.After.Entries(), s.Change.Endings
 	for _, sealed := range proposal.Seals {
 		parcel := r.parcels[sealed.Parcel.Name]

@@ -15,6 +15,7 @@
 //	native.go    the native door and its checks
 //	subscribers.go  owners with ACME accounts; orders.go has their orders
 //	endings.go   their key changes and deactivations, and thieves with their keys
+//	visits.go    their later questions about orders
 //	calls.go     what an ACME door answers; acme.go and accounts.go run its two machines
 //	steady.go    a run with no storm, in which no order may be lost
 //	upgrade.go   the pledges, and requests that an earlier release held
@@ -27,6 +28,7 @@
 //	answers.go   the checks on what doors tell owners
 //	challenges.go  the checks on real orders before the core has them
 //	accountkeys.go  the checks on account keys
+//	statuses.go  the checks on the statuses that clients are told
 //	gate.go      the checks on what a door reads after a barrier
 //	bounds.go    the checks on memory and stores
 //	heal.go      the end of the storm, and the checks on progress

@@ -21,6 +21,7 @@ func TestSeeds(t *testing.T) {
 			"disks replaced", "locks after round 0", "yeses void: entered since", "requests rejected before any parcel", "entries for held requests", "orders finalized",
 			"accounts registered", "orders made by liars", "orders sought",
 			"key changes", "accounts deactivated", "endings that lost a race", "uses of an ended key", "yeses void: a key has ended since",
+			"orders finalized by a later key", "orders shown as valid", "orders shown as invalid", "authorizations shown as deactivated",
 		}},
 		{"--amend", Options{Amend: true}, 8, []string{"amendments"}},
 		{"--steady", Options{Steady: true}, 8, []string{"orders finalized"}},

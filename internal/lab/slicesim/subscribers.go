@@ -88,9 +88,10 @@ func (r *run) subscribe(then func(*subscriber)) {
 	h := &subscriber{id: key.Thumbprint, first: key, key: key, restless: !r.Steady && !r.steadyDisks && !r.ended && r.OneIn(2)}
 	r.subscribers = append(r.subscribers, h)
 	r.insist(func(door *life, done func()) {
-		door.newAccount(key, func() {
-			if door.honest() && h.confirmedAt == 0 {
+		door.newAccount(key, func(id string) { // Another account may have taken the key by now.
+			if id == h.id && door.honest() && h.confirmedAt == 0 {
 				h.confirmedAt = r.now
+				r.auditRegistration(h)
 			}
 			done()
 		})
