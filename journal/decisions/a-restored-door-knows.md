@@ -72,3 +72,7 @@ A door that is restored in the same stop as the upgrade cannot be found out. Its
 - A salvage that loses orders does not mark the lists as incomplete.
 
 **A wrong guess.** Our first tests took the door's backup before its peers'. A backup restarts its operator, so the peers' backups already had a later number, and the tests passed with the copying at a start taken out. A planted bug showed that.
+
+## On real processes
+
+A load with 17 old or empty disks and 29 plain kills logged "older" 17 times, and its checker found no wrong answer. `ci/lost-disks` logged it for each of its six disks, and `ci/acme-power-cuts` for none of its 30 power cuts.
