@@ -2,6 +2,7 @@ package slicesim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -167,7 +168,7 @@ func (r *run) auditEndingsAnswer(u *pursuit, a slicer.Answer) {
 		r.count("endings confirmed")
 	case a.Obstacle == nil:
 	case errors.Is(a.Obstacle, ending.ErrEnded) && !won && first != nil && signed(first.slice),
-		errors.Is(a.Obstacle, ending.ErrTaken) && !won && signed(word.next.namedIn()),
+		errors.Is(a.Obstacle, ending.ErrTaken) && !won && word.next != nil && signed(cmp.Or(word.next.takenBy, word.next.endedBy, new(lastWord)).slice),
 		errors.Is(a.Obstacle, ending.ErrOtherAccount) && word.key.account() != word.account:
 		r.count("endings that lost a race")
 	default:

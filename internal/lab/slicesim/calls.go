@@ -152,7 +152,7 @@ func (l *life) loggedAs(o *order.Order) order.Logged {
 	if sure && entries == nil {
 		return order.LoggedAbsent
 	}
-	logged, signedFor := order.LoggedUnsure, false
+	logged, signedFor, keptElsewhere := order.LoggedUnsure, false, false
 	for _, e := range entries {
 		closed, last := e.Batch < l.served, signatures.Last()
 		if !closed && (last == nil || last.Size <= e.Index || last.Batch < e.Batch) {
@@ -167,10 +167,10 @@ func (l *life) loggedAs(o *order.Order) order.Logged {
 		case spread:
 			return order.LoggedStandalone
 		}
-		logged, signedFor = order.LoggedShort, signedFor || complete
+		logged, signedFor, keptElsewhere = order.LoggedShort, signedFor || complete, keptElsewhere || signatures.MayBeElsewhere(e)
 	}
 	switch {
-	case logged == order.LoggedUnsure, l.summary.Recovering, l.summary.Behind, l.summary.Up.Len() < r.policy.Quorum, signedFor && entries[0].Index < l.inherited:
+	case logged == order.LoggedUnsure, l.summary.Recovering, l.summary.Behind, l.summary.Up.Len() < r.policy.Quorum, (signedFor || l.summary.Forgetful && keptElsewhere) && entries[0].Index < l.inherited:
 		return order.LoggedUnsure
 	case signedFor:
 		return order.LoggedEntered

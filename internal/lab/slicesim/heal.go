@@ -284,7 +284,7 @@ func (r *run) auditEnd(u *pursuit) {
 
 // owedProbes makes a good request of each kind, which must succeed however short the period.
 func (r *run) owedProbes() (owed bool) {
-	if r.inHandover() || r.now < max(r.settled, r.storm)+3*time.Second {
+	if len(r.rivals) > 0 || r.inHandover() || r.now < max(r.settled, r.storm)+3*time.Second {
 		return true
 	}
 	if r.probes == nil {

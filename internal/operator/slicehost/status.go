@@ -183,6 +183,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		return nil, r.view.Closed()
 	case s.MissingSigners == 0 && entries[0].Index < r.view.inherited: // Or on their word to an earlier life.
 		return nil, &api.RetryError{Reason: "this operator has restarted, and too few others have since said that they store the entry's signatures", After: time.Second}
+	case r.view.Forgetful && entries[0].Index < r.view.inherited && slices.ContainsFunc(entries, r.mayBeSignedElsewhere): // Or with signatures that it has lost.
+		return nil, &api.RetryError{Reason: "this operator has restarted, and is fetching the entry's signatures", After: time.Second}
 	case s.MissingSigners == 0:
 		s.Detail = "Waiting for the other operators to store the entry's signatures."
 	case s.Bar == request.BadPublicKey:
@@ -197,6 +199,10 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 		s.Detail = "Waiting for more of the entry's validators to sign it."
 	}
 	return s, nil
+}
+
+func (r Reading) mayBeSignedElsewhere(e origins.Entry) bool {
+	return r.view.Signatures.MayBeElsewhere(slicer.Entry(e))
 }
 
 // bar says which revocation keeps a request from another entry, if any.

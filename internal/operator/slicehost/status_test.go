@@ -299,3 +299,37 @@ func TestAHeldRequestsLastChanceGoesByItsStamp(t *testing.T) {
 		}
 	})
 }
+
+// Only an old head has the signature of operator 5, and a rebuilt operator fetches that last.
+func TestARebuiltDoorDoesNotCallACompleteEntryShort(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(6)
+		o.stop(7)
+		r := o.requests(1)[0]
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		o.start(6)
+		o.start(7)
+		o.stop(5)
+		o.obtain(2, 1)
+		o.awaitClose()
+		o.obtain(2, 1)
+		o.stop(1)
+		o.dirs[1] = t.TempDir()
+		o.start(1)
+		door := o.node(1)
+		o.atEachStep.Store(new(func(number int) {
+			if number != 1 {
+				return
+			}
+			if status, err := door.status(r.ID(o.policy)); err == nil && status.Certificate == nil {
+				t.Errorf("it has given the certificate, and now says: %s", status.Detail)
+			}
+		}))
+		o.await("it gives the certificate again", func() bool {
+			status, err := door.status(r.ID(o.policy))
+			return err == nil && status.Certificate != nil
+		})
+		o.atEachStep.Store(nil)
+	})
+}

@@ -72,6 +72,16 @@ func (s Signatures) AreSpread(e Entry, missing policy.Set) bool {
 	return (keepers & s.members).Len() >= s.policy.Quorum
 }
 
+// MayBeElsewhere reports whether some peer says that it has a quorum of an entry's validators on a head which may have the entry.
+func (s Signatures) MayBeElsewhere(e Entry) bool {
+	return slices.ContainsFunc(s.peers, func(p announcement) bool {
+		return slices.ContainsFunc(p.heads, func(h message.Synced) bool {
+			signers, _ := signersFor(s.policy, e, h)
+			return h.Batch >= e.Batch && (signers&e.Validators).Len() >= s.policy.Quorum
+		})
+	})
+}
+
 // Equal reports whether two values have the same signatures and announcements.
 func (s Signatures) Equal(t Signatures) bool {
 	return slices.Equal(s.synced, t.synced) &&
