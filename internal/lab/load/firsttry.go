@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -38,6 +39,11 @@ func (o *orderer) endFirstRun(err error) {
 		runs := &o.counts.FirstRuns
 		if err == nil {
 			runs.Succeeded++
+			return
+		}
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+			runs.Miss("the lab ran out of sockets", 1, err.Error())
+			o.violations.Addf(judge.IncompleteTrial, "the load ran out of sockets, so first_try says nothing of the operators; give it more processes")
 			return
 		}
 		doors, why := []int{int(o.reached.Load()), o.home}, cause(o.step, err)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,7 @@ func TestOnlyASuddenFaultOfItsOwnDoorExcusesAnOwner(t *testing.T) {
 		{kill, 76, 77, io.EOF, false},
 		{kill, 50, 59, io.EOF, false},
 		{kill, 58, 61, blamed, false},
+		{kill, 58, 61, syscall.EMFILE, false},
 		{kill + `, for = "2s"`, 61, 65, io.EOF, true},
 		{kill + `, for = "2s"`, 63, 65, io.EOF, false},
 		{`action = "kill", operators = [2]`, 58, 61, io.EOF, false},
@@ -83,6 +85,9 @@ func TestOnlyASuddenFaultOfItsOwnDoorExcusesAnOwner(t *testing.T) {
 			o.endFirstRun(c.err)
 			if runs := l.counts.FirstRuns; (len(runs.Doors) == 1) != c.excused || (len(runs.Missed) == 1) == c.excused || runs.Succeeded > 0 {
 				t.Errorf("%s, and a run from %d s to %d s: %+v", c.event, c.began, c.ended, runs)
+			}
+			if void := len(l.violations.List()) > 0; void != errors.Is(c.err, syscall.EMFILE) {
+				t.Errorf("after %v, the violations are %v", c.err, l.violations.List())
 			}
 		})
 	}
