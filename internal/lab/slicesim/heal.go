@@ -30,9 +30,10 @@ type healing struct {
 	joinBy    time.Duration
 	restDone  bool // all others have caught up
 	// settled is since when the healed operators have been up to date, and nothing excuses a delay. It is 0 before.
-	settled time.Duration
-	probes  []*pursuit // a good request and a good order, made after that
-	quiet   time.Duration
+	settled  time.Duration
+	probes   []*pursuit    // a good request and a good order, made after that
+	probeDue time.Duration // by when a subscriber must have added one; 0 if none is to
+	quiet    time.Duration
 }
 
 // heal ends the storm.
@@ -296,6 +297,10 @@ func (r *run) owedProbes() (owed bool) {
 			r.take(s, door.number)
 			r.probes = append(r.probes, door.pursuits[s.id])
 		}
+		r.probeWithAccount()
+	}
+	if owed = r.probeDue != 0; owed && r.now > r.probeDue {
+		r.violate("progress", "a new subscriber has no order %v after all was well", entryBound)
 	}
 	for _, u := range r.probes {
 		switch {
@@ -310,6 +315,18 @@ func (r *run) owedProbes() (owed bool) {
 		}
 	}
 	return owed
+}
+
+// probeWithAccount has a new subscriber register and order, if the period leaves time for a challenge.
+func (r *run) probeWithAccount() {
+	if r.noAccounts || r.policy.Period < 20*time.Second || r.probeDue != 0 {
+		return
+	}
+	door, h := pick(r, r.serving()...), r.newSubscriber()
+	r.probeDue = r.now + entryBound
+	door.life.newAccount(h.key, func(string) {
+		door.life.place(h, r.keys[0], 1, func(s *site) { r.probeDue, r.probes = 0, append(r.probes, door.pursuits[s.id]) })
+	})
 }
 
 // unfinished says what is left to do when no owner waits, or returns "".

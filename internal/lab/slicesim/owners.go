@@ -189,7 +189,7 @@ func (r *run) order() {
 
 // drawSite decides what operators find. A bare quorum is common, so that short entries are.
 func (r *run) drawSite(s *site) {
-	if r.calm {
+	if r.calm || r.ended {
 		return
 	}
 	f := r.policy.Faults()

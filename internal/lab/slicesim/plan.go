@@ -1,6 +1,7 @@
 package slicesim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -74,6 +75,7 @@ func (r *run) drawPlan(o Options) {
 	if o.Amend {
 		r.makeRoomForAmendments()
 	}
+	r.count(fmt.Sprintf("runs that begin with instant = %t", template.Instant))
 	r.drawParties()
 	r.layNetwork(far)
 	r.tracef("%d operators, period %v, lifetime %d, instant %t, batch %d closes at %v; paths of up to %v, syncs %v",

@@ -1,38 +1,44 @@
-// Package slicesim runs a whole consortium from one seed: the real core of package slicer,
-// its real driver and the real write-ahead log, on a fake clock, network and disk.
+// Package slicesim runs a whole consortium from one seed: the real core of package slicer, its real driver,
+// the real machines for orders and accounts and the real write-ahead log, on a fake clock, network and disk.
 //
 // A run has two parts. In the storm, owners ask for certificates while faults strike and up
 // to f operators lie. Then a quorum of honest operators is healed, and must catch up and issue.
 // An auditor that sees every message checks the promises throughout.
 //
-//	plan.go      what the seed decides before the run
-//	process.go   an operator's process: start, step, crash
-//	world.go     what a core acts on; stores.go and desk.go have what its tasks use
-//	network.go   delay, loss, reordering and cuts
-//	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
-//	bare.go      the faults that matter only to the last operator of a quorum
-//	owners.go    requests and their sites; doors.go takes them to a core
-//	native.go    the native door and its checks
-//	subscribers.go  owners with ACME accounts; orders.go has their orders
-//	endings.go   their key changes and deactivations, and thieves with their keys
-//	visits.go    their later questions about orders
-//	calls.go     what an ACME door answers; acme.go and accounts.go run its two machines
-//	steady.go    a run with no storm, in which no order may be lost
-//	upgrade.go   the pledges, and requests that an earlier release held
-//	revoke.go    revocations of requests and keys
-//	amend.go     amendments; handover.go has policy files, and the faults of a handover
-//	liar.go      the world of package liar; rogue.go chooses what a lying door packs
-//	plots.go     what liars do with real orders and accounts
-//	audit.go     the checks on what operators say and sign; yeses.go and votes.go have more
-//	ledger.go    the checks on each slice; reference.go says what it must have
-//	answers.go   the checks on what doors tell owners
-//	challenges.go  the checks on real orders before the core has them
-//	accountkeys.go  the checks on account keys
-//	statuses.go  the checks on the statuses that clients are told
-//	gate.go      the checks on what a door reads after a barrier
-//	bounds.go    the checks on memory and stores
-//	heal.go      the end of the storm, and the checks on progress
-//	wait.go      a run with no storm, which times certificates
+// The run:
+//
+//	plan.go         what the seed decides before the run
+//	process.go      an operator's process: start, step, crash
+//	world.go        what a core acts on; stores.go and desk.go have what its tasks use
+//	network.go      delay, loss, reordering and cuts
+//	faults.go       the faults, and the moments at which they strike; outage.go has the long ones
+//	bare.go         the faults that matter only to the last operator of a quorum
+//	upgrade.go      the pledges, and requests that an earlier release held
+//	amend.go        amendments; handover.go has policy files, and the faults of a handover
+//	steady.go       a run with no storm, in which no order may be lost
+//	wait.go         a run with no storm, which times certificates
+//
+// Clients, doors and liars:
+//
+//	owners.go       requests and their sites; doors.go takes them to a core
+//	revoke.go       revocations of requests and keys
+//	subscribers.go  owners with ACME accounts; orders.go has their orders, and visits.go their later polls
+//	endings.go      their key changes and deactivations, and thieves with their keys
+//	native.go       the native door and its checks
+//	calls.go        what an ACME door answers; acme.go and accounts.go run its two machines
+//	liar.go         the world of package liar; rogue.go chooses what a lying door packs, and plots.go makes its orders
+//
+// The checks:
+//
+//	audit.go        on what operators say and sign; yeses.go and votes.go have more
+//	ledger.go       on each slice; reference.go says what it must have
+//	answers.go      on what cores tell owners
+//	challenges.go   on real orders, before the core has them
+//	accountkeys.go  on account keys
+//	statuses.go     on the statuses of orders and authorizations
+//	gate.go         on what a door reads after a barrier
+//	bounds.go       on memory and stores
+//	heal.go         on progress, after the storm; entered.go is for orders that have an entry
 //
 // A run uses one goroutine and one random source, so it replays exactly.
 package slicesim

@@ -82,13 +82,18 @@ func (r *run) insist(call func(door *life, done func()), then func()) {
 	try()
 }
 
-// subscribe makes an account.
-func (r *run) subscribe(then func(*subscriber)) {
+func (r *run) newSubscriber() *subscriber {
 	key := r.newAccountKey()
 	h := &subscriber{id: key.Thumbprint, first: key, key: key, restless: !r.Steady && !r.steadyDisks && !r.ended && r.OneIn(2)}
 	r.subscribers = append(r.subscribers, h)
+	return h
+}
+
+// subscribe makes an account.
+func (r *run) subscribe(then func(*subscriber)) {
+	h := r.newSubscriber()
 	r.insist(func(door *life, done func()) {
-		door.newAccount(key, func(id string) { // Another account may have taken the key by now.
+		door.newAccount(h.first, func(id string) { // Another account may have taken the key by now.
 			if id == h.id && door.honest() && h.confirmedAt == 0 {
 				h.confirmedAt = r.now
 				r.auditRegistration(h)

@@ -1,0 +1,51 @@
+# One simulator, over the seam of ACME and the log
+
+**The problem.** `slicesim` had the real log, one account that never changed, and made-up proofs. `sim/orders` had real orders and accounts, and a core of one line: five yeses issue an order.
+Neither ran the code that chooses a status. Most of the known wrong answers lay between the two, and testers had found every one of them by hand.
+
+| Option | Result |
+|---|---|
+| Run `internal/acme` and its runner under `synctest` | Not taken. Goroutines and `select` do not replay from a seed, and the real stores have their own threads |
+| Give `sim/orders` a log | Not taken. It would have needed all of `slicesim`'s faults, liars and ledger |
+| Run both machines in `slicesim`'s operators, and move each decision of the server into `internal/protocol` | Taken |
+
+So `Order.Status`, `Order.MayHaveEnded`, `Machine.Show`, `account.ByID`, `ending.Judge` and `account.Vouch` run in both. What is left in `calls.go` is the order of those calls, the lease's arithmetic, and
+a copy of how `slicehost` reads an entry's signatures. That copy is the weak point: a change to the server's glue is not tested here until someone makes it twice.
+
+Signatures are real, since a liar's best tricks are with true signatures in the wrong place. Each proof is verified once in a run. Made-up orders stay, for flaws and eight-hour-old checks.
+The old plans about slow operators and withheld yeses are `--steady`, now with the real core's doubts.
+
+## The audits
+
+They use no table or rule of the product. The simulator knows who signed each JWS, keeps its own history of each key, and remembers the first final status that any door gave.
+
+| Audit | Planted bug | What it said |
+|---|---|---|
+| An ended key gets no entry | `an-ending-voids-no-yes` | `ended key: slice … takes order …, signed by key …, which slice … ended` |
+| A key serves one account | `two-changes-take-one-key` | `two accounts: slice 2 gives key … to account …, and the log has it in another` |
+| A final status stands | `an-old-disk-goes-unnoticed`, `an-end-is-told-at-once` | `taken back: door 2 says that name 0 of order … is valid, and said at 49.9 s that it was deactivated` |
+
+Random faults seldom fall where these matter, so some are aimed. Liars gather yeses just before a key's end and show the seal after it. Two accounts ask for one key at once.
+A door is backed up, made mute, asked to deactivate an authorization, and restored as soon as it has answered. Every door is asked again after each start.
+
+Two things are allowed, and counted.
+
+- A door that has not itself given a final status may say `processing` after another has. It may lack a signature for a moment, or the stamp of an order that the endorsers refused. A stock client asks only the order's own door.
+- An order that was `invalid` by its stamp may get an entry once more than f operators have lied or lost a disk since it was made. Only disks have a stamp.
+
+## What it found
+
+| Finding | How often | Cure |
+|---|---|---|
+| A door said `valid`, restarted, and said `processing`, since it could not tell | 9 of 300 seeds | It holds the poll, and then answers 503 |
+| A rebuilt door said `processing`, since only an old head had one validator's signature | 1 of 700 | While it is forgetful and a peer claims those signatures, it cannot tell |
+| `invalid` on the peers' word for a stamp could become `processing` | By reading, while tracing the first | The same 503 |
+| [A mute peer held up a refusal](../bugs/protocol/a-mute-peer-held-up-a-refusal.md) | One old seed | Fixed |
+
+## Wrong guesses
+
+- The first status audit forbade `processing` at any door after a final status at any other. Only a round of questions for each poll could give that.
+- Five failures were the auditor's. It counted on an operator that had left, took a refusal's reason from a later slice, judged expiry by a policy 2 ms newer than the operator's,
+  took a key's new account for its registration, and probed a door that was about to leave. The last made a run go on for ever, so a run that does not end now fails.
+- `TestACloseEndsNoOrderThatIsSealed` failed when the account machine drew from the random source. At dae14858 it passes on 9 of 20 seeds, so it passes by luck.
+  It is unchanged, and runs with no accounts start neither machine. With syncs of 250 ms and a period of 6 s, one to four orders in 200 are lost on the other seeds.
