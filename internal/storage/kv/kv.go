@@ -33,6 +33,7 @@ const (
 
 // A DB is safe for concurrent use. A file that has gone bad is made good from its twin. Failing that, it gives
 // [wal.ErrDamaged], except that damage to the last writes before a power failure can look like an older copy.
+// Keys that begin with two bytes 0xff are its own.
 type DB struct {
 	disk disk.Disk
 	dir  string
@@ -47,6 +48,9 @@ type DB struct {
 	reopened time.Time
 	suspect  bool   // Damage was met, so each opening compares the tables with their twins too.
 	hopeless *guard // has met damage that no twin makes good
+
+	committing sync.Mutex // is taken before mu
+	lastCommit []byte     // the key of the last since the opening
 }
 
 // A Batch is changes that take effect together, in order. The zero value is empty. It copies what it is given.
@@ -100,7 +104,7 @@ func (db *DB) open(failure error) {
 	if db.salvaging {
 		db.fs.disguise(names)
 	}
-	if db.pebble, db.down = nil, err; err != nil {
+	if db.pebble, db.down, db.lastCommit = nil, err, nil; err != nil {
 		return
 	}
 	o := &pebble.Options{
@@ -119,6 +123,10 @@ func (db *DB) open(failure error) {
 	db.pebble, db.down = pebble.Open(db.dir, o)
 	if db.down != nil && !errors.As(db.down, new(*os.PathError)) || errors.Is(db.down, os.ErrNotExist) {
 		db.down = damaged(db.down)
+	}
+	if db.down == nil && hasGap(db.pebble) {
+		_ = db.pebble.Close() // It is given up.
+		db.pebble, db.down = nil, damaged(errGap)
 	}
 }
 
@@ -202,6 +210,9 @@ func (db *DB) Get(key []byte) (value []byte, err error) {
 // Scan visits the keys from one, and before another, in order until visit returns false. Nil is no bound.
 // visit may keep what it is given, and must not call the DB.
 func (db *DB) Scan(from, end []byte, visit func(key, value []byte) bool) error {
+	if end == nil {
+		end = commitKeys
+	}
 	return db.use(func() error {
 		it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
 		if err != nil {
@@ -219,6 +230,8 @@ func (db *DB) Scan(from, end []byte, visit func(key, value []byte) bool) error {
 // Commit is atomic, and durable if it returns nil. A batch that fails may or may not be stored. Later ones
 // fail for about a second, and then work again if the disk does.
 func (db *DB) Commit(b *Batch) error {
+	db.committing.Lock()
+	defer db.committing.Unlock()
 	failure := func() error { return db.fs.failure() }
 	if db.use(failure) != nil {
 		db.reopen()
@@ -228,7 +241,7 @@ func (db *DB) Commit(b *Batch) error {
 			return err
 		}
 		own := db.pebble.NewBatch() // Pebble takes each only once.
-		return cmp.Or(own.Apply(&b.b, nil), own.Commit(pebble.Sync), own.Close(), failure())
+		return cmp.Or(own.Apply(&b.b, nil), db.link(own), own.Commit(pebble.Sync), own.Close(), failure())
 	})
 	if errors.Is(err, wal.ErrDamaged) && fs != nil && db.mend(fs, err) {
 		return errors.New("a damaged file was made good during the write")

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"path/filepath"
@@ -15,7 +16,7 @@ import (
 
 // Salvage visits the keys of a damaged map whose values can still be read, in no order and perhaps more than once.
 // It never gives an earlier value in place of a lost one, and so gives nothing if one of Pebble's logs or
-// manifests is damaged, and its twin too. It changes nothing.
+// manifests is damaged, and its twin too, or if its commits have a gap. It changes nothing.
 func Salvage(dir string, visit func(key, value []byte) error) error {
 	db := &DB{dir: dir, salvaging: true, suspect: true}
 	defer db.Close()
@@ -31,7 +32,7 @@ func Salvage(dir string, visit func(key, value []byte) error) error {
 		// A table only names keys. The whole map knows whether another has, or may have had, a later value.
 		err = unlessDamage(db.keysIn(name, func(key []byte) error {
 			value, err := db.Get(key)
-			if value == nil {
+			if value == nil || bytes.HasPrefix(key, commitKeys) {
 				return unlessDamage(err)
 			}
 			return visit(key, value)

@@ -102,14 +102,16 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 	}
 }
 
-// withATable returns a map of two pairs, and the table that has the first.
+// withATable returns a map of two pairs, and the table that has the first. Pebble alone stores that
+// one: with a commit's own key, the table would overlap the next, and be compacted away.
 func withATable(t *testing.T) (dir, table string) {
 	dir = t.TempDir()
-	for i := range 2 { // An opening writes a table.
-		db, err := kv.Open(nil, dir, nil)
-		must(t, err)
-		must(t, errors.Join(commit(db, i), kv.Check(dir), db.Close()))
-	}
+	first, err := pebble.Open(dir, &pebble.Options{FormatMajorVersion: pebble.FormatWALSyncChunks})
+	must(t, err)
+	must(t, errors.Join(first.Set(key(0), value(0), nil), first.Set(key(1), value(1), nil), first.Close()))
+	db, err := kv.Open(nil, dir, nil) // An opening writes a table.
+	must(t, err)
+	must(t, errors.Join(commit(db, 1), kv.Check(dir), db.Close()))
 	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
 	return dir, tables[0]
 }
