@@ -82,7 +82,7 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show f
 	poll.look = func() (out response, err error) {
 		o, changed, err := s.Orders.Poll(id, source)
 		if err == nil {
-			o, err = s.Orders.Show(context.Background(), time.Now().Add(overtime), o, true)
+			o, err = s.Orders.Show(context.Background(), time.Now().Add(max(overtime, time.Until(deadline))), o, true)
 		}
 		if err != nil {
 			return out, err

@@ -242,7 +242,7 @@ func (s *Server) statusBeforeOutcome(o *order.Order) string { return string(o.St
 // An orderList is one page of an account's orders (section 7.1.2.1).
 type orderList struct {
 	Orders []string `json:"orders"`
-	// Incomplete says that this front door has lately lost orders with its disk, perhaps the account's.
+	// Incomplete says that this front door has lately lost orders with its disk, perhaps the account's, or cannot read some yet.
 	Incomplete bool `json:"lanternIncomplete,omitempty"`
 }
 
@@ -257,6 +257,7 @@ func (s *Server) ordersOf(c *call, page int) (list orderList, more bool, _ error
 	for _, id := range ids {
 		o, err := s.Orders.Store.Order(id)
 		if err != nil {
+			list.Incomplete = list.Incomplete || errors.Is(err, order.ErrUnsure)
 			continue
 		}
 		if o, err = s.Orders.Show(ctx, c.deadline, o, false); err != nil {

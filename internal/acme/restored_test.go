@@ -179,6 +179,31 @@ func TestAnAuthorizationsEndIsToldOnlyOnceFiveStoreItsCommit(t *testing.T) {
 	}
 }
 
+func TestAFailureIsToldIfFiveStoreItsCommitWhileTheClientCanWait(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.sitesShow(w.policy.Members(), timedOut, time.Second)
+		w.operator(1).Orders.Look(func(*order.Machine) { w.operator(1).Orders.Concluded = func(order.Conclusion) { w.cutOrders(5, 6, 7) } })
+		time.AfterFunc(holdPoll-time.Second, func() { w.cutOrders() })
+		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "connection")
+	})
+}
+
+func TestAListSaysThatItLacksAnOrderWhichTheLogCannotGiveYet(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		w.finalized(a, "a.test")
+		time.Sleep(time.Minute) // The store then has only what the log lacks.
+		w.unindexed.Store(new(error(&api.RetryError{})))
+		w.restartFrom(1, w.dirs[1])
+		var got orderList
+		if must(a.Post(w.ctx, a.URL+"/orders/0", nil, &got)); len(got.Orders) != 0 || !got.Incomplete {
+			t.Errorf("the list is %+v", got)
+		}
+	})
+}
+
 func TestARestoredDoorCallsNoFailedOrderPending(t *testing.T) {
 	for _, failing := range []policy.Set{operators(2, 5, 6), operators(1, 2, 3)} {
 		onFakeTime(t, Config{}, func(w *world) {
