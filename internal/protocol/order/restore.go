@@ -155,7 +155,7 @@ func (m *Machine) numberCommit() {
 func (m *Machine) recover() bool {
 	n, self := &m.numbering, policy.Set(0).With(m.Self)
 	if (m.members & (n.answered | self)).Len() < m.Policy.Quorum {
-		if m.now >= n.nextAsk {
+		if m.now >= n.nextAsk && m.knowsMembers() {
 			n.nextAsk = m.now + reviewEvery
 			m.sendAll(m.members&^(n.answered|self), Recall{m.Life})
 		}
@@ -172,6 +172,12 @@ func (m *Machine) recover() bool {
 	}
 	n.knows, n.first, n.wanted, n.nextAsk = true, own.Number+1, own.Number+1, 0
 	return true
+}
+
+// knowsMembers reports whether the log is past the last amendment, or is current. By an old one, retired keys could answer.
+func (m *Machine) knowsMembers() bool {
+	isFresh := NextBatch(m.Log) >= m.Policy.First() || m.Accounts.IsCurrent()
+	return isFresh && m.members == m.Policy.At(NextBatch(m.Log)).Members()
 }
 
 // advance signs the next number. That is the clock's if it can be, so that a run outranks those of
@@ -270,7 +276,7 @@ func (m *Machine) hearStored(peer int, s Stored) {
 // lacks does not count yet, and the peer is asked again.
 func (m *Machine) hearRecalled(peer int, r Recalled) {
 	n := &m.numbering
-	if r.Life != m.Life || n.answered.Has(peer) || slices.ContainsFunc(r.Highest, func(c Commit) bool { return c.Revision > m.Policy.Revision() }) {
+	if r.Life != m.Life || !m.knowsMembers() || n.answered.Has(peer) || slices.ContainsFunc(r.Highest, func(c Commit) bool { return c.Revision > m.Policy.Revision() }) {
 		return
 	}
 	n.answered = n.answered.With(peer)

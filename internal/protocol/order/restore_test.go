@@ -20,6 +20,7 @@ type ring struct {
 	t        *testing.T
 	policy   *policy.Policy
 	log      ordertest.Log
+	accounts ordertest.Keeper
 	now      time.Duration
 	skew     time.Duration // of every clock
 	machines map[int]*order.Machine
@@ -60,7 +61,7 @@ func (r *ring) start(n int, from ringDisk) {
 	r.now += time.Millisecond
 	r.disks[n], r.machines[n] = d, order.New(order.Config{
 		Policy: r.policy, Self: n, Life: uint64(r.now), Commits: d.commits, Keys: message.NewKeyring(n, policytest.KeysIn(r.policy, n)),
-		Storage: d.orders, Log: &r.log, Up: r.policy.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false },
+		Storage: d.orders, Log: &r.log, Accounts: &r.accounts, Up: r.policy.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false },
 	})
 }
 
@@ -342,6 +343,37 @@ func TestAQuorumOfTheNewOperatorsStoresAnEndAgain(t *testing.T) {
 	r.cut(2, 4, 5)
 	r.start(3, ringDisk{})
 	r.start(1, backup)
+	r.want(id, "forgotten")
+}
+
+// The door's log is as old as its orders, so it takes two that have left for members. Two others missed the number.
+func TestOperatorsThatHaveLeftEndNoRecovery(t *testing.T) {
+	r := newRing(t)
+	id := r.place()
+	r.settle()
+	backup, oldLog := r.backUp(1), new(ordertest.Log)
+	r.policy, _ = r.policy.Amend(policytest.Amendment(r.policy, policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9)), 0)
+	for range 3 {
+		r.log.Publish()
+	}
+	for _, n := range []int{1, 2, 3, 4, 5} {
+		r.machines[n].Policy = r.policy
+	}
+	r.start(8, ringDisk{})
+	r.start(9, ringDisk{})
+	r.settle()
+	r.cut(4, 5, 6, 7)
+	_ = r.machines[1].Deactivate(id)
+	r.want(id, order.StatusDeactivated)
+
+	r.cut(2, 3, 8, 9)
+	log := r.log
+	r.log, r.accounts.Behind = *oldLog, true
+	r.start(1, backup)
+	r.machines[1].Log, r.log = oldLog, log
+	r.want(id, "held")
+	r.machines[1].Log = &r.log
+	r.cut(6, 7)
 	r.want(id, "forgotten")
 }
 
