@@ -154,7 +154,7 @@ func (s *Server) checkNewKey(c *call, e *ending.Ending) error {
 	if err := s.ask(c, e.NextThumbprint); err != nil {
 		return err
 	}
-	other, err := s.lookUp(c, account.ByKey, e.NextThumbprint)
+	other, err := s.lookUpSigner(c, account.ByKey, e.NextThumbprint)
 	if err != nil || !other.Exists() || errors.Is(ending.Judge(s.Accounts, e), ending.ErrLogged) { // That is by another call for this change.
 		return err
 	}

@@ -145,7 +145,7 @@ func (s *Server) newAccount(c *call) (response, error) {
 		return response{}, err
 	}
 
-	c.account, err = s.lookUp(c, account.ByKey, thumbprint) // the peers may have known more
+	c.account, err = s.lookUpSigner(c, account.ByKey, thumbprint) // the peers may have known more
 	if err = cmp.Or(err, c.account.Allows(thumbprint)); in.OnlyReturnExisting && (errors.Is(err, account.ErrReplaced) || err == nil && !c.account.Exists()) {
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
 	} else if err != nil {
@@ -185,7 +185,7 @@ func (s *Server) register(c *call, thumbprint string, in *registration) (int, er
 			return 0, err
 		}
 	}
-	a, err := s.lookUp(c, account.ByKey, thumbprint)
+	a, err := s.lookUpSigner(c, account.ByKey, thumbprint)
 	if err != nil {
 		return 0, err
 	}

@@ -92,6 +92,11 @@ func (s *Server) lookUp(c *call, by func(account.Keys, string) (account.Account,
 	return whenReadable(c, func() (account.Account, error) { return by(s.Accounts, thumbprint) })
 }
 
+// lookUpSigner is lookUp for an account whose key is to be obeyed or refused. It may ask the peers, so a stranger's call must first meet a limit.
+func (s *Server) lookUpSigner(c *call, by func(account.Keys, string) (account.Account, error), thumbprint string) (account.Account, error) {
+	return whenReadable(c, func() (account.Account, error) { return s.Accounts.ForCall(by, thumbprint) })
+}
+
 func (s *Server) record(c *call, thumbprint string) (account.Record, error) {
 	return whenReadable(c, func() (account.Record, error) { return s.Accounts.Record(thumbprint) })
 }
@@ -125,13 +130,14 @@ func (c *call) claimedAccount() (string, error) {
 
 // findAccount sets the call's account, whose Key is nil if no quorum has it. The call must have passed [Server.admitSigner].
 func (s *Server) findAccount(c *call, id string) (err error) {
-	if c.account, err = s.lookUp(c, account.ByID, id); err != nil || c.account.Exists() {
+	known, err := s.lookUp(c, account.ByID, id)
+	if err == nil && !known.Exists() {
+		err = s.askPeers(c, id)
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.askPeers(c, id); err != nil {
-		return err
-	}
-	if c.account, err = s.lookUp(c, account.ByID, id); c.account.Exists() {
+	if c.account, err = s.lookUpSigner(c, account.ByID, id); c.account.Exists() && !known.Exists() {
 		s.limits.found(c.Request)
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
@@ -115,6 +117,29 @@ func TestAnOldEndingBarsItsKeysUntilItIsImported(t *testing.T) {
 			}
 		}
 		must(account.ByID(w.operator(1).Accounts, oldID("open")))
+	})
+}
+
+// Operator 7 was down under the last release, and has only the registrations that it has copied since.
+func TestADoorThatMissedAnOldEndingObeysNoFormerKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		begin := w.upgradeAccounts()
+		w.restartFrom(7, t.TempDir())
+		time.Sleep(5 * time.Second)
+		as := func(name string, n int) *acmeclient.Account {
+			return &acmeclient.Account{Client: w.client(7), Key: oldKey(name, n).Signer(), URL: doorURL(7) + pathAccount + oldID(name)}
+		}
+		for _, name := range []string{"changed", "deactivated", "unsigned"} {
+			w.refused(w.setContacts(as(name, 0), "mailto:thief@a.test"), http.StatusServiceUnavailable, typeServerInternal, "last release")
+		}
+		present := as("changed", 2)
+		w.refused(errorOf(present.Post(w.ctx, present.URL, nil, nil)), http.StatusServiceUnavailable, typeServerInternal, "last release")
+		w.refused(errorOf(w.client(7).Register(w.ctx, present.Key)), http.StatusServiceUnavailable, typeServerInternal, "last release")
+
+		w.ready(as("open", 0), "a.test") // Other accounts do not wait.
+		must(w.client(7).Register(w.ctx, newKey()))
+		begin()
+		w.wantContacts(present, "mailto:last@a.test")
 	})
 }
 

@@ -38,7 +38,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 // authenticateFor checks that the call is signed by an order's account. The order has that account's key, so it needs no registration.
 func (s *Server) authenticateFor(c *call, id string, o *order.Order) (err error) {
 	orderKey, _ := request.Thumbprint(o.Account) // without one it is nobody's
-	if c.account, err = s.lookUp(c, account.ByKey, orderKey); err != nil {
+	if c.account, err = s.lookUpSigner(c, account.ByKey, orderKey); err != nil {
 		return err
 	}
 	if c.account.ID == id {

@@ -38,6 +38,8 @@ type Accounts struct {
 	leaseStart atomic.Pointer[time.Time]
 	leaseEnd   atomic.Pointer[time.Time]
 	unimported atomic.Int64
+	ownImport  atomic.Bool               // it is done, and every lease has the outcome
+	importedAt atomic.Pointer[time.Time] // when a quorum had said the same
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -302,8 +304,12 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	a.machine.Overdue = !a.Now().Before(a.Policy.Close(next))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
+	a.machine.Importing = !a.ownImport.Load()
 	ready := a.machine.Ready()
 	a.mu.Unlock()
+	if ready.Imported && a.importedAt.Load() == nil {
+		a.importedAt.Store(new(time.Now()))
+	}
 
 	stored := a.persist(ctx, func() bool {
 		err := store.Commit(ready.Records, ready.Cursors)

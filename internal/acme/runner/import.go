@@ -32,6 +32,7 @@ func (a *Accounts) importOld(ctx context.Context, store *accountstore.Store) {
 	}
 	rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] }) // Each door then spends its share on others.
 	a.unimported.Store(int64(len(left)))
+	hadAny := len(left) > 0
 	for len(left) > 0 && ctx.Err() == nil {
 		var rest []string
 		for some := range slices.Chunk(left, importsAtOnce) {
@@ -44,6 +45,22 @@ func (a *Accounts) importOld(ctx context.Context, store *accountstore.Store) {
 			pace.For(ctx, importPause)
 		}
 	}
+	if hadAny {
+		pace.For(ctx, account.LeaseTime) // as before any ending is confirmed
+	}
+	a.ownImport.Store(ctx.Err() == nil)
+	a.poke()
+}
+
+// ForCall finds the account of a call's signer. Until the import is done, the log alone cannot say that a key is in use.
+func (a *Accounts) ForCall(by func(account.Keys, string) (account.Account, error), thumbprint string) (account.Account, error) {
+	at := a.importedAt.Load()
+	imported := at != nil && a.IsCurrentFor(*at) // first, so that it covers what is read
+	found, err := by(a, thumbprint)
+	if err == nil && !imported && !found.Closed {
+		err = account.CheckNoOldEnding(a.inForce(), a.poll, found.Thumbprint)
+	}
+	return found, err
 }
 
 // importSome submits what it can for some keys, and returns those that are not done.

@@ -20,6 +20,7 @@ type copier struct {
 	due     time.Duration  // when to ask next
 	// heard have sent a page since the start. whole have been copied to the end since this operator joined.
 	heard, whole policy.Set
+	imported     policy.Set // have sent a page that is not Importing
 	copied       bool
 	joined       time.Duration
 	// unanswered counts, for each peer, the times that it was due to be asked since it
@@ -32,6 +33,15 @@ type copier struct {
 func (m *Machine) copied() bool {
 	m.copier.copied = m.copier.copied || (m.copier.whole&m.peers()).Len() >= m.Policy.Quorum-1
 	return m.copier.copied
+}
+
+// hasImported reports whether a quorum have no old ending left to import. One honest operator among them has each that was confirmed.
+func (m *Machine) hasImported() bool {
+	done := m.copier.imported
+	if !m.Importing {
+		done = done.With(m.Self)
+	}
+	return m.knowsAll(done)
 }
 
 // silentAfter is how many questions in a row a peer that is silent has left unanswered.
@@ -62,7 +72,7 @@ func (m *Machine) pullIfDue() {
 		return
 	}
 	m.copier.due = m.now + repeatEvery
-	if m.copier.heard.Len() >= m.Policy.Quorum-1 && m.silent() == 0 {
+	if m.copier.heard.Len() >= m.Policy.Quorum-1 && m.silent() == 0 && m.hasImported() {
 		m.copier.due = m.now + min(max(m.Policy.Period/60, time.Second), time.Minute)
 	}
 	for peer := range m.peers().All() {
@@ -93,7 +103,7 @@ func (m *Machine) answerPulls() {
 			continue
 		}
 		if records, next, err := m.Storage.Changes(pull.After); !m.failed(err) {
-			m.send(peer, Page{pull, records, next})
+			m.send(peer, Page{pull, records, next, m.Importing})
 		}
 	}
 	clear(m.copier.asked)
@@ -103,7 +113,9 @@ func (m *Machine) takePage(from int, page Page) {
 	if at, err := m.cursor(from); m.failed(err) || page.Life != m.Life || page.After != at {
 		return
 	}
-	m.copier.heard = m.copier.heard.With(from)
+	if m.copier.heard = m.copier.heard.With(from); !page.Importing {
+		m.copier.imported = m.copier.imported.With(from)
+	}
 	for _, r := range page.Records {
 		// A liar's record is passed over. One that could not be taken is asked for again.
 		if err := m.merge(from, pulled, r); err != nil && !errors.Is(err, errUnproved) {

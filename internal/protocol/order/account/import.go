@@ -67,6 +67,15 @@ func checkNotAwaited(keys Keys, thumbprint string) error {
 	return err
 }
 
+// CheckNoOldEnding returns [ErrImporting] until a quorum have said that their old records neither end a key nor give it to an account.
+// A door that was down under the earlier release has no other way to know, before the import is done. p is the policy in force.
+func CheckNoOldEnding(p *policy.Policy, poll Poll, thumbprint string) error {
+	if poll(thumbprint).count(func(s Stance) bool { return s.Kind == NoEnd }) < p.Quorum {
+		return ErrImporting
+	}
+	return nil
+}
+
 // wasPromised reports whether this operator promised a new key before the old one had any end. Only the release that
 // confirmed changes by backing them made such promises, so none of them can undo a confirmed change.
 func wasPromised(records Records, old, next string) bool {

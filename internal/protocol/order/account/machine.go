@@ -58,6 +58,8 @@ type Ready struct {
 	// Copied says that the storage has every record that was confirmed before this start. Until then
 	// the others must not count on this operator to remember one. It stays true.
 	Copied bool
+	// Imported says that the log has every ending that an earlier release confirmed. Until then, see [CheckNoOldEnding].
+	Imported bool
 
 	// Silent are the peers that have left this operator's last questions unanswered, if
 	// the rest are no quorum.
@@ -84,6 +86,8 @@ type Machine struct {
 	Cramped bool
 	// Large, likewise, says that the accounts have outgrown their part of the disk.
 	Large bool
+	// Importing, likewise, says that some door may not find all of this operator's old endings in its log.
+	Importing bool
 
 	// Overdue, likewise, says that the first unpublished batch is past its close, so that the next may have opened elsewhere.
 	Overdue bool
@@ -245,7 +249,7 @@ func (m *Machine) Ready() Ready {
 		out.Records = append(out.Records, m.changed[id])
 	}
 	out.Copied, out.Wait = m.copied(), m.copier.due-m.now
-	out.Silent = m.silent()
+	out.Silent, out.Imported = m.silent(), m.hasImported()
 	if len(m.rounds) > 0 {
 		out.Wait = min(out.Wait, repeatEvery)
 	}

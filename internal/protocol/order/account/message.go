@@ -51,6 +51,8 @@ type Page struct {
 	Pull
 	Records []Record
 	Next    Cursor
+	// Importing is the sender's [Machine.Importing].
+	Importing bool
 }
 
 const (
@@ -101,6 +103,7 @@ func (p Page) Write(w *wire.Writer) {
 	p.write(w, kindPage)
 	w.U64(p.Next.Change)
 	w.U64(p.Next.Life)
+	w.Bool(p.Importing)
 	w.U32(len(p.Records))
 	for _, r := range p.Records {
 		r.Write(w)
@@ -144,7 +147,7 @@ func Parse(packet []byte) ([]Message, error) {
 		case kindPull:
 			messages = append(messages, readPull(r))
 		case kindPage:
-			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}}
+			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}, Importing: r.Bool()}
 			for range r.Count(PageRecords) {
 				page.Records = append(page.Records, ReadRecord(r))
 			}

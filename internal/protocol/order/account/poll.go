@@ -45,6 +45,9 @@ func (m *Machine) answerQuestion(from int, q Question) {
 	if logged, _ := m.Keys.Ended(q.ID); logged != nil { // The asker will find that in its log. A stance costs signature checks.
 		return
 	}
+	if took, _ := m.Keys.Took(q.ID); took == nil && checkNotAwaited(m.Keys, q.ID) != nil { // The asker must not take it for no account's.
+		return
+	}
 	switch stance, _, err := stanceOn(m.Keys, q.ID); {
 	case err != nil: // It is asked again.
 	case from == m.Self:

@@ -30,6 +30,9 @@ type Key struct {
 	private    ed25519.PrivateKey
 }
 
+// Signer returns the private key.
+func (k *Key) Signer() ed25519.PrivateKey { return k.private }
+
 // NewKey returns the key of a given name.
 func NewKey(name ...any) *Key {
 	seed := sha256.Sum256(fmt.Appendln(nil, name...))
