@@ -144,6 +144,20 @@ func TestKeyChangeWaitsForAFinalizeAtItsDoor(t *testing.T) {
 	})
 }
 
+func TestAFinalizeWhoseSealAKeyChangeVoidsIsRefusedAtOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key, subject, finalized := w.owner(), newKey(), newKey(), make(chan error)
+		o := w.ready(a, "a.test")
+		w.sliceTime.Store(int64(2 * time.Second))
+		go func() { finalized <- a.Finalize(w.ctx, o, subject) }()
+		time.Sleep(time.Second)
+		w.ok(w.changeKey(w.at(2, a), key))
+		w.refused(<-finalized, 400, typeUnauthorized, "changed to another key")
+		a.Key = key
+		w.ok(a.Finalize(w.ctx, o, subject))
+	})
+}
+
 func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key, subject := w.owner(), newKey(), newKey()

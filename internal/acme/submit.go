@@ -168,7 +168,7 @@ func (s *Server) lagIfSlow(p order.Prospect, names int) (end func()) {
 func (s *Server) hear(u *submission, a slicer.Answer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if a.Stage <= u.stage && u.stage != slicer.Opposed || u.stage.Final() { // A core that was opened again begins again.
+	if !a.Stage.Follows(u.stage) && u.stage != slicer.Opposed || u.stage.Final() { // A core that was opened again begins again.
 		return
 	}
 	if u.stage == 0 {

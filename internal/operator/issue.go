@@ -134,7 +134,7 @@ func (ts *tickets) deliver() {
 	ts.hearing.Unlock()
 	for _, a := range answers {
 		for _, l := range ts.note(a) {
-			if a.Stage > l.told {
+			if a.Stage.Follows(l.told) {
 				l.told = a.Stage
 				l.news(a)
 			}
@@ -150,7 +150,7 @@ func (ts *tickets) note(a slicer.Answer) []*listener {
 	if t == nil {
 		return nil
 	}
-	if a.Stage > t.latest.Stage {
+	if a.Stage.Follows(t.latest.Stage) {
 		t.latest = a
 	}
 	if a.Stage.Final() {

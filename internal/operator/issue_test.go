@@ -57,3 +57,20 @@ func TestATicketOutlivesTheCoreAndServesEachCallerOnce(t *testing.T) {
 		t.Error("a request that nobody wants is kept")
 	}
 }
+
+func TestACallerHearsThatASealWasVoided(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	ts, it := newTickets(), sealtest.Item(p, 1, 0)
+	var heard [2][]slicer.Stage
+	all := []slicer.Stage{slicer.Sealed, slicer.Opposed}
+	for caller := range heard {
+		ts.issue(it.ID, it.Request, p.Members(), func(a slicer.Answer) { heard[caller] = append(heard[caller], a.Stage) })
+		if caller == 0 {
+			ts.hear([]slicer.Answer{{ID: it.ID, Stage: slicer.Sealed}, {ID: it.ID, Stage: slicer.Opposed}})
+		}
+		ts.deliver()
+	}
+	if !slices.Equal(heard[0], all) || !slices.Equal(heard[1], all[1:]) {
+		t.Errorf("the callers heard %v", heard)
+	}
+}

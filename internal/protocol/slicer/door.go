@@ -254,7 +254,7 @@ func entryOf(step Step, r apply.Record) Entry {
 }
 
 func (d *door) tell(t *ticket, a Answer) {
-	if t.ended || a.Stage <= t.told {
+	if t.ended || !a.Stage.Follows(t.told) {
 		return
 	}
 	a.ID, a.Stamp, t.told = t.ID, t.Stamp, a.Stage

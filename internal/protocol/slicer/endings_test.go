@@ -209,3 +209,16 @@ func TestAnEndingThatExpiresIsNotCalledRefused(t *testing.T) {
 		t.Errorf("it is rejected for %v", a.Obstacle)
 	}
 }
+
+func TestAnOrderWhoseSealAnEndingHasVoidedIsOpposed(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.expect(c.op(1).submit(c.request()), c.founding.Tick()/2, Complete)
+	r := c.order()
+	r.Account = sealtest.Account(1).SPKI
+	c.op(2).end(sealtest.Deactivation(1, 1))
+	c.wait(time.Millisecond) // Both seals then wait for the next slice.
+	id := c.op(1).submit(r)
+	if c.expect(id, 3*time.Second, Opposed); c.answers[id][0].Stage != Sealed {
+		t.Errorf("it was never sealed: %+v", c.answers[id])
+	}
+}

@@ -55,7 +55,7 @@ type Send struct {
 // A Stage is how far a request has come.
 type Stage uint8
 
-// A request's answers come in this order, and end with one that is final. Any before that may be left out.
+// A request's answers come in this order, but for [Stage.Follows], and end with one that is final. Any before that may be left out.
 const (
 	Opposed   Stage = 1 + iota // it is an order with too many final noes for a seal, and ends only by its stamp
 	Sealed                     // a seal has a quorum's yeses for it
@@ -66,6 +66,9 @@ const (
 	Stranded                   // its lifetime has ended with only short entries
 	Forgotten                  // its lifetime has ended, and this door's index does not reach back to it: it may have an entry
 )
+
+// Follows reports whether a stage is news after another. A slice can void a seal, and the next parcel be refused.
+func (s Stage) Follows(last Stage) bool { return s > last || s == Opposed && last == Sealed }
 
 // Final reports whether no answer follows.
 func (s Stage) Final() bool { return s >= Complete }
