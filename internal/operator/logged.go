@@ -42,6 +42,15 @@ func unsliced(left *api.Status, err, absence error) (*api.Status, error) {
 	return left, err
 }
 
+// doubtOfExpiry is [slicehost.Reading.DoubtOfExpiry].
+func (o *Operator) doubtOfExpiry(id request.ID) error {
+	r, ok := o.reading()
+	if !ok {
+		return slicehost.ErrCatchingUp()
+	}
+	return o.explain(r.DoubtOfExpiry(id))
+}
+
 // enteredBefore is [origins.Origins.Entered].
 func (o *Operator) enteredBefore(id request.ID, batch uint64) (bool, error) {
 	index := o.origins.Load()

@@ -46,16 +46,28 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*ap
 // status is what the log says of a request, or else this operator's doors. A status that a slice or a
 // signature from elsewhere would overturn comes with api.ErrUnknown, and so holds only after the gate.
 func (o *Operator) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	status, err := o.Logged(ctx, id)
-	if errors.Is(err, api.ErrUnknown) {
-		status = cmp.Or(o.desk.Status(id), o.acmeServer.Status(id))
-		if status != nil && status.State == api.Rejected && !status.SoFar { // Its last batch may have closed since, with its entry.
-			if logged, unlogged := o.Logged(ctx, id); !errors.Is(unlogged, api.ErrUnknown) || errors.Is(unlogged, slicehost.ErrUnsigned) {
-				status, err = logged, unlogged
-			}
-		}
+	status, err := loggedOrAtDoor(
+		func() (*api.Status, error) { return o.Logged(ctx, id) },
+		func() *api.Status { return cmp.Or(o.desk.Status(id), o.acmeServer.Status(id)) },
+	)
+	if errors.Is(err, slicehost.ErrNeverEntered) {
+		err = cmp.Or(o.doubtOfExpiry(id), err)
 	}
 	return provisional(id, status, err)
+}
+
+// loggedOrAtDoor keeps the log's error with a door's status.
+func loggedOrAtDoor(logged func() (*api.Status, error), atDoor func() *api.Status) (*api.Status, error) {
+	status, err := logged()
+	if !errors.Is(err, api.ErrUnknown) {
+		return status, err
+	}
+	if status = atDoor(); status != nil && status.State == api.Rejected && !status.SoFar { // Its last batch may have closed since, with its entry.
+		if again, unlogged := logged(); !errors.Is(unlogged, api.ErrUnknown) || errors.Is(unlogged, slicehost.ErrUnsigned) {
+			return again, unlogged
+		}
+	}
+	return status, err
 }
 
 // provisional takes the log's status and error, or a door's status if the log has none.

@@ -138,3 +138,21 @@ func TestAnOrdersLookUpDoesNotWaitForThePublics(t *testing.T) {
 		}
 	}))
 }
+
+// Between the two readings, the request's last batch closes.
+func TestARejectionIsFinalOnlyAfterAnotherLookAtTheLog(t *testing.T) {
+	for want, later := range map[api.State]described{
+		api.Included: {status: &api.Status{State: api.Included}},
+		api.Pending:  {err: slicehost.ErrUnsigned},
+		api.Rejected: {err: api.ErrUnknown},
+	} {
+		log := described{err: api.ErrUnknown}
+		status, err := loggedOrAtDoor(
+			func() (*api.Status, error) { return log.status, log.err },
+			func() *api.Status { log = later; return &api.Status{State: api.Rejected} },
+		)
+		if status, err = provisional(request.ID{}, status, err); status == nil || status.State != want {
+			t.Errorf("got %+v, %v; want it %s", status, err, want)
+		}
+	}
+}

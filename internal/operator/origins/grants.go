@@ -163,6 +163,24 @@ func (o *Origins) grantIn(batch uint64, id request.ID) (Found, error) {
 	return Found{}, err
 }
 
+// MayLackGrants reports whether a closed batch was copied, and had slices under [seal.Rules0], whose grants no chain has.
+func (o *Origins) MayLackGrants(batch uint64) (bool, error) {
+	mark, err := read(o.requests, kindCopied.at(batch))
+	if mark == nil && err == nil {
+		mark, err = read(o.requests, kindEnd.at(batch)) // An earlier release left only this.
+	}
+	if mark == nil || err != nil {
+		return false, err
+	}
+	// The batch of the upgrade closed under later rules than it began with.
+	for _, closed := range []uint64{batch, max(batch, 1) - 1} {
+		if opening, err := o.Opening(closed); err != nil || opening != nil && apply.ClosedUnder(opening) == seal.Rules0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // Grants returns a page of a closed batch's grants. It is empty if it is not stored.
 func (o *Origins) Grants(batch, page uint64) (apply.GrantRun, error) {
 	return readGrants(o.requests, kindGrantPage.in(batch, page))

@@ -74,6 +74,7 @@ const (
 	kindGrantPage                   // by batch and number
 	kindGrantBucket                 // cells, by batch and bucket
 	kindGrantEnd                    // the end of a chain whose pages and cells are all stored, by batch
+	kindCopied                      // a mark, by each batch that Fill has brought
 )
 
 func (k kind) key(name []byte) mtc.Hash {

@@ -64,6 +64,15 @@ func ParseOpening(p *policy.Policy, w *window.Window, body []byte) (*State, erro
 	return o.state(edge), nil
 }
 
+// ClosedUnder returns the rules of the closing slice that led to a stored opening.
+func ClosedUnder(body []byte) seal.Rules {
+	var o opening
+	r := wire.NewReader(body)
+	_, _, _ = r.Bytes(), r.Hash(), r.U64()
+	o.readAdded(r)
+	return o.closedUnder
+}
+
 // choosePolicy takes from p, which may know more, the policy as of the last window.
 func (o *opening) choosePolicy(p *policy.Policy) error {
 	if o.window == nil {

@@ -27,15 +27,21 @@ type Script struct {
 	Store  *logstore.Store
 	Slices *origins.Origins
 	State  *apply.State
+	// Rules are those of the next slices.
+	Rules seal.Rules
 
 	entries map[request.ID]*revocation.List
+	pages   []apply.Page // all of each batch, the open one too
 	t       testing.TB
 	open    *logstore.Log
 }
 
 // New founds a log in a temporary directory.
 func New(t testing.TB, p *policy.Policy) *Script {
-	s := &Script{Policy: p, Data: t.TempDir(), State: apply.Found(p), entries: map[request.ID]*revocation.List{}, t: t}
+	s := &Script{
+		Policy: p, Data: t.TempDir(), State: apply.Found(p), Rules: seal.CurrentRules,
+		entries: map[request.ID]*revocation.List{}, pages: make([]apply.Page, 1), t: t,
+	}
 	dir := datadir.Layout(s.Data)
 	for _, folder := range []string{dir.Log, dir.Recent, dir.Requests} {
 		s.must(os.MkdirAll(folder, 0o700))
@@ -93,11 +99,45 @@ func (s *Script) Leap() {
 	s.Slices = rebuilt
 }
 
+// Backfill follows Leap. It copies what the gap lacks, as from a peer.
+func (s *Script) Backfill() {
+	for gap := s.Slices.Gap(); !gap.IsEmpty(); gap = s.Slices.Gap() {
+		page := s.pages[gap.To-1]
+		if gap.LacksOnlyGrants() {
+			page.Records = nil
+		}
+		w, err := s.Store.Window(gap.To - 1)
+		s.must(err)
+		left, ok := gap.Less(s.Policy, w.Window, &page)
+		if !ok {
+			s.t.Fatalf("a true page does not fit %+v", gap)
+		}
+		s.must(s.Slices.Fill(gap, left, &page))
+	}
+}
+
+func (s *Script) keep(change *apply.Change) {
+	page := &s.pages[change.Batch]
+	for _, r := range change.Records {
+		if r.Revoked == nil {
+			page.Records = append(page.Records, r)
+		}
+	}
+	if change.Rules != seal.Rules0 {
+		page.Grants.Grants = append(page.Grants.Grants, change.Grants()...)
+	}
+	if s.State.Batch() > change.Batch {
+		page.Opening = s.State.Opening()
+		s.pages = append(s.pages, apply.Page{})
+	}
+}
+
 func (s *Script) step(at time.Time, records ...apply.Record) *window.SignedSlice {
-	change := &apply.Change{Rules: seal.CurrentRules, Number: s.State.Number() + 1, Batch: s.State.Batch(), Time: at, Records: records}
+	change := &apply.Change{Rules: s.Rules, Number: s.State.Number() + 1, Batch: s.State.Batch(), Time: at, Records: records}
 	after, err := s.State.Next(change)
 	s.must(err)
 	s.State = after
+	s.keep(change)
 	horizon := after.Batch() - min(after.Batch(), s.Policy.Lifetime)
 	s.must(s.Slices.Append(horizon, origins.Slice{Head: after.Head(), Change: change, Opening: after.Opening()}))
 	signed := &window.SignedSlice{Slice: after.Head()}
