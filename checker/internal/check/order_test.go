@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
 )
 
 func TestOrders(t *testing.T) {
@@ -152,4 +153,38 @@ func TestWorkers(t *testing.T) {
 			d.add("fault", line{"operator": 1, "action": "kill", "time": d.policy.Close(5)})
 		}},
 	})
+}
+
+func TestAnOrdersLateEntries(t *testing.T) {
+	p := newDoctor().policy
+	lifetime := p.Lifetime(0)
+	last := max(2*lifetime+1, uint64(leastOrderLife/p.Period))
+	outage := time.Duration(last) * p.Period
+	for name, c := range map[string]struct {
+		acme     bool
+		outage   time.Duration
+		batches  []uint64
+		replayed bool
+	}{
+		"one in its last batch":             {true, 0, []uint64{0, last}, false},
+		"one after that":                    {true, 0, []uint64{0, last + 1}, true},
+		"one a lifetime after an outage":    {true, outage, []uint64{0, last + 2*lifetime + 1}, false},
+		"one after that too":                {true, outage, []uint64{0, last + 2*lifetime + 2}, true},
+		"its first, past its lifetime":      {true, 0, []uint64{lifetime}, true},
+		"a native one's, past its lifetime": {false, 0, []uint64{0, lifetime}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			judge := &checker{Report: newReport(""), run: new(record.Line), policy: p, batches: map[uint64]*batch{}}
+			s := &site{method: map[bool]string{true: "acme"}[c.acme], id: p.RequestID(0, format.Hash{}, format.Hash{})}
+			for n := range slices.Max(c.batches) + 1 {
+				judge.batches[n] = &batch{window: &window{seen: p.Close(n).Add(c.outage + p.Period/4)}}
+			}
+			for i, n := range c.batches {
+				s.logged.add(placement{batch: n, index: uint64(i)})
+			}
+			if judge.checkAgainstLog(s, s.logged); (judge.Violations["P1/replayed"] != nil) != c.replayed {
+				t.Errorf("got:\n%v", judge.Report)
+			}
+		})
+	}
 }

@@ -54,7 +54,7 @@ type tree struct {
 
 func newAudit(o *Observer) *audit {
 	a := &audit{
-		Observer: o, entered: newHistory(o.Population),
+		Observer: o, entered: newHistory(o.Population, func(n uint64) time.Time { return o.ledger.batch(n).seen }),
 		samples: make(map[uint64][]byte), lists: make(map[uint64]*revocation.List), trees: make(map[uint64]tree),
 	}
 	a.next.Store(o.first)

@@ -1,12 +1,19 @@
 package observe
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -45,11 +52,36 @@ func TestWhenARequestMayBeEnteredAgain(t *testing.T) {
 		"its signatures were public":       {[]entering{signed}, 2, false},
 		"a liar may have hidden its own":   {[]entering{{validators: signed.validators, usable: signed.usable, private: true}}, 2, true},
 		"any quorum completes it":          {[]entering{{validators: p.Members()}}, 0, false},
-		"it has expired":                   {[]entering{short}, p.Lifetime + extraBatches + 1, false},
 		"every door has had three for it":  {slices.Repeat([]entering{short}, 21), 0, false},
 	} {
-		if mayFollow(p, c.entries, c.batch, c.entries[0].validators, false) != c.may {
+		if mayFollow(p, c.entries, c.batch, c.entries[0].validators) != c.may {
 			t.Errorf("%s: want %v", name, c.may)
+		}
+	}
+}
+
+func TestUntilWhenARequestMayBeEnteredAgain(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{Period: time.Hour, Lifetime: 3}, 7)
+	short := entering{validators: issuertest.Set(1, 2, 3, 4, 5)}
+	for name, c := range map[string]struct {
+		acme   float64
+		outage time.Duration
+		last   uint64
+	}{
+		"a native request":          {0, 0, 3 + extraBatches},
+		"the same, after an outage": {0, 10 * time.Hour, 3 + extraBatches},
+		"an order":                  {1, 0, 7},
+		"an order, after an outage": {1, 10 * time.Hour, 17},
+	} {
+		s, err := scenario.Parse(fmt.Appendf(nil, "consortium = { period = \"1h\" }\nload = { sizes = [1], batches = 1, acme = %v }", c.acme))
+		logtest.Must(t, err)
+		sites, err := population.New(s, p)
+		logtest.Must(t, err)
+		for _, again := range []uint64{c.last, c.last + 1} {
+			h := newHistory(sites, func(n uint64) time.Time { return p.Close(n).Add(time.Second + c.outage) })
+			if err := errors.Join(h.add(p, 0, 0, short), h.add(p, 0, 0, entering{batch: again, validators: short.validators})); (err == nil) != (again == c.last) {
+				t.Errorf("%s, again in batch %d: %v", name, again, err)
+			}
 		}
 	}
 }
