@@ -307,3 +307,16 @@ func TestWitnessesMayAlsoSignTheCheckpoint(t *testing.T) {
 	})
 	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.OK, "")
 }
+
+func TestAnAuditWaitsForRetryAfter(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, 5)
+	url := once(t, "/v1/batches/0/bundles", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "3")
+		w.WriteHeader(http.StatusTooManyRequests)
+	}), l.Handler)
+	began := time.Now()
+	if r := run(t, l, audit.Options{}, url); r.Verdict != audit.OK || time.Since(began) < 3*time.Second {
+		t.Errorf("after %v: %+v", time.Since(began), r)
+	}
+}

@@ -143,10 +143,11 @@ func (e *exam) ask(ctx context.Context, call func(context.Context) error) error 
 		case errors.Is(err, logclient.ErrBusy):
 			again = time.Since(start) < e.Timeout
 		}
-		if !again {
+		asked := logclient.RetryAfter(err)
+		if !again || asked > max(e.Timeout, e.Grace) {
 			return err
 		}
-		if !pace.For(ctx, time.Duration(min(try, 10))*pause+rand.N(pause)) {
+		if !pace.For(ctx, max(asked, time.Duration(min(try, 10))*pause)+rand.N(pause)) {
 			return ctx.Err()
 		}
 	}

@@ -133,11 +133,11 @@ func statusError(resp *http.Response) error {
 	case http.StatusForbidden:
 		return ErrForbidden
 	case http.StatusServiceUnavailable:
-		return ErrNotYet
+		return withRetryAfter(ErrNotYet, resp)
 	case http.StatusGone:
 		return ErrPruned
 	case http.StatusTooManyRequests:
-		return ErrBusy
+		return withRetryAfter(ErrBusy, resp)
 	}
 	if to := resp.Header.Get("Location"); to != "" {
 		return fmt.Errorf("HTTP status %d: it redirects to %.200q, and readers follow no redirect", resp.StatusCode, to)

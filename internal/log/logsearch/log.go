@@ -97,7 +97,8 @@ func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error 
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
 		}
-		if round == rounds-1 || !slices.ContainsFunc(failures, again) || !l.rest(ctx, round) {
+		passing := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !again(err) })
+		if round == rounds-1 || len(passing) == 0 || !l.rest(ctx, round, slices.MinFunc(passing, byRetryAfter)) {
 			return errors.Join(failures...)
 		}
 		limit = logclient.WhileAnswering // No source is quick, so the slow link may be our own.
@@ -118,9 +119,15 @@ func (l *Log) try(ctx context.Context, s *logclient.Client, call call, hasOthers
 	return err
 }
 
-// rest waits between two rounds of the sources, and reports whether ctx goes on.
-func (l *Log) rest(ctx context.Context, round int) bool {
-	return pace.For(ctx, min(time.Second, l.policy.Period/50)<<round)
+// rest waits between two rounds of the sources, and reports whether to go on.
+// It does not if the failure's Retry-After is longer than a call may take.
+func (l *Log) rest(ctx context.Context, round int, failure error) bool {
+	asked := logclient.RetryAfter(failure)
+	return asked <= callTimeout && pace.For(ctx, max(asked, min(time.Second, l.policy.Period/50)<<round))
+}
+
+func byRetryAfter(a, b error) int {
+	return cmp.Compare(logclient.RetryAfter(a), logclient.RetryAfter(b))
 }
 
 func isBusy(err error) bool { return errors.Is(err, logclient.ErrBusy) }

@@ -99,7 +99,7 @@ func (l *Log) newestSlice(ctx context.Context, latest *window.Signed, size uint6
 	query := logclient.SliceQuery{Policy: latest.Newest(l.policy), Batch: batch, Size: size, Lagging: l.policy.Faults(), Operators: !l.named}
 	for round := 0; ; round++ {
 		slice, source, err := query.Newest(ctx, l.ordered())
-		if !isBusy(err) && !errors.Is(err, logclient.ErrNotYet) || round == 2 || !l.rest(ctx, round) {
+		if !isBusy(err) && !errors.Is(err, logclient.ErrNotYet) || round == 2 || !l.rest(ctx, round, err) {
 			return slice, source, err
 		}
 	}

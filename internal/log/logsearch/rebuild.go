@@ -45,7 +45,7 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, _ error) {
 	var refusal error // of the newest certificate that was found
 	latest, unread, err := l.openThenLatest(ctx, func(latest *window.Signed) (unread error) {
 		for round := 0; ; round++ { // A slice is served as soon as any quorum has signed it.
-			if der, refusal, unread = l.rebuildOpen(ctx, latest, q); !errors.Is(unread, errUnsigned) || round == 2 || !l.rest(ctx, round) {
+			if der, refusal, unread = l.rebuildOpen(ctx, latest, q); !errors.Is(unread, errUnsigned) || round == 2 || !l.rest(ctx, round, unread) {
 				return unread
 			}
 		}

@@ -62,7 +62,7 @@ func (s *source) claims(n need) bool {
 
 // cost estimates how long one more call would take. A source of unknown speed
 // gets one call to measure it, ahead of all others. One that is failing or has never answered may hang for
-// a timeout that has grown long, so it comes last until the poll of its tip finds it well.
+// a timeout that has grown long, so it comes last until a round of watching finds it well.
 func (s *source) cost() time.Duration {
 	if s.failures > 0 || s.tip == nil {
 		return time.Hour + time.Duration(s.failures)
@@ -95,6 +95,9 @@ func (set *sourceSet) ask(ctx context.Context, n need, call func(context.Context
 		start := time.Now()
 		err := set.try(ctx, s, 0, call)
 		set.update(func() { s.busy-- })
+		if err == nil {
+			set.clear(s)
+		}
 		// Runs that succeed measure themselves. Any other call counts if it is slow.
 		if (err != nil || !n.entries) && time.Since(start) > set.timeout/20 {
 			set.measure(s, start, 1, 0)
@@ -137,7 +140,7 @@ func isLocal(err error) bool {
 }
 
 // try makes one call, which may take extra beyond the source's timeout, and
-// holds a failure against the source.
+// holds a failure against the source. A success clears nothing: the call may be the easy part of a job.
 func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, call func(context.Context, *source) error) error {
 	set.mu.Lock()
 	timeout := set.timeout << min(s.failures, 4)
@@ -145,11 +148,14 @@ func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, c
 	limited, cancel := context.WithTimeout(ctx, extra+timeout)
 	defer cancel()
 	err := call(limited, s)
-	if !isLocal(err) && ctx.Err() == nil {
+	if err != nil && !isLocal(err) && ctx.Err() == nil {
 		set.update(func() { set.judge(s, err) })
 	}
 	return err
 }
+
+// clear forgets the failures of a source that has done a whole job.
+func (set *sourceSet) clear(s *source) { set.update(func() { set.judge(s, nil) }) }
 
 // awake returns the clients of the sources that do not rest, in a random order, but the failing ones last.
 func (set *sourceSet) awake() (clients []*logclient.Client) {
@@ -175,25 +181,32 @@ func (set *sourceSet) blame(c *logclient.Client, err error) {
 // judge needs mu.
 func (set *sourceSet) judge(s *source, err error) {
 	_, wrong := errors.AsType[*logclient.WrongError](err)
+	asked := logclient.RetryAfter(err)
 	switch {
 	case s.dropped && s.Shunned() > 0:
 	case err == nil:
 		s.failures, s.dropped, s.lastError = 0, false, nil
-	case errors.Is(err, logclient.ErrMissing), errors.Is(err, logclient.ErrPruned):
+	case lacks(err):
 	case wrong:
 		set.log.Error("dropping a source that served something wrong", "source", s.client.URL(), "for", dropFor, "error", err)
 		s.wrong++
 		s.Shun(dropFor)
 		s.dropped, s.lastError = true, errors.New(err.Error()) // without what it served
 	case s.Shunned() > 0: // calls in parallel fail together
+		s.Shun(max(s.Shunned(), asked))
 	default:
 		if s.failures == 0 {
 			set.log.Warn("source failed", "source", s.client.URL(), "error", err)
 		}
 		s.failed++
-		s.Shun(pause(s.failures))
+		s.Shun(max(pause(s.failures), asked))
 		s.failures, s.lastError = s.failures+1, err
 	}
+}
+
+// lacks reports whether a source that is well does not have what it was asked for.
+func lacks(err error) bool {
+	return errors.Is(err, logclient.ErrMissing) && logclient.RetryAfter(err) == 0 || errors.Is(err, logclient.ErrPruned)
 }
 
 // pause returns a jittered wait that grows with the number of failures.

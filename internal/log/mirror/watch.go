@@ -47,6 +47,9 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 				}
 			}
 		}
+		if err == nil || isLocal(err) {
+			f.sources.clear(s)
+		}
 		if etag = tag; err != nil {
 			etag, next = "", time.Now().Add(idle/10)
 		}
@@ -77,7 +80,7 @@ func (f *Follower) poll(ctx context.Context, s *source, etag string) (tip *api.T
 func (f *Follower) takeSlices(ctx context.Context, s *source) error {
 	return f.sources.try(ctx, s, 0, func(ctx context.Context, s *source) error {
 		kept, err := s.client.Slices(ctx, f.store.Policy())
-		if err != nil && !errors.Is(err, logclient.ErrMissing) && !errors.Is(err, logclient.ErrForbidden) {
+		if err != nil && !lacks(err) && !errors.Is(err, logclient.ErrForbidden) {
 			return err
 		}
 		return local(f.store.KeepSlices(kept...))
@@ -86,7 +89,7 @@ func (f *Follower) takeSlices(ctx context.Context, s *source) error {
 
 // blameMissing makes a failure of the absence of what a source must have.
 func blameMissing(err error) error {
-	if errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrPruned) {
+	if lacks(err) {
 		return errors.New(err.Error())
 	}
 	return err
