@@ -30,6 +30,29 @@ func TestAnAddressThatCanBeBoundMayBeAnothers(t *testing.T) {
 	}
 }
 
+func TestARoutedIPv6AddressIsAnothers(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	err := syscall.Unshare(syscall.CLONE_NEWNET)
+	if err == nil {
+		err = exec.CommandContext(t.Context(), "sh", "-ec", `ip link set lo up
+			ip link add near type veth peer name far; ip link set near up; ip link set far up
+			ip address add fd00::1/64 dev near nodad; ip address add fd00::9/64 dev near nodad preferred_lft 0
+			ip address add fe80::1/64 dev near nodad; ip -6 route add default via fd00::2
+			echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind`).Run()
+	}
+	if err != nil {
+		machine.Lacks(t, "a network namespace with IPv6: %v", err)
+	}
+	for address, want := range map[string]bool{
+		"::1": true, "::": true, "fd00::1": true, "fd00::9": true, "fe80::1%near": true, "::ffff:127.0.0.2": true,
+		"fd00::2": false, "2001:db8::1": false, "fe80::2%near": false, "100:0:0:1::8": false,
+	} {
+		if got := isOwn(netip.MustParseAddr(address)); got != want {
+			t.Errorf("%s is this machine's: %t", address, got)
+		}
+	}
+}
+
 func TestRootNeedsNoSetUpToCallFromOutside(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test.
 	err := syscall.Unshare(syscall.CLONE_NEWNET)

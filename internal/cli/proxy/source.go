@@ -62,9 +62,19 @@ func newSource(from string, listeners ...net.Listener) (s source, err error) {
 	return s, nil
 }
 
-// isOwn asks for a route from the address, and sends nothing. Binding alone shows nothing under ip_nonlocal_bind.
+// isOwn asks for a route to the address, and sends nothing. Binding alone shows nothing under ip_nonlocal_bind,
+// and a list of addresses needs netlink, which the proxy's unit forbids. For IPv4, Linux checks a source that it is given.
+// For IPv6 it does not, but it chooses the address itself as the source if the machine has it (RFC 6724, rule 1).
 func isOwn(address netip.Addr) bool {
 	at := func(port uint16) *net.UDPAddr { return net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, port)) }
+	if address.Unmap().Is6() && !address.IsUnspecified() {
+		socket, err := net.DialUDP("udp", nil, at(9))
+		if err != nil {
+			return false
+		}
+		defer socket.Close()
+		return socket.LocalAddr().(*net.UDPAddr).IP.Equal(address.AsSlice())
+	}
 	socket, err := net.DialUDP("udp", at(0), at(9))
 	return err == nil && socket.Close() == nil
 }
