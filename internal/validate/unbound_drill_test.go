@@ -88,6 +88,32 @@ func TestUnboundSoonForgetsAnOutage(t *testing.T) {
 	await("the server was asked again", func(err error) bool { return err == nil })
 }
 
+// TestSilentNameServersDoNotSlowThePace has the root's servers silent too. The resolver itself drops nothing.
+func TestSilentNameServersDoNotSlowThePace(t *testing.T) {
+	t.Parallel()
+	var delay atomic.Int64
+	address, _ := startResolver(t, false, &delay)
+	client := must(resolver.Dial(address, netip.Addr{}))
+	defer client.Close()
+	delay.Store(int64(time.Hour))
+	before := client.Pace()
+	var lookups sync.WaitGroup
+	for i := range 1000 {
+		time.Sleep(2 * time.Millisecond)
+		lookups.Go(func() {
+			s := client.Begin(t.Context(), time.Second)
+			defer s.Close()
+			if _, err := s.Get(fmt.Sprintf("site%d.test", i), dns.TypeA); err == nil {
+				t.Error("a silent server has answered")
+			}
+		})
+	}
+	lookups.Wait()
+	if pace := client.Pace(); pace != before {
+		t.Errorf("the pace has fallen to %d", pace)
+	}
+}
+
 // BenchmarkUnbound offers the shipped configuration new names at a steady rate, with
 // name servers 50 ms away. Run it with, say, -benchtime 100000x.
 func BenchmarkUnbound(b *testing.B) {

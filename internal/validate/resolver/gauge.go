@@ -27,7 +27,7 @@ const (
 
 // A gauge tells a resolver that drops queries from name servers that do not
 // answer, which look the same to a session. Beside a sample of the queries it
-// sends a control: a question that the resolver can answer from its cache, and
+// sends a control: a question that the resolver answers without asking anyone, and
 // that is never resent. No name's owner can make a control go missing.
 type gauge struct {
 	sent, answered atomic.Int64 // queries
@@ -54,8 +54,8 @@ func (g *gauge) sample(s *socket) {
 	if g.sent.Add(1)%sampleEvery != 0 {
 		return
 	}
-	control := &query{name: ".", qtype: dns.TypeNS}
-	_ = control.pack() // the root's name fits
+	control := &query{name: "localhost.", qtype: dns.TypeA} // RFC 6761, section 6.3. Nothing stays in the cache for long.
+	_ = control.pack()                                      // the name fits
 	s.retain()
 	s.register(control)
 	s.pipe.send([][]byte{control.packet})
