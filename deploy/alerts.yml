@@ -38,10 +38,13 @@ groups:
           summary: "A batch closed {{ $value | humanizeDuration }} ago and is not published here."
           runbook: Lost quorum
 
+      # ACME clients that get 503 for a new account or order never submit a request.
       - alert: LanternRefusing
         expr: >
           sum without (result) (rate(lantern_submissions_total{result="refused"}[10m]))
           / sum without (result) (rate(lantern_submissions_total[10m])) > 0.1
+          or sum without (result) (rate(lantern_acme_responses_total{resource=~"new-account|new-order",result="serverInternal"}[10m]))
+          / sum without (result) (rate(lantern_acme_responses_total[10m])) > 0.1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -115,6 +118,14 @@ groups:
         annotations:
           summary: "The HTTPS certificate of {{ $labels.instance }} ({{ $labels.listener }}) has under two days left."
           runbook: The HTTPS certificate expires
+
+      - alert: LanternConfigRefused
+        expr: lantern_config_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The configuration file of {{ $labels.instance }} has an error. Its earlier settings are in force, and a restart may fail."
+          runbook: It will not start
 
       - alert: LanternSuffixListStale
         expr: lantern_validation_suffix_list_age_seconds > 90 * 86400

@@ -240,3 +240,26 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, listener: public, severity: ticket}
             exp_annotations: {summary: "The HTTPS certificate of a (public) has under two days left.", runbook: The HTTPS certificate expires}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_acme_responses_total{resource="new-order",result="ok"}', values: '0+100x60'}
+      - {series: 'lantern_acme_responses_total{resource="new-order",result="serverInternal"}', values: '0x19 0+100x40'}
+      - {series: 'lantern_acme_responses_total{resource="new-account",result="ok"}', values: '0+100x60'}
+      - {series: 'lantern_acme_responses_total{resource="new-account",result="rateLimited"}', values: '0+100x60'}
+    alert_rule_test:
+      - {alertname: LanternRefusing, eval_time: 25m}
+      - alertname: LanternRefusing
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {resource: new-order, severity: ticket}
+            exp_annotations: {summary: "50% of requests are turned away here.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_config_refused{instance="a"}', values: '0x4 1x1 0x4 1x20'}
+    alert_rule_test:
+      - {alertname: LanternConfigRefused, eval_time: 12m}
+      - alertname: LanternConfigRefused
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "The configuration file of a has an error. Its earlier settings are in force, and a restart may fail.", runbook: It will not start}

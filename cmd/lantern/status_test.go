@@ -54,6 +54,11 @@ func TestWatchingACluster(t *testing.T) {
 	await("operator 7 signed conflicting", true)
 	expectRun(t, "status --config "+first.Config, true, "has the proof, and it holds")
 	expectRun(t, "doctor --config "+first.Config, true, "6 of 6 peers answer")
+	resp, err := http.Get(c.Policy.Operators[0].URL + "/acme/directory") // A count of answers appears with the first.
+	if err != nil {
+		t.Fatal(err)
+	}
+	resp.Body.Close()
 	expectAlertsHaveMetrics(t, first.Admin)
 
 	for _, number := range []int{5, 6, 7} {

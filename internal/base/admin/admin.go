@@ -37,7 +37,7 @@ func Handler(registry *prometheus.Registry, space func() (free, size uint64, err
 			}
 			// A disk that does not answer is shown as full.
 			free, size, _ := space()
-			m.Gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(free))
+			m.Gauge("disk_free_bytes", "Room left on the data directory's file system. It shrinks with the last tenth of the inodes too.", float64(free))
 			m.Gauge("disk_size_bytes", "Size of the data directory's file system.", float64(size))
 		}),
 	)

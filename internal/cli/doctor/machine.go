@@ -44,7 +44,7 @@ func (e *exam) openFiles(who, unit string) {
 }
 
 func (e *exam) space() {
-	const fix = "grow the disk, or delete observations/*.notes.*, but nothing in wal/; see \"Full disk\" in docs/operators/runbooks.md"
+	const fix = "grow the disk (df -i shows if it lacks inodes), or delete observations/*.notes.*, but nothing in wal/; see \"Full disk\" in docs/operators/runbooks.md"
 	free, size, err := datadir.Space(e.config.Data)
 	room := fmt.Sprintf("%.1f of %.1f GiB free", float64(free)/gib, float64(size)/gib)
 	switch {

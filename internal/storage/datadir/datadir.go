@@ -194,11 +194,15 @@ func Lock(path string) (*os.File, error) {
 func (d *Dir) Close() error { return d.lock.Close() }
 
 // Space returns how many bytes may still be written to the file system that
-// holds dir, and its size.
+// holds dir, and its size. Once under a tenth of its inodes are free, no larger share of its bytes counts as free.
 func Space(dir string) (free, total uint64, err error) {
 	var s unix.Statfs_t
 	if err := unix.Statfs(dir, &s); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return s.Bavail * uint64(s.Bsize), s.Blocks * uint64(s.Bsize), nil
+	free, total = s.Bavail*uint64(s.Bsize), s.Blocks*uint64(s.Bsize)
+	if s.Ffree < s.Files/10 {
+		free = min(free, total/s.Files*s.Ffree)
+	}
+	return free, total, nil
 }
