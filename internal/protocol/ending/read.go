@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/crypto/cryptobyte"
-	"golang.org/x/crypto/cryptobyte/asn1"
-
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -31,7 +28,7 @@ func IDOf(url string) (string, bool) {
 // thumbprint, and a statement that verifies under one must verify for every operator.
 func Canonical(key []byte) []byte {
 	const longestOnACurve = 120 // These have a thumbprint in one encoding only.
-	if len(key) <= longestOnACurve || isBareRSA(key) {
+	if len(key) <= longestOnACurve {
 		return key
 	}
 	parsed, err := x509.ParsePKIXPublicKey(key)
@@ -43,17 +40,6 @@ func Canonical(key []byte) []byte {
 		return key
 	}
 	return der
-}
-
-// isBareRSA reports whether a key has the fields of an RSA key in DER, and nothing else.
-func isBareRSA(key cryptobyte.String) bool {
-	const rsaEncryption = "\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01" + "\x05\x00"
-	var info, algorithm, bits, numbers cryptobyte.String
-	return key.ReadASN1(&info, asn1.SEQUENCE) && key.Empty() &&
-		info.ReadASN1(&algorithm, asn1.SEQUENCE) && string(algorithm) == rsaEncryption &&
-		info.ReadASN1BitStringAsBytes((*[]byte)(&bits)) && info.Empty() &&
-		bits.ReadASN1(&numbers, asn1.SEQUENCE) && bits.Empty() &&
-		numbers.SkipASN1(asn1.INTEGER) && numbers.SkipASN1(asn1.INTEGER) && numbers.Empty()
 }
 
 // Read checks that a JWS ends the use of a key. The nonce was its front door's affair: what
@@ -91,23 +77,20 @@ func Read(key, signed []byte) (*Ending, error) {
 	return e, nil
 }
 
-// An agreement is the inner JWS of a key change, in which the new key agrees to take an account over.
-type agreement struct {
-	key, oldKey  []byte
-	url, account string
-}
+var errInner = errors.New(`the inner JWS must have the new key as its "jwk", and the same "url" as the outer`)
 
-func readAgreement(signed []byte) (agreement, error) {
+// readKeyChange checks the inner JWS of a key change, in which the new key agrees to take an account over, against the outer one's key and URL.
+func readKeyChange(old []byte, url string, signed []byte) (next []byte, account string, _ error) {
 	m, err := jws.Parse(signed)
 	switch {
 	case err != nil:
-		return agreement{}, fmt.Errorf("the inner JWS: %w", err)
-	case m.Key == nil || !strings.HasSuffix(m.URL, PathKeyChange):
-		return agreement{}, errInner
+		return nil, "", fmt.Errorf("the inner JWS: %w", err)
+	case m.Key == nil || m.URL != url:
+		return nil, "", errInner
 	}
 	payload, err := m.Verify(m.Key)
 	if err != nil {
-		return agreement{}, fmt.Errorf("the inner JWS: %w", err)
+		return nil, "", fmt.Errorf("the inner JWS: %w", err)
 	}
 	var change struct {
 		Account string
@@ -116,27 +99,14 @@ func readAgreement(signed []byte) (agreement, error) {
 	err = json.Unmarshal(payload, &change)
 	account, ok := IDOf(change.Account)
 	if err != nil || !ok {
-		return agreement{}, errors.New(`the inner payload must have the account's URL as its "account"`)
+		return nil, "", errors.New(`the inner payload must have the account's URL as its "account"`)
 	}
 	oldKey, err := jws.ParseKey(change.OldKey)
 	if err != nil {
-		return agreement{}, fmt.Errorf(`the inner payload's "oldKey": %s`, err.Error()) // not wrapped: the new key is not at fault
+		return nil, "", fmt.Errorf(`the inner payload's "oldKey": %s`, err.Error()) // not wrapped: the new key is not at fault
 	}
-	return agreement{m.Key, oldKey, m.URL, account}, nil
-}
-
-var errInner = errors.New(`the inner JWS must have the new key as its "jwk", and the same "url" as the outer`)
-
-// readKeyChange checks that an inner JWS goes with its outer one.
-func readKeyChange(old []byte, url string, signed []byte) (next []byte, account string, _ error) {
-	switch a, err := readAgreement(signed); {
-	case err != nil:
-		return nil, "", err
-	case a.url != url:
-		return nil, "", errInner
-	case !bytes.Equal(a.oldKey, old):
+	if !bytes.Equal(oldKey, old) {
 		return nil, "", errors.New(`the inner payload's "oldKey" is not the account's key`)
-	default:
-		return a.key, a.account, nil
 	}
+	return m.Key, account, nil
 }
