@@ -90,6 +90,5 @@ func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 	}
 	p := s.newest()
 	expires := p.Close(max(o.Batch, p.OpenBatch(s.Now())) + p.Lifetime) // No pause ends it.
-	object := &orderObject{Order: o, base: s.base(), status: statusProcessing, expires: expires, replaces: s.replacedBy(o), request: o.RequestID(s.Policy)}
-	return response{location: m.URL, body: object, retryAfter: s.pause()}, nil
+	return response{location: m.URL, body: s.newOrderObject(s.base(), o, statusProcessing, expires), retryAfter: s.pause()}, nil
 }

@@ -65,9 +65,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 		}
 	}
 	base := c.base // A held poll must not refer to its call.
-	show := func(o *order.Order) response {
-		return response{body: &authzObject{s.showChallenge(base, o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
-	}
+	show := func(o *order.Order) response { return response{body: s.showAuthz(base, o, id.Name)} }
 	if len(c.payload) == 0 && o.Authzs[id.Name].State != order.Processing {
 		return show(o), nil
 	}
@@ -119,7 +117,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	}
 	base := c.base
 	return s.awaitOutcome(c, id, deadline, func(o *order.Order) response {
-		return response{body: new(s.showChallenge(base, o, id.Name, methods[i])), up: base + pathAuthz + id.String()}
+		return response{body: s.showChallenge(base, o, id.Name, methods[i]), up: base + pathAuthz + id.String()}
 	})
 }
 
@@ -161,15 +159,4 @@ func (s *Server) concluded(c order.Conclusion) {
 	if failed || o.IsReady() {
 		s.Orders.Line.Note(line.Owner{Source: c.Source, Account: o.Owner}, !failed)
 	}
-}
-
-func (s *Server) showChallenge(base string, o *order.Order, name int, method request.Method) challengeObject {
-	object := challengeObject{
-		order: o, name: name, base: base, token: request.Token(o.ID, o.Names[name]), method: method, issuers: s.persistIssuers(),
-		outcome: o.Authzs[name].State.String(), failure: failureOf(s.newest(), o, name),
-	}
-	if o.Authzs[name].State == order.Processing && s.Orders.PastTrying(o) {
-		object.outcome, object.failure = statusInvalid, abandoned("the order expired before the operators could try it")
-	}
-	return object
 }

@@ -168,7 +168,7 @@ func isPassing(err error) bool {
 	return isUnreadable(err) || errors.Is(err, runner.ErrNoQuorum) || errors.Is(err, account.ErrBehind)
 }
 
-var buffers = sync.Pool{New: func() any { return new(text) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (out response) write(w http.ResponseWriter) {
 	header := w.Header()
@@ -188,7 +188,7 @@ func (out response) write(w http.ResponseWriter) {
 	}
 
 	var body []byte
-	buffer := buffers.Get().(*text)
+	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	switch value := out.body.(type) {
 	case nil:
@@ -196,10 +196,6 @@ func (out response) write(w http.ResponseWriter) {
 		*buffer = append(appendPEM((*buffer)[:0], value.leaf), value.issuer...)
 		body = *buffer
 		header.Set("Content-Type", "application/pem-certificate-chain")
-	case object:
-		*buffer = value.write((*buffer)[:0])
-		body = *buffer
-		header.Set("Content-Type", "application/json")
 	default:
 		body, _ = json.Marshal(value) // our own types always encode
 		header.Set("Content-Type", "application/json")

@@ -199,39 +199,36 @@ func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) res
 }
 
 func (s *Server) showOutcome(base string, o *order.Order, known outcome) response {
-	object := &orderObject{Order: o, base: base, status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest()), replaces: s.replacedBy(o)}
+	object := s.newOrderObject(base, o, s.statusBeforeOutcome(o), o.Expiry(s.newest()))
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
-		object.failure = failureOf(s.newest(), o, i)
+		object.Error = failureOf(s.newest(), o, i)
 	} else if o.Abandoned != "" {
-		object.failure = abandoned(o.Abandoned)
-	} else if object.status == statusInvalid {
-		object.failure = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
+		object.Error = abandoned(o.Abandoned)
+	} else if object.Status == statusInvalid {
+		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
 
-	out := response{location: object.base + pathOrder + o.ID.String(), body: object}
-	if object.status == statusProcessing {
+	out := response{location: base + pathOrder + o.ID.String(), body: object}
+	if object.Status == statusProcessing {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
-		object.expires = s.Policy.Close(s.Orders.End(o.Batch))
+		object.Expires = timestamp(s.Policy.Close(s.Orders.End(o.Batch)))
 		if known.revoked != nil {
-			object.failure = known.revoked
+			object.Error = known.revoked
 		}
 		switch {
 		case known.issued != nil:
-			object.status = statusValid
+			object.Status, object.Certificate = statusValid, base+pathCertificate+o.ID.String()
 		case known.failure != nil:
-			object.status, object.failure = statusInvalid, known.failure
+			object.Status, object.Error = statusInvalid, known.failure
 		case known.untilClose:
 			out.retryAfter, out.untilClose = s.untilTurn(s.room.turn(s.published(), o.ID)), true
 		default:
 			out.retryAfter = pollAgain
 			if p := s.opposition(s.submissions.find(o.RequestID(s.Policy))); p != nil && known.revoked == nil {
-				object.failure = p
+				object.Error = p
 			}
 		}
-	}
-	if o.IsFinalized() {
-		object.request = o.RequestID(s.Policy)
 	}
 	return out
 }
