@@ -72,7 +72,11 @@ type sliceCheck struct{ policy, slice mtc.Hash }
 // verifySlice checks a slice once, however many calls bring it.
 func (c *Client) verifySlice(p *policy.Policy, s *window.SignedSlice) error {
 	check := sliceCheck{p.RevisionHash(), sha256.Sum256(s.Marshal())}
-	return c.slices.Keep(check, sync.OnceValue(func() error { return s.Verify(p) }))()
+	verify := sync.OnceValue(func() error { return s.Verify(p) })
+	if earlier, ok, _ := c.slices.PeekOrAdd(check, verify); ok {
+		return earlier()
+	}
+	return verify()
 }
 
 var errUnconfirmed = errors.New("too few operators confirm the revocation")

@@ -21,9 +21,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/choose"
-	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
@@ -65,7 +66,7 @@ type Client struct {
 	options  Options
 	observe  func(Exchange)
 	verifier *verify.Verifier
-	slices   *recent.Map[sliceCheck, func() error]
+	slices   *lru.Cache[sliceCheck, func() error]
 
 	mu       sync.Mutex
 	chain    *window.Chain
@@ -101,7 +102,6 @@ type door struct {
 // New returns a client of the consortium that p describes.
 func New(p *policy.Policy, options Options) *Client {
 	c := &Client{
-		slices:   recent.New[sliceCheck, func() error](slicesKept),
 		policy:   p,
 		observe:  options.Observe,
 		options:  options,
@@ -112,6 +112,7 @@ func New(p *policy.Policy, options Options) *Client {
 
 		refreshing: make(chan struct{}, 1),
 	}
+	c.slices, _ = lru.New[sliceCheck, func() error](slicesKept) // It fails only for a size below 1.
 	if c.options.Now == nil {
 		c.options.Now = time.Now
 	}

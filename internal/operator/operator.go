@@ -14,12 +14,12 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/recent"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -90,7 +90,7 @@ type Operator struct {
 	standing atomic.Pointer[slicehost.View]  // likewise
 	origins  atomic.Pointer[origins.Origins] // those of its latest life
 	tickets  *tickets
-	proven   *recent.Map[mtc.Hash, struct{}]
+	proven   *lru.Cache[mtc.Hash, struct{}]
 	lookups  *source.Turns // the cores that answer status calls
 
 	changed   signal // a request's status may have
@@ -116,9 +116,9 @@ func Open(c *config.Config, log *slog.Logger, with Parts) (_ *Operator, err erro
 	}
 	o := &Operator{
 		config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry(), parts: with.orDefaults(), keys: id.Keyring(),
-		started: make(chan struct{}), tickets: newTickets(),
-		proven: recent.New[mtc.Hash, struct{}](provenKept), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
+		started: make(chan struct{}), tickets: newTickets(), lookups: source.NewTurns(max(1, runtime.GOMAXPROCS(0)-1)),
 	}
+	o.proven, _ = lru.New[mtc.Hash, struct{}](provenKept) // It fails only for a size below 1.
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
 		return nil, err

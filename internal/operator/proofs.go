@@ -32,14 +32,14 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 			continue
 		}
 		name := nameWithProof(r)
-		if _, proven := o.proven.Get(name); !proven {
+		if !o.proven.Contains(name) {
 			places, names, fresh, freshIDs = append(places, i), append(names, name), append(fresh, r), append(freshIDs, ids[i])
 		}
 	}
 	errs := make([]error, len(requests))
 	for i, err := range o.checkProofs(p, fresh, freshIDs, cores) {
 		if errs[places[i]] = err; err == nil && !revokes(fresh[i]) {
-			o.proven.Keep(names[i], struct{}{})
+			o.proven.Add(names[i], struct{}{})
 		}
 	}
 	return errs
@@ -48,7 +48,7 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 // nameWithProof tells apart two requests with one ID.
 func nameWithProof(r *request.Request) mtc.Hash { return sha256.Sum256(r.Append(nil)) }
 
-func (o *Operator) noteProven(r *request.Request) { o.proven.Keep(nameWithProof(r), struct{}{}) }
+func (o *Operator) noteProven(r *request.Request) { o.proven.Add(nameWithProof(r), struct{}{}) }
 
 // checkProofs has a checking worker do the work if there is one, but not for revocations, which depend on
 // the newest amendment. Another has the core meanwhile, or the way to a worker and back would set the pace.

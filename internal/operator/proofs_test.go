@@ -8,7 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/recent"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
@@ -31,7 +32,8 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 		if err := request.Sign(p, account, r); err != nil {
 			t.Fatal(err)
 		}
-		o := &Operator{proven: recent.New[mtc.Hash, struct{}](provenKept)}
+		o := new(Operator)
+		o.proven, _ = lru.New[mtc.Hash, struct{}](provenKept)
 		prove := func() error { return o.prove(p, []*request.Request{nil, r}, []request.ID{{}, r.ID(p)}, nil)[1] }
 		logtest.Must(t, prove()) // which it remembers
 		spoil(r)

@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/recent"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -26,7 +27,7 @@ type Recorder struct {
 	policy   *policy.Policy
 	path     string
 	now      func() time.Time
-	attempts *recent.Map[[8]byte, *attempt]
+	attempts *lru.Cache[[8]byte, *attempt]
 	changed  chan struct{} // holds a token while a change may be unsaved
 
 	mu      sync.Mutex
@@ -42,7 +43,8 @@ type attempt struct {
 
 // Open returns a recorder that goes on from the report at path, if that can be read.
 func Open(path string, p *policy.Policy, now func() time.Time) *Recorder {
-	r := &Recorder{policy: p, path: path, now: now, attempts: recent.New[[8]byte, *attempt](remembered), changed: make(chan struct{}, 1)}
+	r := &Recorder{policy: p, path: path, now: now, changed: make(chan struct{}, 1)}
+	r.attempts, _ = lru.New[[8]byte, *attempt](remembered) // It fails only for a size below 1.
 	if r.encoded, _ = os.ReadFile(path); json.Unmarshal(r.encoded, &r.report) != nil || r.report == nil {
 		r.report, r.encoded = Report{}, []byte("{}")
 	}
@@ -54,7 +56,7 @@ func keyOf(id []byte) [8]byte { return [8]byte(id[len(id)-8:]) }
 // Began says that an owner is waiting for the request or order with an ID. The first call counts.
 func (r *Recorder) Began(id []byte) {
 	if r != nil {
-		r.attempts.Keep(keyOf(id), &attempt{began: r.now().UnixNano()})
+		r.attempts.ContainsOrAdd(keyOf(id), &attempt{began: r.now().UnixNano()})
 	}
 }
 
@@ -75,7 +77,7 @@ func (r *Recorder) end(id []byte, count func(*Span, time.Duration)) {
 	if r == nil {
 		return
 	}
-	a, _ := r.attempts.Get(keyOf(id))
+	a, _ := r.attempts.Peek(keyOf(id))
 	r.change(r.now(), func(s *Span) {
 		if a != nil && !a.ended {
 			a.ended = true

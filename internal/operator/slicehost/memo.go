@@ -5,7 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lantern-trust/lantern/internal/base/recent"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -20,16 +21,21 @@ const memoSize = 1 << 14
 // only those repeats.
 type memo struct {
 	message.SliceVerifier
-	checks *recent.Map[mtc.Hash, func() bool]
+	checks *lru.Cache[mtc.Hash, func() bool]
 }
 
 func newMemo(v message.SliceVerifier) *memo {
-	return &memo{v, recent.New[mtc.Hash, func() bool](memoSize)}
+	checks, _ := lru.New[mtc.Hash, func() bool](memoSize) // It fails only for a size below 1.
+	return &memo{v, checks}
 }
 
 // once has those who ask at once wait for one check. OnceValue lets go of the message when that has run.
 func (m *memo) once(check func() bool, name ...[]byte) bool {
-	return m.checks.Keep(sha256.Sum256(slices.Concat(name...)), sync.OnceValue(check))()
+	check = sync.OnceValue(check)
+	if earlier, ok, _ := m.checks.PeekOrAdd(sha256.Sum256(slices.Concat(name...)), check); ok {
+		return earlier()
+	}
+	return check()
 }
 
 func (m *memo) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {
