@@ -108,7 +108,7 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	}
 	ids, err := s.scan(unsentKind, nil, 0, -1)
 	kept, unread := s.scan(keptKind, nil, 0, -1)
-	seen := map[mtc.Hash]bool{} // An order can have both marks, or one that is out of date: 8ae4f6ed had only the first.
+	seen := map[mtc.Hash]bool{} // An order can have both marks, or one that is out of date.
 	for _, id := range slices.Concat(ids, kept) {
 		if o, err := s.Order(id); err == nil && !seen[id] && len(o.Unsent) > 0 && (s.Resume == nil || s.Resume(o)) {
 			unsent = append(unsent, o)

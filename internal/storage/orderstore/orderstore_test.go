@@ -484,21 +484,28 @@ func TestAStartUndoesHalfADowngrade(t *testing.T) {
 	}
 }
 
-// That release submits each order which has the mark, so going back gave it a second entry.
-func TestAnotherDoorsRequestLacksTheMarkThatTheLastReleaseReads(t *testing.T) {
-	dir, own, kept := t.TempDir(), placedIn(1), placedIn(2)
-	own.Unsent, kept.Unsent, kept.Authzs = []byte("own"), []byte("kept"), nil
+func TestAnotherDoorsRequestIsResumedUnderEitherMarkUntilItIsReleased(t *testing.T) {
+	dir, old, kept := t.TempDir(), placedIn(1), placedIn(2)
+	old.Unsent, old.Authzs, kept.Unsent, kept.Authzs = []byte("old"), nil, []byte("kept"), nil
 	s, _ := open(t, dir)
-	must(t, s.put(own, kept))
+	must(t, s.put(old, kept))
+	var asReleased kv.Batch // as dae14858 marked it
+	asReleased.Delete(s.shelfOf(old.Batch).key(unsentKind, old.ID[:]))
+	asReleased.Set(s.shelfOf(old.Batch).key(keptKind, old.ID[:]), old.ID[:])
+	must(t, s.db.Load().Commit(&asReleased))
 	s.Close()
 	s, unsent := open(t, dir)
-	if marked, err := s.scan(unsentKind, nil, 0, -1); err != nil || len(marked) != 1 || marked[0] != own.ID || len(unsent) != 2 {
-		t.Errorf("that release would submit %v, and this one resumes %d: %v", marked, len(unsent), err)
+	if len(unsent) != 2 {
+		t.Fatalf("it resumes %d orders", len(unsent))
 	}
-	released := *kept
-	released.Unsent = nil
-	must(t, s.put(&released))
-	if left, err := s.scan(keptKind, nil, 0, -1); err != nil || len(left) > 0 {
-		t.Errorf("marks are left: %v, %v", left, err)
+	for _, o := range unsent {
+		released := *o
+		released.Unsent = nil
+		must(t, s.put(&released))
+	}
+	s.Close()
+	s, unsent = open(t, dir)
+	if left, err := s.scan(unsentKind, nil, 0, -1); err != nil || len(left)+len(unsent) > 0 {
+		t.Errorf("it resumes %d orders, and marks are left: %v, %v", len(unsent), left, err)
 	}
 }

@@ -23,20 +23,12 @@ type kind uint8
 
 const (
 	orderKind    kind = iota // ID: the whole order and then each change, all after their lengths
-	unsentKind               // ID: the same ID, while this door's order has an unsent request
+	unsentKind               // ID: the same ID, while the order has an unsent request
 	listKind                 // digest of an account, and a count: an ID
 	replacesKind             // digest of an account and a certificate: an ID
-	keptKind                 // as unsentKind, for another door's order. 3e43c57d would submit that as its own.
+	keptKind                 // dae14858 marked another door's unsent request so. Such a mark stays until its shelf is dropped.
 	_                        // An earlier release marked deactivations so.
 )
-
-// markOf returns the kind of key that says that an order has an unsent request.
-func markOf(o *order.Order) kind {
-	if o.IsOwn() {
-		return unsentKind
-	}
-	return keptKind
-}
 
 // A shelf has the orders of one batch, or of shelfTime if that is longer. It is named by its first batch.
 // New keys so fall among few others, and old ones are dropped at once.
@@ -99,9 +91,9 @@ func (d *draft) add(old, o *order.Order) {
 	}
 	d.batch.Set(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), nil)))
 	if len(o.Unsent) > 0 {
-		d.batch.Set(sh.key(markOf(o), o.ID[:]), o.ID[:])
+		d.batch.Set(sh.key(unsentKind, o.ID[:]), o.ID[:])
 	} else if old != nil && len(old.Unsent) > 0 {
-		d.batch.Delete(sh.key(markOf(old), o.ID[:]))
+		d.batch.Delete(sh.key(unsentKind, o.ID[:]))
 	}
 	if o.IsOwn() && old == nil {
 		d.placed++

@@ -83,7 +83,7 @@ func (s *Store) salvage() error {
 		if k == orderKind {
 			if o, err := unmarshal(mtc.Hash(name), value); err == nil {
 				if lastRun = max(lastRun, o.Run); len(o.Unsent) > 0 {
-					b.Set(sh.key(markOf(o), name), name)
+					b.Set(sh.key(unsentKind, name), name)
 				}
 			}
 		}
