@@ -9,8 +9,6 @@ type Worker struct {
 	Roles []string `json:"roles,omitempty"`
 	// Why says what is wrong with one that is failing.
 	Why string `json:"why,omitempty"`
-	// Credulous says that it checks sites, and is of a release that does not test whether its resolver refuses what is bogus.
-	Credulous bool `json:"credulous,omitempty"`
 }
 
 // A WorkerState says whether a worker does its work.

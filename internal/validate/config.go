@@ -164,7 +164,7 @@ func (c Config) references(p *policy.Policy) (urls []string) {
 func (v *Validator) Settings(p *policy.Policy) Settings {
 	c := v.config
 	return Settings{
-		Period: p.Period, Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
+		Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
 		Identities: c.Identities(p), Doors: c.Doors(p), References: c.references(p), PerHost: c.MaxConnections / 2,
 	}
 }

@@ -97,7 +97,6 @@ type Result struct {
 
 // Settings are what a Checker takes from its operator, so that all of them judge alike.
 type Settings struct {
-	Period       time.Duration
 	Timeout      time.Duration
 	TestSuffixes []string
 	CanaryZone   string

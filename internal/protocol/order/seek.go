@@ -35,7 +35,6 @@ var ErrUnsure = errors.New("this operator cannot tell yet whether the order was 
 // and otherwise [ErrUnknown] or [ErrUnsure].
 type Sought struct {
 	Number uint64
-	Order  mtc.Hash
 	Err    error
 	// Claims are what too few peers have said. One that the log bears out goes to [Machine.Adopt].
 	Claims []Found
@@ -180,7 +179,7 @@ func (m *Machine) Adopt(f Found) error {
 
 func (m *Machine) endSeek(i int, sought Sought) {
 	sought.Unstamped = m.seeks[i].isUnstamped(m.Policy)
-	sought.Number, sought.Order, sought.Passes = m.seeks[i].number, m.seeks[i].order, m.seeks[i].commonestPasses()
+	sought.Number, sought.Passes = m.seeks[i].number, m.seeks[i].commonestPasses()
 	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }

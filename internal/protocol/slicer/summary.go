@@ -14,8 +14,8 @@ import (
 type Summary struct {
 	// Policy is the newest that the core knows. Messages are to be decoded under it.
 	Policy *policy.Policy
-	// Roster are the operators worth talking to, and Up those that lately hear and are heard, with this one.
-	Roster, Up policy.Set
+	// Up are the operators that lately hear and are heard, with this one.
+	Up policy.Set
 
 	// Doubted are the peers whose passes this door should not count on: they are not signing, or have
 	// lately left an entry short, or passed a request and then gave no yes. They may be more than f.
@@ -88,7 +88,7 @@ type Held struct {
 // Summary returns where the core stands.
 func (c *Core) Summary() Summary {
 	s := Summary{
-		Policy: c.newest, Roster: c.roster, Up: c.peers.inTouch(),
+		Policy: c.newest, Up: c.peers.inTouch(),
 		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),
 		Endings: c.storer.stored.Endings(), LacksEndings: !c.copier.isDone(), ShareUsed: c.state.ShareUsed(c.Self),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
