@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -48,7 +49,7 @@ func TestNoPollIsHeldWhileTheProcessIsShortOfFiles(t *testing.T) {
 func TestNoConnectionIsTakenWhileTheProcessIsShortOfFiles(t *testing.T) {
 	b := newBudget(1<<30, false)
 	b.files = 1
-	ln, err := (&Server{Address: "127.0.0.1:0"}).listen(b)
+	ln, err := (&Server{Address: "127.0.0.1:0", Monitor: NewMonitor(slog.New(slog.DiscardHandler), nil)}).listen(b)
 	must(t, err)
 	client, err := net.Dial("tcp", ln.Addr().String())
 	must(t, err)
