@@ -5,17 +5,22 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/binary"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -99,6 +104,26 @@ func TestOnlyAnAccountsOwnRevocationsEndWithIt(t *testing.T) {
 		f := o.newEndorser(&slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}}, cores).Facts(p, parcel.Items[0])
 		if !f.Proof.Holds() || f.Account.Holds() != c.ignored {
 			t.Errorf("with no account confirmed, a revocation by %s has the proof %+v and the account %+v", name, f.Proof, f.Account)
+		}
+	}
+}
+
+// Any other door could cite an authorization that its owner has deactivated.
+func TestOnlyAnOrdersOwnDoorMayCiteItInARevocation(t *testing.T) {
+	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
+	logtest.Must(t, o.openACME())
+	t.Cleanup(o.acme.Orders.Store.Close)
+	var cited *order.Order
+	o.acme.Orders.Look(func(m *order.Machine) {
+		cited = m.Draft(&account.Account{}, []string{"a.test"}, order.Wishes{}, order.Random{})
+	})
+	logtest.Must(t, o.acme.Orders.Store.Commit([]*order.Order{cited}, nil))
+	r := &request.Request{Method: request.ACME, Names: cited.Names, Proof: []byte(`{}`), Revocation: &request.Revocation{List: new(revocation.List)}}
+	logtest.Must(t, order.CiteOrders(r, []mtc.Hash{cited.ID}))
+	for door, refused := range map[int]bool{1: false, 2: true} {
+		got := o.newEndorser(nil, nil).Grant(seal.Ref{Door: door}, seal.Item{Request: r}, verdict.Order{})
+		if strings.Contains(got.Detail, "own orders") != refused {
+			t.Errorf("door %d gets %+v", door, got)
 		}
 	}
 }

@@ -10,7 +10,7 @@ an `invalid` order turned `valid` after three lost disks, and a three-to-two spl
 | Record the order's end in a slice | Sound, but it adds a kind of item and a rule to `apply` for a race that needs an owner to revoke within seconds of ordering |
 | **Do not decide the race** | Chosen. The certificate is revoked whichever way the order ends, so nobody gains by the answer |
 
-An entered order is `processing` until it has its certificate or expires. Meanwhile its `error` names the revocation, so an owner who looks learns the reason at once.
+An entered order is `processing` until it has its certificate or expires. Meanwhile its `error` names the revocation, so an owner who looks learns the reason when its poll's hold of 20 s ends.
 The status is now one pure function of the order and the log, `Order.Status`, which the simulator can call too. The revocation is not among its inputs.
 
 **Gain.** About 330 lines, five kinds of message and three stored parts are gone. A poll of a revoked order asks no peer, and needs no quorum. A finalize no longer writes a byte to say that it was answered.
