@@ -1,15 +1,32 @@
 # The journal
 
-Each entry below is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures and "the release" are those of their day.
+Each entry below is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures, tests' names and "the release" are those of their day.
 Where only a part is superseded, the rest is current. The [manual](../README.md#documentation) describes today's product, and [experiments](experiments/) has the code of rivals that lost.
 Holds, lanes, reports, the tally and late answers are superseded by [the switch](decisions/the-switch.md), wherever an entry has them.
+So are promises of keys and hearings, by [endings-in-slices](decisions/endings-in-slices.md); reminders to a restored door, by [a-restored-door-knows](decisions/a-restored-door-knows.md); and votes on a revoked order, by [revocation-ends-no-order](decisions/revocation-ends-no-order.md).
 
 The entries are in `decisions/`, `superseded/` and `reviews/`.
 
+## Read these first
+
+Read the [architecture](../docs/design/architecture.md), and keep the [glossary](../docs/reference/glossary.md) beside you. Then these twelve explain why Lantern is as it is:
+
+1. [threshold-signature](decisions/threshold-signature.md): why five operators sign with separate ML-DSA keys, and not with one threshold key.
+2. [agreement](decisions/agreement.md): why the operators agree through a Tendermint core of our own.
+3. [slices](decisions/slices.md): how the log grows in small signed steps, so that a certificate takes seconds.
+4. [the-switch](decisions/the-switch.md): what slices replaced. It explains why many older entries are superseded.
+5. [applying-a-slice](decisions/applying-a-slice.md): what every operator must check before a request becomes an entry.
+6. [format-3](decisions/format-3.md): the log and the signed windows that relying parties check.
+7. [recovery](decisions/recovery.md): how an operator comes back from a restart or a lost disk.
+8. [acme](decisions/acme.md): how a stock ACME client can use an operator that may lie.
+9. [endings-in-slices](decisions/endings-in-slices.md): why the log orders the changes to ACME accounts.
+10. [revocation-on-slices](decisions/revocation-on-slices.md): how a certificate is revoked.
+11. [handover](decisions/handover.md): how the operators change without a fork.
+12. [one-simulator](decisions/one-simulator.md): how all of this is tested under faults and liars.
+
 ## Bugs
 
-[Each bug has a file](bugs/README.md), by area: how it showed, its cause, the fix, its test and what the fix cost. Those that are open are in the
-[known issues](../docs/reference/known-issues.md).
+[Each bug has a file](bugs/README.md), by area: how it showed, its cause, the fix, its test and what the fix cost. The open ones are listed first.
 
 ## The protocol
 
@@ -52,13 +69,17 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [native-wire-in-slices](decisions/native-wire-in-slices.md) | The request API, once a door stores nothing | Current |
 | [operator-around-slices](decisions/operator-around-slices.md) | The operator around the core of slices | Current |
 | [reading-the-open-batch](decisions/reading-the-open-batch.md) | Reading the open batch | Current |
-| [revocation-on-slices](decisions/revocation-on-slices.md) | Revoking when certificates come in seconds | Current |
+| [revocation-on-slices](decisions/revocation-on-slices.md) | Revoking when certificates come in seconds | How long a revocation's status lasts is superseded by [grants-in-the-window](decisions/grants-in-the-window.md) |
 | [signing-beside-the-stores](decisions/signing-beside-the-stores.md) | A head is signed while the stores take its entries | Current |
-| [simulating-both-doors](decisions/simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | Current |
+| [simulating-both-doors](decisions/simulating-both-doors.md) | Both doors and the upgrade in the simulator, and one liar for it and for real processes | How ACME is simulated is superseded by [one-simulator](decisions/one-simulator.md) |
 | [the-switch](decisions/the-switch.md) | The switch to slices | Current |
 | [the-first-batch-lingers](decisions/the-first-batch-lingers.md) | Held requests enter an overdue batch, within the bound on CAA checks | Current |
 | [upgrade-to-slices](decisions/upgrade-to-slices.md) | Moving a running consortium to slices | Current |
 | [yesterdays-verdict](decisions/yesterdays-verdict.md) | What an upgrade does not judge again | Current |
+| [versioned-rules](decisions/versioned-rules.md) | Changing the rules by which a slice is applied | Current |
+| [endings-in-slices](decisions/endings-in-slices.md) | Key changes and deactivations as items of slices | Current |
+| [grants-in-the-window](decisions/grants-in-the-window.md) | A batch's window covers the revocations that it granted | Current |
+| [mending-until-expiry](decisions/mending-until-expiry.md) | An order that has an entry is mended until it expires | Current |
 
 ## Scale and adoption
 
@@ -66,10 +87,10 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 |---|---|---|
 | [a-cheaper-lab](decisions/a-cheaper-lab.md) | A cheaper lab, and one that knows when it is late | Current |
 | [a-door-in-a-burst](decisions/a-door-in-a-burst.md) | A door in a burst, and past its limit | Current |
-| [a-lease-on-the-accounts](decisions/a-lease-on-the-accounts.md) | A lease on the accounts | Current |
+| [a-lease-on-the-accounts](superseded/a-lease-on-the-accounts.md) | A lease on the accounts | Superseded by [accounts-from-the-log](decisions/accounts-from-the-log.md) |
 | [choosing-a-source](decisions/choosing-a-source.md) | One way to choose a source | Current |
 | [dns-persist](decisions/dns-persist.md) | dns-persist-01 | Current |
-| [heirs](decisions/heirs.md) | Who mends a dead door's order | Current |
+| [heirs](decisions/heirs.md) | Who mends a dead door's order | Current, and extended by [mending-until-expiry](decisions/mending-until-expiry.md) |
 | [large-batches-in-the-log](decisions/large-batches-in-the-log.md) | Proofs, names and evidence in batches of millions | Current |
 | [limits-and-customers](decisions/limits-and-customers.md) | Limits as rows, customers, and one URL | Current |
 | [native-overload](decisions/native-overload.md) | Finishing first in a native overload | Current |
@@ -144,13 +165,14 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [odd-sites](decisions/odd-sites.md) | Sites that a browser reaches and Go does not | Current |
 | [validation-cost](decisions/validation-cost.md) | `http.Transport` against a lean fetch | Current |
 | [validation-plumbing](decisions/validation-plumbing.md) | Our own DNS and HTTP code, against libraries | Current |
+| [one-check-in-several-turns](decisions/one-check-in-several-turns.md) | One check that waits in several doors' turns | Current |
 
 ## ACME
 
 | Entry | About | State |
 |---|---|---|
 | [acme](decisions/acme.md) | ACME through a front door that may lie | Its structure and accounts are superseded by [acme-rebuild](decisions/acme-rebuild.md) |
-| [acme-rebuild](decisions/acme-rebuild.md) | ACME in three parts, and accounts with no agreement | Whom the door waits for, and how accounts are copied, are superseded by [acme-spare](decisions/acme-spare.md) and [accounts-under-liars](decisions/accounts-under-liars.md) |
+| [acme-rebuild](decisions/acme-rebuild.md) | ACME in three parts, and accounts with no agreement | Whom the door waits for is superseded by [acme-spare](decisions/acme-spare.md), and its accounts by [accounts-under-liars](decisions/accounts-under-liars.md) and [endings-in-slices](decisions/endings-in-slices.md) |
 | [acme-seals](decisions/acme-seals.md) | A result that outlives its operator's disk | Current |
 | [acme-passers](superseded/acme-passers.md) | No receipt for an order that cannot be issued | Superseded by [the switch](decisions/the-switch.md) |
 | [a-passer-with-a-full-disk](superseded/a-passer-with-a-full-disk.md) | No receipt on the pass of an operator that cannot write | Superseded by [the switch](decisions/the-switch.md) |
@@ -162,11 +184,14 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [acme-entrance](decisions/acme-entrance.md) | Letting calls in by rounds, and keeping waiting clients quiet | Its overdraft and its answers by the crowd's size are superseded by the next entry |
 | [the-busiest-door](decisions/the-busiest-door.md) | Why the busiest door refused good owners, and what a waiting one costs | Current |
 | [acme-scouts](decisions/acme-scouts.md) | Three operators first for challenges, while all are busy | Current |
-| [accounts-under-liars](decisions/accounts-under-liars.md) | Accounts that no record can stop | Current |
+| [accounts-under-liars](decisions/accounts-under-liars.md) | Accounts that no record can stop | How key changes and deactivations are copied is superseded by [accounts-from-the-log](decisions/accounts-from-the-log.md) |
 | [waiting-crowd](decisions/waiting-crowd.md) | More waiting clients than a door has files | Its ranks for the CPU and its 20 s answers are superseded by [acme-entrance](decisions/acme-entrance.md) |
 | [stock-renewals](decisions/stock-renewals.md) | A stock client's renewal must not take a site down | Current |
 | [twins-for-the-orders-log](decisions/twins-for-the-orders-log.md) | A twin for each log and manifest of the orders | Current |
-| [who-owes-an-order-its-certificate](decisions/who-owes-an-order-its-certificate.md) | Whoever said yes owes an ACME order its certificate | Current |
+| [who-owes-an-order-its-certificate](decisions/who-owes-an-order-its-certificate.md) | Whoever said yes owes an ACME order its certificate | Current, and extended by [mending-until-expiry](decisions/mending-until-expiry.md) |
+| [accounts-from-the-log](decisions/accounts-from-the-log.md) | Accounts from the log, their contacts, and one check that a door is up to date | Current |
+| [a-restored-door-knows](decisions/a-restored-door-knows.md) | How a door notices that its disk is old | Current |
+| [revocation-ends-no-order](decisions/revocation-ends-no-order.md) | Revocation ends certificates, and never orders | Current |
 
 ## Workers
 
@@ -203,9 +228,10 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [a-yes-said-again](superseded/a-yes-said-again.md) | The date of a yes that is said again | Superseded by [the switch](decisions/the-switch.md) |
 | [flooded-lists-and-the-release](superseded/flooded-lists-and-the-release.md) | A flooded list, and an operator that has not upgraded | Superseded by [the switch](decisions/the-switch.md) |
 | [upgrading-from-the-second-release](superseded/upgrading-from-the-second-release.md) | Two releases side by side, under load | Superseded by [the switch](decisions/the-switch.md) |
-| [one-gate-for-answers](decisions/one-gate-for-answers.md) | One gate for answers | Current |
-| [one-change-of-a-key](decisions/one-change-of-a-key.md) | Which of two changes of a key stands | Current |
+| [one-gate-for-answers](decisions/one-gate-for-answers.md) | One gate for answers | Its exceptions for ACME are superseded by [accounts-from-the-log](decisions/accounts-from-the-log.md) |
+| [one-change-of-a-key](superseded/one-change-of-a-key.md) | Which of two changes of a key stands | Superseded by [endings-in-slices](decisions/endings-in-slices.md) |
 | [who-counts-as-up](decisions/who-counts-as-up.md) | Who counts as up | Current |
+| [answers-that-do-not-guess](decisions/answers-that-do-not-guess.md) | Four answers that gave a guess as a fact | Current |
 
 ## Testing
 
@@ -236,6 +262,9 @@ The entries are in `decisions/`, `superseded/` and `reviews/`.
 | [stories-operator](reviews/stories-operator.md) | The operator's tests, replayed against slices | Current |
 | [stories-upgrade](reviews/stories-upgrade.md) | What became of the tests of lanes, the tally and the upgrades | Current |
 | [a-bare-quorum-in-the-simulator](decisions/a-bare-quorum-in-the-simulator.md) | A bare quorum in the simulator | Current |
+| [one-simulator](decisions/one-simulator.md) | One simulator for ACME and the log | Current |
+| [owners-with-one-url](decisions/owners-with-one-url.md) | Owners who have only the consortium's URL | Current |
+| [good-orders-that-became-invalid](decisions/good-orders-that-became-invalid.md) | Why 309 good orders became invalid in a large run | Current |
 
 ## Reviews
 

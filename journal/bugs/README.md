@@ -1,5 +1,49 @@
 # Bugs
 
+Each bug has a file: how it showed, its cause, the fix, its test and what the fix cost. A file names the tests of its day, and some have since been renamed or have gone with their code.
+The first list has the files that leave something open. The rest are fixed, have gone with their code, or end in a limit that the file states.
+For today's product, read the [known issues](../../docs/reference/known-issues.md) and the [limits that have no cure](../../docs/design/threat-model.md#limits-that-have-no-cure).
+
+## Open, wholly or in part
+
+- [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
+- [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
+- [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
+- [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
+- [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
+- [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
+- [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
+- [mod_md never renewed once its door had forgotten its order](acme/mod-md-kept-a-forgotten-order.md)
+- [One damaged block lost all of a door's unfinalized orders](acme/one-damaged-block-lost-all-orders.md)
+- [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
+- [With two operators out, a few orders stay `processing`](acme/processing-with-two-out.md)
+- [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
+- [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
+- [Four delays that tests had been moved off](acme/waits-that-tests-were-moved-off.md)
+- [A door that had had its part of the batch took ACME orders that it could not finish](doors/a-spent-door-took-orders.md)
+- [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
+- [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
+- [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
+- [A slice that was locked before an outage is issued on old CAA checks](protocol/locked-slice-has-old-caa-checks.md)
+- [A restart in a handover waits for the newcomer](protocol/restart-in-a-handover-waits.md)
+- [Go's TLS client cannot parse a certificate of draft 9 (open)](relying-parties/go-cannot-parse-draft-9.md)
+- [One address can spend a door's saved room for compromised keys (open)](revocation/one-address-spends-the-room-for-keys.md)
+- [A lost or damaged table lost its orders, and stopped the door's writes](storage/a-lost-table-lost-its-orders.md)
+- [An operator's memory keeps growing (open in part)](storage/memory-keeps-growing.md)
+- [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
+- [Three kinds of gate were still eased](testing/gates-that-were-still-eased.md)
+- [Any number of requests could expire after their turn](testing/lapses-had-no-bound.md)
+- [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
+- [A leaver that upgraded 15 s late lost receipts](upgrades/a-late-leaver-lost-receipts.md)
+- [A door that upgraded early gave an acknowledged order's poll 503](upgrades/an-early-door-refused-polls.md)
+- [Any entry renewed the first batch's wait for held requests](upgrades/any-entry-renewed-the-first-batchs-wait.md)
+- [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
+- [The upgrade drill once stood still](upgrades/upgrade-drill-stood-still.md)
+- [A flood kept a slow resolver full, and nothing was issued](validation/a-flood-kept-a-slow-resolver-full.md)
+- [An operator's own block on DNS over TCP was blamed on sites](validation/blocked-dns-over-tcp.md)
+- [Glances went on visiting a host that had asked for a pause](validation/glances-ignore-a-paced-host.md)
+- [A slow site waited for silent ones](validation/slow-site-waits-for-silent-ones.md)
+
 ## ACME
 
 - [A restored door took spent nonces again](acme/a-backup-took-spent-nonces.md)
@@ -11,25 +55,20 @@
 - [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
 - [A download at a door that was catching up got 503](acme/a-download-at-another-door-was-not-repeated.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
-- [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
 - [A liar stopped the others repeating a deactivation](acme/a-liar-crowded-out-reminders.md)
 - [An operator asked only once for a pass that a liar had stripped](acme/a-recalled-pass-is-asked-for-once.md)
 - [An operator's refusal blames the CSR](acme/a-refusal-blames-the-csr.md)
 - [A refused account could finalize with a new key](acme/a-refused-account-finalized-with-a-new-key.md)
-- [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
+- [A restored door gave a finalized order a second stamp](acme/a-restored-door-gave-a-second-stamp.md)
 - [An order that finalize had called `processing` was lost in an outage, or with its door's disk](acme/a-seal-acknowledged-an-order.md)
-- [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
-- [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
 - [A key change that had waited for promises closed its account](acme/a-waiting-key-change-closes-the-account.md)
 - [A door with a backlog of accounts confirmed none](acme/account-backlog-confirms-nothing.md)
 - [A valid authorization could not revoke, if the door's own check had failed](acme/acme-own-check-blocks-revocation.md)
 - [An ACME revocation got 200 and was never carried out](acme/acme-revocation-dropped.md)
 - [Calls that got 503 in an outage spent an address's limits](acme/an-outage-spent-the-limits.md)
-- [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
 - [A door's backup revived a deactivated authorization, and its order was issued](acme/backup-revived-a-deactivated-authorization.md)
-- [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
 - [CI left out long orders, and orders at their last call](acme/ci-left-out-the-hard-orders.md)
 - [Confirmed contacts were lost, if the account had ever changed its key](acme/contacts-lost-after-key-change.md)
 - [Damage to `acme/customers` went unnoticed](acme/damaged-customers-went-unnoticed.md)
@@ -37,11 +76,10 @@
 - [With two down, one flipped bit got an acknowledged order rejected](acme/damaged-order-gets-no-verdict.md)
 - [A damaged order record was never fetched again, and `doctor` found nothing](acme/damaged-order-never-mended.md)
 - [An order with a receipt is issued after its account is deactivated (a limit)](acme/deactivated-accounts-order-is-issued.md)
-- [After a long outage, a deactivation stops an order that has its receipt (open)](acme/deactivation-stops-an-order-after-an-outage.md)
+- [After a long outage, a deactivation stops an order that has its receipt](acme/deactivation-stops-an-order-after-an-outage.md)
 - [A deaf door made an order `invalid` whose certificate verified in time](acme/deaf-door-calls-order-invalid.md)
 - [A door that lost its disk in a finalize got the order back without its passes](acme/door-regained-an-order-without-its-passes.md)
 - [A door that was catching up refused its owners](acme/door-that-catches-up-refuses-orders.md)
-- [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
 - [An evicted operator held a finalize until its owner gave up](acme/evicted-door-holds-a-finalize.md)
 - [Failed finalizes of one order spent a domain's whole limit of certificates](acme/failed-calls-spent-the-limits.md)
 - [A key change that had failed closed the account after another](acme/failed-key-change-closed-the-account.md)
@@ -72,14 +110,13 @@
 - [An order that three operators refused at finalize got "try again later"](acme/late-refusal-told-as-an-outage.md)
 - [Orders' later names filled a door's challenges in flight](acme/later-names-fill-a-door.md)
 - [A liar could strip the pass that an operator with a lost disk needs](acme/liar-strips-passes.md)
-- [Long orders miss the close while one operator is down and one is slow (open)](acme/long-orders-miss-the-close.md)
+- [Long orders miss the close while one operator is down and one is slow](acme/long-orders-miss-the-close.md)
 - [A lost answer to new-order stopped mod_md's renewal for hours](acme/lost-new-order-blocked-a-renewal.md)
-- [The loss of a worker's machine ends the clients that wait through it (open)](acme/lost-worker-machine-ends-waiting-clients.md)
+- [The loss of a worker's machine ends the clients that wait through it](acme/lost-worker-machine-ends-waiting-clients.md)
 - [A lying door can close a stock client's account](acme/lying-door-closes-accounts.md)
 - [A lying door hands a stock client a certificate that does not verify (a limit)](acme/lying-door-hands-out-bad-certificate.md)
 - [An operator that missed a key change said a final no to the new key](acme/missed-key-change-rejects-orders.md)
 - [An operator that came back was not asked for the names that it had missed](acme/missed-names-were-never-made-up.md)
-- [mod_md never renewed once its door had forgotten its order](acme/mod-md-kept-a-forgotten-order.md)
 - [Moving an operator lost the last hour's ACME orders at its door](acme/move-strands-acme-orders.md)
 - [newAccount told a deactivated account or a former key that it was valid](acme/new-account-reads-a-stale-copy.md)
 - [With no quorum, `newAccount` took 40 s to answer](acme/new-account-takes-40-s.md)
@@ -91,8 +128,6 @@
 - [An older order hid the certificate that let an account revoke](acme/older-order-hides-newer-certificate.md)
 - [One flipped bit in `accounts.db` crashed the whole operator](acme/one-bit-crashes-the-operator.md)
 - [One flipped bit hid accounts, and passed the scrub and `doctor`](acme/one-bit-hides-accounts.md)
-- [One damaged block lost all of a door's unfinalized orders](acme/one-damaged-block-lost-all-orders.md)
-- [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
 - [Other operators called an order `invalid` a whole batch early](acme/order-invalid-a-batch-early.md)
 - [An order in the log was `invalid`, at some operators only](acme/order-invalid-though-in-the-log.md)
 - [An order of many long names passed every challenge, and could not be finalized](acme/order-too-long-to-finalize.md)
@@ -103,19 +138,19 @@
 - [Four faults that held orders up](acme/orders-that-faults-held-up.md)
 - [With `instant = false`, an outage across two closes left an order short](acme/outage-across-two-closes.md)
 - [An outage deleted acknowledged ACME orders as their certificates were issued](acme/outage-clears-acme-orders.md)
+- [An overloaded door said that it could not write to its disk](acme/overload-was-blamed-on-the-disk.md)
 - [An override for a domain in Unicode was taken, and did nothing](acme/override-in-unicode-does-nothing.md)
 - [A domain under a new suffix could have no override](acme/override-under-a-new-suffix.md)
 - [A lying door wrote 30 kB to its peers' disks for each refused order](acme/padded-passes-filled-the-disk.md)
 - [A door that was paused failed its challenges before it read the passes](acme/paused-door-fails-challenges.md)
 - [With a full disk, a poll of another door's order got no answer](acme/poll-hangs-on-a-full-disk.md)
-- [With two operators out, a few orders stay `processing`](acme/processing-with-two-out.md)
 - [A limit that was raised stayed wholly spent](acme/raised-limit-stays-spent.md)
 - [A door that was fetching the log gave accounts listed keys](acme/rebuilt-door-took-a-listed-key.md)
 - [An ACME order got its receipt and was then rejected, when one of five passers died](acme/receipt-with-too-few-yeses.md)
 - [Three operators' refusal was blamed on the site](acme/refusal-blamed-on-the-site.md)
 - [Refused orders used up the account's limit](acme/refused-orders-use-up-the-limit.md)
 - [A door on an empty disk told every client to renew at once](acme/renewal-window-from-an-old-log.md)
-- [An order's `replaces` was missing at other front doors (narrowed, and open)](acme/replaces-missing-at-another-door.md)
+- [An order's `replaces` was missing at other front doors](acme/replaces-missing-at-another-door.md)
 - [Orders that were made at once all replaced the same certificate](acme/replaces-twice.md)
 - [After a restart, a door brought all its certbots back in the same second](acme/restart-forgets-the-crowd.md)
 - [An orderly restart gave 503 to much of the crowd that the door had held](acme/restart-refused-held-polls.md)
@@ -133,7 +168,6 @@
 - [A door that was behind told a revoked certificate's client to come back in six hours](acme/stale-door-says-six-hours.md)
 - [Orders that cannot be sealed hold up a door's good owners](acme/stuck-orders-stall-a-door.md)
 - [A live backup of `accounts.db` passed the scrub, and revived deactivated accounts](acme/torn-backup-revives-accounts.md)
-- [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
 - [Two accounts could change to the same key](acme/two-accounts-one-key.md)
 - [Two key changes that had both failed closed the account](acme/two-failed-key-changes-closed-the-account.md)
 - [Two key changes at once both got 200, and closed the account](acme/two-key-changes-at-once.md)
@@ -141,10 +175,9 @@
 - [Two liars chose the advice for a failed challenge](acme/two-liars-chose-the-advice.md)
 - [An order was `invalid` at one operator, and then `valid`](acme/two-stamps-two-ends.md)
 - [Orders that could not be sealed stopped their door's line](acme/unsealed-orders-kept-the-lines-room.md)
+- [One operator could rewrite contacts, and unchanged ones spent a limit](acme/unsigned-and-unchanged-contacts.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
-- [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
-- [Four delays that tests had been moved off (open)](acme/waits-that-tests-were-moved-off.md)
 
 ## Front doors
 
@@ -154,7 +187,6 @@
 - [A nearly full door took new certificates](doors/a-nearly-full-door-took-certificates.md)
 - [A rejection in a handover showed five yeses](doors/a-rejection-with-five-yeses.md)
 - [A lying door could write evidence past its ration](doors/a-repacked-order-wrote-for-free.md)
-- [A door that had had its part of the batch took ACME orders that it could not finish](doors/a-spent-door-took-orders.md)
 - [Absent owners held up new orders](doors/absent-owners-held-up-new-orders.md)
 - [After its clock had been ahead, a door never renewed its allowances](doors/allowance-stays-in-the-future.md)
 - [An address's part grew with the capacity](doors/an-addresss-part-grew-with-the-capacity.md)
@@ -184,7 +216,6 @@
 - [`LanternRefusing` missed ACME orders over their allowance](doors/refusing-alert-missed-acme.md)
 - [A status could be `pending`, short or `expired` after another operator knew better](doors/stale-statuses-passed-the-gate.md)
 - [One address's status calls held up every ACME finalize](doors/status-calls-hold-up-acme.md)
-- [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [An orderly restart cut a TLS handshake that paused for 750 ms](doors/stop-cuts-a-distant-handshake.md)
 - [The wait for a seventh pass outlasted the request](doors/the-grace-outlasted-a-request.md)
 - [An overdue order was passed over, and a refund left credit](doors/two-slips-in-the-line-and-the-allowance.md)
@@ -205,6 +236,7 @@
 - [An operator or mirror without `format` never started again](log/a-lost-format-file-stopped-the-start.md)
 - [A mirror whose source was down denied a certificate](log/a-mirror-without-its-source-denied-a-certificate.md)
 - [A mirror's policy had no amendments](log/a-mirrors-policy-had-no-amendments.md)
+- [A throttled mirror ignored Retry-After, and never backed off](log/a-throttled-mirror-never-backed-off.md)
 - [A watch that had no window slept for a minute](log/a-watch-with-no-window-slept-a-minute.md)
 - [Damage that an export met waited a day for the mirror](log/an-export-could-not-tell-its-mirror.md)
 - [`audit` convicted an earlier release behind a cache that ignores the query](log/an-old-mirror-behind-a-cache.md)
@@ -275,6 +307,7 @@
 - [A repeated rotation overwrote keys in use](operating/a-repeated-rotation-overwrites-keys.md)
 - [`export --out s3://bucket/x` claimed success](operating/a-url-is-taken-for-a-path.md)
 - [A worker that was left on an earlier release checked nothing, and was `ok`](operating/a-worker-of-another-release-was-ok.md)
+- [An operator whose HTTPS certificate had expired was healthy](operating/an-expired-https-certificate-was-healthy.md)
 - [An order that had ended with no entry became `processing` again](operating/an-invalid-order-was-processing-again.md)
 - [An outage withheld the notice and the policy file](operating/an-outage-withheld-signed-things.md)
 - [An overtaken rotation had no way on](operating/an-overtaken-rotation-had-no-way-on.md)
@@ -338,7 +371,10 @@
 - [An operator that could not write said that it had published nothing](operating/stopped-node-says-batch-zero.md)
 - [`amend submit` said that an amendment had expired, and the log then recorded it](operating/submit-says-expired.md)
 - [After a restart, an operator stopped telling of a submitted amendment](operating/submitted-amendment-forgotten.md)
+- [The same keys signed a second log](operating/the-same-keys-signed-a-second-log.md)
+- [The status page misread outages](operating/the-status-page-misread-outages.md)
 - [Errors in TOML files named a letter that was not there, or a Go field](operating/toml-errors-name-the-wrong-thing.md)
+- [The systemd units and the alerts had gaps](operating/units-and-alerts-had-gaps.md)
 
 ## Owners' tools
 
@@ -348,6 +384,7 @@
 - [`watch` raised the alarm for a site's own new key](owners/a-key-made-during-a-watch.md)
 - [A replacement waited at the door that had held up its request](owners/a-replacement-waited-at-the-same-door.md)
 - [A stopped DNS hook's children ran on](owners/a-stopped-hook-ran-on.md)
+- [A time-out made an acknowledged revocation look failed](owners/a-timeout-hid-an-acknowledged-revocation.md)
 - [`watch --follow` stopped looking for minutes](owners/a-watch-stopped-looking.md)
 - [An ACL on `key.pem` opened the key to its group, and locked the server out](owners/acl-opens-a-key.md)
 - [An added name that failed its check kept `server.pem` on an old certificate](owners/added-name-freezes-server-pem.md)
@@ -358,7 +395,7 @@
 - [A native client called seven times a second in an outage](owners/client-hammers-in-an-outage.md)
 - [One run with the clock ahead stopped a site's renewals](owners/clock-ahead-stops-renewals.md)
 - [A CSR for a new key locked browsers out for a day](owners/csr-for-a-new-key.md)
-- [A CSR for a new key replaces the working certificate at once (open)](owners/csr-key-change-skips-the-day.md)
+- [A CSR for a new key replaces the working certificate at once](owners/csr-key-change-skips-the-day.md)
 - [DNS records stayed up for good if a run ended just after its certificate](owners/cut-off-cleanup-leaves-records.md)
 - [One flipped bit in certs/ was copied over a sound server.pem](owners/damaged-copy-is-served.md)
 - [A damaged note of a dropped request stopped `watch --site`](owners/damaged-note-stopped-a-watch.md)
@@ -402,7 +439,6 @@
 - [`revoke --compromised DIR` ended before any signed list had the key](owners/listed-keys-were-not-awaited.md)
 - [One renew by hand made the timer's --reload miss a change](owners/manual-renew-owes-no-reload.md)
 - [`revoke draft` took minutes over a file of many keys](owners/many-keys-take-minutes.md)
-- [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
 - [--new-key was dropped if cert.pem was missing](owners/new-key-dropped.md)
 - [A waiting next.key undid the permissions that let a server in](owners/new-key-drops-permissions.md)
 - [Adding a name took the old names down for a day](owners/new-name-skips-the-day.md)
@@ -433,6 +469,7 @@
 - [Behind the proxy, nginx sent visitors to its own port](owners/proxy-passed-on-a-private-port.md)
 - [The proxy passed over three kinds of ordinary file in silence](owners/proxy-passes-over-ordinary-files.md)
 - [Under `ip_nonlocal_bind`, the proxy could not reach a web server on another machine](owners/proxy-takes-any-address-for-its-own.md)
+- [The proxy took a far IPv6 web server for its own](owners/proxy-took-a-far-ipv6-server-for-its-own.md)
 - [`rebuild` gave an older certificate](owners/rebuild-gave-an-older-certificate.md)
 - [`lantern rebuild` gave an older certificate while a validator lagged](owners/rebuild-passed-over-a-lagging-entry.md)
 - [A kill in a change of key made a relative link absolute](owners/relative-key-link-made-absolute.md)
@@ -499,6 +536,7 @@
 - [A visitor's `X_Real_IP` passed for the proxy's](owners/underscores-speak-for-the-proxy.md)
 - [A file that could not be written or shared stopped a site's renewals](owners/unwritable-file-stops-renewals.md)
 - [A visitor could give the web server an address of its choice](owners/visitor-speaks-for-the-proxy.md)
+- [`watch` read `--key` files once](owners/watch-read-its-key-files-once.md)
 - [`watch --key` refused a provider's certificates](owners/watch-refuses-a-providers-certificates.md)
 - [A link in the web root gave only "path escapes from parent"](owners/web-root-link.md)
 - [A wildcard in place of every name was served at once](owners/wildcard-skips-the-day.md)
@@ -509,12 +547,12 @@
 
 - [A door kept a short request whose key was listed, and never rejected it](protocol/a-barred-request-lacked-its-noes.md)
 - [A request that a revocation had barred was called waiting](protocol/a-barred-request-was-called-waiting.md)
-- [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
 - [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
 - [A full batch had an empty slice signed each second](protocol/a-full-batch-signed-empty-slices.md)
 - [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
 - [A liar had its junk charged to honest doors](protocol/a-liar-spends-honest-doors-shares.md)
 - [One door's proofs stopped every receipt, and held up the close](protocol/a-liars-proofs-hold-up-the-close.md)
+- [A peer that never answers held up a refusal](protocol/a-mute-peer-held-up-a-refusal.md)
 - [A peer could queue 4 GiB, and keep its place among the archive's peers](protocol/a-peer-fills-the-queues.md)
 - [A door that had just started trusted withholders for five seconds](protocol/a-restarted-door-trusts-withholders.md)
 - [An amendment took an order's fifth passer](protocol/amendment-takes-a-fifth-passer.md)
@@ -547,9 +585,8 @@
 - [A request whose door had leapt over its batch got no answer, and stayed in memory for good](protocol/leapt-request-gets-no-answer.md)
 - [A liar took its yes back after the receipt](protocol/liar-takes-its-yes-back.md)
 - [A liar's junk proofs spent every honest door's budget for checks](protocol/liars-proof-spends-honest-budgets.md)
-- [Two liars swell the outcome lists (open)](protocol/liars-swell-the-lists.md)
+- [Two liars swell the outcome lists](protocol/liars-swell-the-lists.md)
 - [Two liars that claim room and say no got most receipts rejected](protocol/liars-that-say-no-break-receipts.md)
-- [A slice that was locked before an outage is issued on old CAA checks](protocol/locked-slice-has-old-caa-checks.md)
 - [After an outage of over 8 hours, a revocation that got 200 was rejected](protocol/long-outage-loses-a-revocation.md)
 - [An outage of over eight hours rejected requests that all seven had passed](protocol/long-outage-rejects-passed-requests.md)
 - [After `lifetime` was raised, a returning operator could not catch up](protocol/longer-lifetime-strands-an-operator.md)
@@ -571,7 +608,7 @@
 - [One liar stopped publication for as long as it liked](protocol/one-liar-stops-publication.md)
 - [An operator that lacked an old revocation list was healthy, and said yes to nothing](protocol/operator-without-a-list.md)
 - [Good requests were rejected after their receipts when three operators slowed down](protocol/operators-that-slow-down-break-receipts.md)
-- [An outage between the reports and the signatures issues on old CAA checks (open)](protocol/outage-after-the-reports.md)
+- [An outage between the reports and the signatures issues on old CAA checks](protocol/outage-after-the-reports.md)
 - [After an outage, passing noes rejected good requests at once](protocol/outage-cuts-off-the-retries.md)
 - [A long outage in a handover rejected acknowledged ACME orders](protocol/outage-in-a-handover.md)
 - [Some planted bugs were caught only by chance](protocol/planted-bugs-caught-by-chance.md)
@@ -579,12 +616,11 @@
 - [A restart took a liar's made-up revocations for pending ones](protocol/recall-takes-junk-revocations.md)
 - [Four gaps that sure yeses left](protocol/receipts-that-liars-still-break.md)
 - [Receipts were given while three resolvers were known to fail](protocol/receipts-with-failing-resolvers.md)
-- [A released client retries a site that one or two operators fail (open)](protocol/released-client-retries-a-failing-site.md)
+- [A released client retries a site that one or two operators fail](protocol/released-client-retries-a-failing-site.md)
 - [One liar made honest operators keep their wants for ever](protocol/repeated-answer-keeps-wants.md)
 - [One faulty operator filled a batch with repeated entries](protocol/repeated-entries-fill-a-batch.md)
 - [A report just before a long outage cost a yes](protocol/report-before-a-long-outage-costs-a-yes.md)
 - [A restart ended the retries](protocol/restart-ends-the-retries.md)
-- [A restart in a handover waits for the newcomer](protocol/restart-in-a-handover-waits.md)
 - [An operator that kept restarting held up a close for good](protocol/restart-refills-the-budget.md)
 - [An operator holds a revocation that it cannot judge yet](protocol/revocation-held-without-a-verdict.md)
 - [A second amendment silently replaced one that all seven had taken](protocol/second-amendment-replaces-the-first.md)
@@ -610,7 +646,6 @@
 - [No reader could use an export on a store that says 403 for a missing file](relying-parties/export-on-a-store-that-says-403.md)
 - [Two windows agreed, where a window and its slice conflicted](relying-parties/first-window-of-format-3-hides-a-fork.md)
 - [A Go client with a full disk refused a good certificate](relying-parties/full-disk-refuses-a-certificate.md)
-- [Go's TLS client cannot parse a certificate of draft 9 (open)](relying-parties/go-cannot-parse-draft-9.md)
 - [A Go server had nothing to present after a revocation, or kept presenting what was revoked](relying-parties/go-server-and-revoked-certificates.md)
 - [A Go server went back to a revoked certificate when a site had no other](relying-parties/go-server-falls-back-to-revoked.md)
 - [A Go server that was out of files for a moment forgot every site's certificates](relying-parties/go-server-forgets-its-sites.md)
@@ -633,6 +668,7 @@
 - [One stall made `Selector.Watch` stop looking for a hundred times as long](relying-parties/stall-blinds-watch.md)
 - [After a suspend, a relying party kept its old view for up to an hour](relying-parties/suspend-delays-the-view.md)
 - [A source that trickled junk for a list froze an updater](relying-parties/trickled-list-froze-an-updater.md)
+- [`verify` was silent about an overdue source](relying-parties/verify-was-silent-about-an-overdue-source.md)
 - [A window with the largest number hung its reader](relying-parties/window-numbers-wrap.md)
 
 ## Revocation
@@ -640,6 +676,7 @@
 - [An operator that was cut off said that there was no notice](revocation/a-cut-off-operator-denied-a-notice.md)
 - [`revoke draft --batch` covered part of a closed batch](revocation/a-draft-covered-part-of-a-closed-batch.md)
 - [A door's restart gave away the room for keys that is kept for small domains](revocation/a-restart-gave-away-the-kept-room.md)
+- [`revoke show` counted other certificates as renewals](revocation/a-strangers-certificate-counted-as-a-renewal.md)
 - [A lying door's revocations could hold up every door's](revocation/all-doors-shared-one-queue.md)
 - [A damaged outcome list stopped drafts and the sweep](revocation/damaged-outcomes-stop-a-draft.md)
 - [A decision that was dated back counted retired keys](revocation/dated-back-decision-counts-retired-keys.md)
@@ -653,14 +690,14 @@
 - [A later notice was refused if it asked for earlier renewal](revocation/later-notice-refused.md)
 - [An account key that was listed as compromised still got certificates](revocation/listed-account-key-got-certificates.md)
 - [A listed key revoked the owner's new certificates by its DNS record](revocation/listed-key-revoked-by-its-record.md)
-- [A listed RSA key with an unusual exponent leaves its usual form free (open)](revocation/listed-rsa-key-leaves-its-usual-form.md)
+- [A listed RSA key with an unusual exponent left its usual form free](revocation/listed-rsa-key-leaves-its-usual-form.md)
 - [Nobody could revoke a certificate whose record three or four operators had lost](revocation/lost-records-block-a-revocation.md)
 - [Operators that missed a key change refused the new key's revocation for good](revocation/missed-key-change-rejects-revocations.md)
 - [Through ACME, a newer certificate let its account revoke for 6 batches, not 24](revocation/newer-certificate-revokes-for-six-batches.md)
 - [No notice could be given in a handover](revocation/no-notice-in-a-handover.md)
 - [A notice missed a request's later entry](revocation/notice-misses-a-later-entry.md)
 - [Two notices got the same rank, and operators served different ones for good](revocation/notices-of-one-rank.md)
-- [One address can spend a door's saved room for compromised keys (open)](revocation/one-address-spends-the-room-for-keys.md)
+- [Just after a cut, a door served its old notice with no mark](revocation/old-notice-just-after-a-cut.md)
 - [A mass revocation by the runbook took down sites that had renewed](revocation/planned-revocation-too-soon.md)
 - [A rebuilt operator endorsed no revocation of an older entry while it copied](revocation/rebuilt-operator-endorses-no-old-revocation.md)
 - [Renewal information missed a revocation that was on its way](revocation/renewal-information-forgets.md)
@@ -679,7 +716,6 @@
 
 - [One liar made every operator lose a batch's outcomes](storage/a-batch-loses-its-outcomes.md)
 - [The lost oldest file of `requests/` or `recent/` passed for pruned](storage/a-lost-first-file-passed-for-pruned.md)
-- [A lost or damaged table lost its orders, and stopped the door's writes](storage/a-lost-table-lost-its-orders.md)
 - [A second damage deleted the first `orders.damaged`](storage/a-second-damage-deleted-the-first.md)
 - [An old copy of `requests/` passed for current](storage/an-old-index-passed-for-current.md)
 - [The poll of an unreadable order got 500](storage/an-unreadable-order-gave-500.md)
@@ -690,11 +726,10 @@
 - [Going back to `e9294e5` lost a flooded batch's outcomes](storage/going-back-loses-outcomes.md)
 - [Half a filled tile hid entries that were replayed](storage/half-a-tile-hid-replayed-entries.md)
 - [A peer that hung held up each flooded list for 20 seconds](storage/hanging-peer-stalls-flooded-lists.md)
-- [An operator's memory keeps growing (open in part)](storage/memory-keeps-growing.md)
 - [An operator was `impaired` for an hour after its orders were mended](storage/mended-orders-impaired-an-operator-for-an-hour.md)
 - [After a flood, a request that was never made was called rejected](storage/never-made-is-rejected.md)
 - [New disks, one at a time, lost confirmed accounts](storage/new-disks-in-turn-lost-accounts.md)
-- [An operator of `e9294e5` never gets a flooded batch's outcomes (open)](storage/old-release-lacks-a-flooded-list.md)
+- [An operator of `e9294e5` never gets a flooded batch's outcomes](storage/old-release-lacks-a-flooded-list.md)
 - [One bit in `accounts.db` ate all memory at every start](storage/one-bit-in-accounts-ate-memory.md)
 - [One small file lost all of a door's orders](storage/one-small-file-lost-all-orders.md)
 - [A door could store twice its credit](storage/the-credit-left-out-the-twins.md)
@@ -705,7 +740,6 @@
 
 - [A drill's patience was as long as its own outage](testing/a-drill-waited-as-long-as-its-outage.md)
 - [A new validator excused any repeated entry](testing/a-new-validator-excused-any-repeat.md)
-- [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
 - [A test raced the mending of a list's marks](testing/a-test-raced-the-mending-of-marks.md)
 - [A test wrote a file while a watch was looking](testing/a-test-wrote-a-file-during-a-look.md)
 - [The second checker excused an order for want of passers](testing/an-order-was-excused-for-want-of-passers.md)
@@ -715,18 +749,15 @@
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
 - [CI could skip tests, and pass](testing/ci-could-skip-tests.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
-- [Three kinds of gate were still eased](testing/gates-that-were-still-eased.md)
 - [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
 - [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)
 - [The lab excused stock clients that a door should have carried](testing/lab-excused-stock-clients.md)
 - [The lab's HTTPS proxy could cut an answer short](testing/labs-proxy-cut-a-chain-short.md)
-- [Any number of requests could expire after their turn](testing/lapses-had-no-bound.md)
 - [`ci/room-and-noes` allowed half as many lapses again as are due](testing/lapses-had-room-to-spare.md)
 - [CI passed however many good owners were refused](testing/lost-owners-did-not-gate.md)
 - [`ci/junk-overload` now and then broke `P4/no-spare`](testing/no-spare-now-and-then.md)
 - [The simulator gave a door no time to answer after a handover](testing/no-time-after-a-handover.md)
-- [Two scenarios fail when their cores are full](testing/scenarios-on-busy-cores.md)
 - [The lab restarted both of an operator's workers at once](testing/the-lab-restarted-both-workers.md)
 - [`go test ./...` failed for every user but root](testing/the-readmes-tests-needed-root.md)
 - [The simulator faulted a newcomer that it had not started](testing/the-simulator-held-back-a-newcomer.md)
@@ -739,16 +770,13 @@
 - [An operator that had lost its disk gave final noes about requests from before an upgrade](upgrades/a-final-no-from-an-empty-disk.md)
 - [A holder that learnt late of the other holds never checked the request](upgrades/a-hold-that-is-vouched-for-late.md)
 - [An operator said that it was ready after it had prevoted](upgrades/a-kept-ready-outlives-a-prevote.md)
-- [A leaver that upgraded 15 s late lost receipts](upgrades/a-late-leaver-lost-receipts.md)
 - [A power cut left an old log file where the new core reads](upgrades/a-moved-file-keeps-both-names.md)
 - [After a pause of a lifetime, a held request had only one entry](upgrades/a-pause-of-a-lifetime-left-one-chance.md)
 - [A request that had a receipt was called unknown](upgrades/a-receipt-was-unknown-during-adoption.md)
 - [A good request that was sent in an upgrade's pause was rejected](upgrades/a-request-from-the-pause-was-rejected.md)
-- [A door that upgraded early gave an acknowledged order's poll 503](upgrades/an-early-door-refused-polls.md)
 - [An emptied operator rejected a held request with no reason](upgrades/an-emptied-operator-has-no-reasons.md)
 - [An outage just after the upgrade rejected requests that had receipts](upgrades/an-outage-rejects-held-requests.md)
 - [After a pause across two closes, one crash stranded every held request](upgrades/an-overdue-batch-was-a-short-entrys-last-chance.md)
-- [Any entry renewed the first batch's wait for held requests](upgrades/any-entry-renewed-the-first-batchs-wait.md)
 - [After an upgrade in batch 0, an emptied operator called a receipt unknown](upgrades/batch-zero-looked-like-a-founding.md)
 - [A batch that five had decided was not published by any five upgraded operators](upgrades/decided-batch-waits-for-its-deciders.md)
 - [A held order ended `invalid` after a key change, beside one empty disk](upgrades/empty-disk-and-key-change-lose-a-held-order.md)
@@ -768,19 +796,15 @@
 - [After an upgrade's pause, overdue batches closed without what was promised for them](upgrades/overdue-batches-close-empty.md)
 - [A rebuilt operator checked a rejected request again, and rewrote its verdict](upgrades/rebuild-rewrites-a-rejection.md)
 - [A held request was rejected with seven yeses, and ACME blamed its key](upgrades/rejected-with-seven-yeses.md)
-- [Slow slices after an upgrade lost receipts](upgrades/slow-slices-lost-receipts.md)
-- [The upgrade drill once stood still](upgrades/upgrade-drill-stood-still.md)
 
 ## Validation
 
 - [One door could dictate a dns-persist-01 record](validation/a-door-dictated-a-persistent-record.md)
-- [A flood kept a slow resolver full, and nothing was issued](validation/a-flood-kept-a-slow-resolver-full.md)
 - [A listed hash of an RSA key with the exponent 3 left its modulus free](validation/a-key-hash-missed-customary-exponents.md)
 - [Beside an AAAA record, the A lookup got half a second](validation/a-lookup-gets-half-a-second.md)
 - [A name server could feign an operator's own fault](validation/a-name-server-feigned-an-operators-fault.md)
 - [At a short period, a silent site was never rejected](validation/a-silent-site-is-never-rejected.md)
 - [A host with nginx's stock rate limit had good requests rejected](validation/bare-503-uses-up-attempts.md)
-- [An operator's own block on DNS over TCP was blamed on sites](validation/blocked-dns-over-tcp.md)
 - [A worker that could open no connection stayed `ok`, and took nearly all visits](validation/broken-worker-takes-all-visits.md)
 - [A stale CAA answer used up the TXT record's second look](validation/caa-uses-up-the-second-look.md)
 - [New challenges waited behind the last batch's](validation/challenges-behind-the-last-batch.md)
@@ -791,7 +815,6 @@
 - [Deleting the notes hid all later ones of that batch](validation/deleted-notes-hide-later-ones.md)
 - [A lying door could fill its peers' memory with checks that it had dropped](validation/dropped-checks-stayed-queued.md)
 - [Names with an extra address escaped their host's pace](validation/extra-address-escapes-a-pace.md)
-- [Glances went on visiting a host that had asked for a pause](validation/glances-ignore-a-paced-host.md)
 - [The manual had a Go server watch certbot's folder, which takes the site down for some clients at each renewal](validation/go-server-on-certbots-folder.md)
 - [A rejection listed good names as failed](validation/good-names-listed-as-failed.md)
 - [Three addresses that hung used up the visit](validation/hanging-addresses-hide-the-rest.md)
@@ -812,6 +835,7 @@
 - [An operator said yes to an RSA key that it had not tested](validation/prime-modulus-on-others-word.md)
 - [A spare check that had just become urgent crashed an operator](validation/promoted-task-crashes-an-operator.md)
 - [A prompt site waited for silent ones](validation/prompt-site-waits-for-silent-ones.md)
+- [Reasons and advice pointed at the wrong place](validation/reasons-pointed-at-the-wrong-place.md)
 - [`[[refuse]]` wanted Punycode, and the lab took a URL for a folder](validation/refusals-wanted-punycode.md)
 - [An account that all refused got a certificate, since it had changed its key](validation/refused-account-changed-its-key.md)
 - [A resolver that came back without DNSSEC was believed until the next probe](validation/resolver-back-without-dnssec.md)
@@ -820,8 +844,8 @@
 - [A second address lifted the bound on a host's connections](validation/second-address-lifts-a-bound.md)
 - [Behind a CNAME, the second look was answered from the cache](validation/second-look-behind-a-cname.md)
 - [One silent lookup hid the parent's good `dns-persist-01` record](validation/silent-level-hides-a-persistent-record.md)
-- [A slow site waited for silent ones](validation/slow-site-waits-for-silent-ones.md)
 - [A stranger's own 429s throttled somebody else's host](validation/stranger-sets-a-hosts-pace.md)
+- [The resolver's control query needed the root's servers](validation/the-control-query-needed-the-root.md)
 - [Silent sites with three addresses took every socket](validation/three-addresses-take-every-socket.md)
 - [Three refusals gave a reason that pointed the wrong way](validation/three-misleading-reasons.md)
 - [Sites were refused for redirects that a browser follows](validation/three-odd-redirects.md)
@@ -833,7 +857,7 @@
 
 - [A key that a worker had passed was tested again](workers/a-passed-key-was-tested-again.md)
 - [An answer that was lost beyond a sound worker ended its client with `badNonce`](workers/answer-lost-beyond-a-worker.md)
-- [A key change that took effect got `badNonce` after its core's crash (open)](workers/bad-nonce-for-a-change-that-took-effect.md)
+- [A key change that took effect got `badNonce` after its core's crash](workers/bad-nonce-for-a-change-that-took-effect.md)
 - [After a worker's link broke, up to half of its held polls got 503](workers/broken-link-refuses-held-polls.md)
 - [A busy worker failed its health check, and its calls then got `badNonce`](workers/busy-worker-fails-health-check.md)
 - [With one worker cut off, a restart of the core gave half of all ACME calls a 503](workers/cut-off-worker-refuses-in-a-restart.md)

@@ -10,6 +10,6 @@
 
 **Cost.** Up to 4,096 reminders in memory for each operator, where that was the total. The links carry no more.
 
-**What is left.** A flood at the order's own door still does it: `TestKnownBugAFloodAtItsOwnDoorCrowdsOutAReminder`. A share for each account would not help, since a stranger can have many.
+**What is left.** A flood at the order's own door still does it, as a test showed. A share for each account would not help, since a stranger can have many.
 
 **Fixed** since, with all that was left: [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.

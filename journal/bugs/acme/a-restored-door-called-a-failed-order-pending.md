@@ -12,9 +12,9 @@ A model-run test of that had two peers fail one name, and two another. The noes 
 
 **Cost.** After a start, the first read of each older order's untried authorization takes a round trip, or 5 s with no quorum. No message or format is new. `3e43c57d` sends no such noes, and ignores them.
 
-**Open.**
+**Left open then.**
 
-- Under three peers that answer have a no for a name that the backup has as untried, as when the door was one of three that failed it: `TestKnownBugAFailureThatOnlyTwoPeersSawIsPendingAtARestoredDoor`. Believing two was tried, and let two liars fail any open order after a restart, as the last test above showed. The order is then truly open: five can still pass it.
-- The second replacement, if the backup lacks the first: `TestKnownBugARestoredDoorTakesASecondReplacement`. The account's list of orders lacks that order too. No cure was coded. The log has the claim, but no index by it, so each renewal after a start would read some batches of records, or ask peers that keep a new index. Any other door takes such an order by design, and `replaces` lifts no limit.
+- Under three peers that answer have a no for a name that the backup has as untried, as when the door was one of three that failed it, as a test showed. Believing two was tried, and let two liars fail any open order after a restart, as the last test above showed. The order is then truly open: five can still pass it.
+- The second replacement, if the backup lacks the first, as a test showed. The account's list of orders lacks that order too. No cure was coded. The log has the claim, but no index by it, so each renewal after a start would read some batches of records, or ask peers that keep a new index. Any other door takes such an order by design, and `replaces` lifts no limit.
 
-**Fixed** since, with all that was left: [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.
+**Fixed** since, but for the second replacement, which is a [known issue](../../../docs/reference/known-issues.md#wrong-answers): [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.

@@ -1,4 +1,6 @@
-# After a long outage, a deactivation stops an order that has its receipt (open)
+# After a long outage, a deactivation stops an order that has its receipt
+
+**Fixed** by [the switch to slices](../../decisions/the-switch.md): `TestADeactivationStopsNoOrderAfterALongOutage`. The rest is as it was written then.
 
 **Found by** an independent check of clients' records under faults. At first only the promise in docs/owners/acme.md was narrowed, which is no fix.
 
@@ -9,5 +11,5 @@
 **Not tried.** Excusing a closed account there is one condition in each. But it changes verdicts, and has operators say yes for an account that they know to be closed, perhaps because its key was stolen.
 RFC 8555 would rather have [such an order cancelled](deactivated-accounts-order-is-issued.md), and `TestKeyChangeDoesNotStopAYesFromBeingRenewed` wants that no. One of the two promises has to give way.
 
-**Test.** `TestKnownBugADeactivationStopsAnOrderAfterALongOutage`, a drill, is expected to fail.
+**Test.** A drill showed it.
 In about two runs of three the close first waits out the policy's `patience`, so the drill sets that to 10 s.

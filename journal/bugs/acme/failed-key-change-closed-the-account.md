@@ -4,7 +4,7 @@
 
 **Cause.** Nothing recorded which of two changes had been confirmed.
 
-**Fix.** [Operators back one change](../../decisions/one-change-of-a-key.md), and drop the others once five do. One that still has two asks a quorum before it calls the account deactivated.
+**Fix.** [Operators back one change](../../superseded/one-change-of-a-key.md), and drop the others once five do. One that still has two asks a quorum before it calls the account deactivated.
 A liar with a stolen former key can no longer close the account by a change, so the simulator's rule `copied` has lost that excuse.
 
 **A mistake on the way.** The dropped key spread through the feeds, and became an account of its own. A successor is now copied only with the change that names it.

@@ -11,7 +11,7 @@ Gating the start of a challenge lost real certbot in a cut of 45 s, which `3e43c
 That let a former key spend a pending order's challenge. A start that cannot be confirmed is now stored with its key, and says `processing`. It is tried once a later call shows that the key still acts for the account, and is otherwise pending again:
 `TestAFormerKeySpendsNoChallengeAtADoorThatIsCutOff`. That costs a new part in the stored order. An owner who starts a challenge in a cut, and then changes its key, must start it again.
 
-A former key can still read a pending order there: `TestKnownBugAFormerKeyReadsAPendingOrderAtADoorThatIsCutOff`. The door sees the same whether or not the key has changed, so to refuse that is the attempt that lost certbot.
+A former key can still read a pending order there, as a test showed. The door sees the same whether or not the key has changed, so to refuse that is the attempt that lost certbot.
 
 **Tests.** `TestAFormerKeyHasNoUseOfAnOrderAtADoorThatIsCutOff`. The script that found it also counted reads of the finalized order and its certificate. Those are public, and are still served, so it was rerun without them.
 

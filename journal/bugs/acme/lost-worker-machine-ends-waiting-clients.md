@@ -1,4 +1,6 @@
-# The loss of a worker's machine ends the clients that wait through it (open)
+# The loss of a worker's machine ends the clients that wait through it
+
+**Gone.** Late answers were deleted in [the switch to slices](../../decisions/the-switch.md): `TestPollThatWaitsForTheCloseIsParkedOrAnsweredAtOnce`. The rest is as it was written then.
 
 **Found by** an independent test of clients, behind the shipped HAProxy file. Four of six real certbots and dehydrateds exited when one of two machines was lost, and five when it was shut down after an orderly stop.
 
@@ -16,4 +18,4 @@ The last zero is luck: over an hour, about 30 in 101 late answers would end with
 
 **Not tried.** The worker could keep the core's whole answer unsent for 20 s, and send it late only if it then has no link.
 
-**Test.** `TestKnownBugALateAnswerIsLostWithItsWorkersMachine` is expected to fail.
+**Test.** One showed it.

@@ -1,4 +1,6 @@
-# An order's `replaces` was missing at other front doors (narrowed, and open)
+# An order's `replaces` was missing at other front doors
+
+**Fixed** in [the switch to slices](../../decisions/the-switch.md), since when the order's ID hashes the field: `TestAnOperatorThatMissedARequestShowsWhatItReplaces`. The rest is as it was written then.
 
 **Found by** a review against RFC 9773, section 5.
 
@@ -11,7 +13,7 @@
 **Cost.** Up to 141 bytes in a renewal's proof. An operator on `5c28eba` that has lost its disk does not find its own pass in such a proof.
 
 **What is left.** An operator that never judged the request takes the order from its peers, and gets only what the ID hashes. And nobody signs the field, so a liar's copy of the request can have another. It decides nothing at those operators.
-`TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces` is expected to fail.
+A test showed that.
 
 **The whole cure needs a new version of the operators' protocol.** It went in with [the switch to slices](../../decisions/acme-on-slices.md), and that test passes under a new name: 21 lines in, and 39 out.
 

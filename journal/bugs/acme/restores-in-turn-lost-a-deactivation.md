@@ -14,6 +14,6 @@ To have every start survey its open orders would need an index of them, and a qu
 
 **Cost.** 48 small messages in 2 s for each such authorization, and at most 32 authorizations at a time, until the order expires. After a restart, the first read of such an authorization takes a round trip.
 
-**What remains.** An operator repeats at most 4,096 [for each door](a-liar-crowded-out-reminders.md), which takes four minutes, or hours if a stranger fills them with large orders. Restores that follow each other faster can still lose one. A restored door with no quorum still shows the authorization as valid, since a 503 would lose good open orders: `TestKnownBugARestoredDoorWithNoQuorumShowsADeactivatedAuthorizationAsValid`. What only the door knew, such as a failed challenge, still goes back with its disk.
+**What remains.** An operator repeats at most 4,096 [for each door](a-liar-crowded-out-reminders.md), which takes four minutes, or hours if a stranger fills them with large orders. Restores that follow each other faster can still lose one. A restored door with no quorum still shows the authorization as valid, since a 503 would lose good open orders, as a test showed. What only the door knew, such as a failed challenge, still goes back with its disk.
 
 **Fixed** since, with all that was left: [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.

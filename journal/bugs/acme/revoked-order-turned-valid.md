@@ -47,7 +47,7 @@ It votes `invalid` on five bars or on three such votes. It votes `valid` if it h
 
 **Cost.** Two kinds of message, a stored part, and 130 lines. Such an order takes seven surveys and a write at each operator, once, and its poll up to 2 s more.
 
-**What is left.** Votes are copied only at a poll. If all but two of them are lost between two polls, the order turns `valid`, with its revoked certificate: `TestKnownBugARevokedOrderTurnsValidOnceFiveDisksLackItsFailure`.
+**What is left.** Votes are copied only at a poll. If all but two of them are lost between two polls, the order turns `valid`, with its revoked certificate, as a test showed.
 At the poll, those two look like two liars, so only [a copy at each rebuild](order-gone-after-rebuilds.md) could help. The votes could also [split](split-votes-left-an-order-processing.md).
 
 ## The votes are gone

@@ -14,7 +14,7 @@ On real operators, 84 orders then raced so, with all doors polled and one paused
 
 **Not chosen.** To end it by a majority of the votes needs no second step, but one liar could then show each side its own majority.
 
-**What is left.** With no four alike among those that are up, the order waits for the rest: `TestKnownBugARevokedOrderThatSplitsThreeToTwoWaitsForTheRest`. Where honest operators lean both ways, liars can also split the votes for good.
+**What is left.** With no four alike among those that are up, the order waits for the rest, as a test showed. Where honest operators lean both ways, liars can also split the votes for good.
 Both need rounds without limit, which is a second consensus. To use the log's would change `apply`. The certificate is revoked whichever way the order ends.
 
 **Fixed** since, by removing the votes: [revocation ends certificates, and never orders](../../decisions/revocation-ends-no-order.md).

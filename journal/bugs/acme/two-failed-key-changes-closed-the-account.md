@@ -22,7 +22,7 @@ A read of the account under a new key confirms that key first, since its owner w
 
 **Cost.** 43 bytes for each promise. Honest operators can now back different changes, if both were promised and met before either was confirmed. Only one can be settled, but two liars can then help to confirm it and fall silent, which leaves two honest operators waiting.
 
-**What remains.** It takes five that promised the lesser key: `TestKnownBugTwoFailedChangesWaitForFiveThatPromisedTheLesser`. Four are what a thief can get, from two liars and two that missed the true change.
+**What remains.** It takes five that promised the lesser key, as a test showed. Four are what a thief can get, from two liars and two that missed the true change.
 A promise in the second after a start does not count. Of 1,500 such random runs, 983 had a dispute, ten of those stayed unsettled, and none lost a confirmed change.
 
 **Since fixed in full.** Now that [accounts come from the log](../../decisions/accounts-from-the-log.md), the first change in the log stands.

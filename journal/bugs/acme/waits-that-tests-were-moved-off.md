@@ -1,13 +1,15 @@
-# Four delays that tests had been moved off (open)
+# Four delays that tests had been moved off
+
+**Three are fixed:** `TestAnOrderHasItsTurnBeforeItsClientGivesUp`, `TestAPromptSiteDoesNotWaitForSilentOnes` and `TestARequestIsNotPutOffForItsCallsOtherCertificates`. The test of the challenge that waits for a socket was deleted in 808e1011. A slow site still waits for one: `TestKnownBugASlowSiteWaitsWhileSilentOnesKeepComing`. The rest is as it was written then.
 
 **Found by** a review of how the tests had changed. Each test, put back in its first form, fails. None shows a wrong answer.
 
-| How it shows | Cause | What is known about a fix | Test |
-|---|---|---|---|
-| An ACME order waits for its turn for over 200 s | The door takes it on an estimate, and gives no turn without room | Forcing the turn cut `ci/acme-slow-validators` from 228 certificates a batch to 8 | `TestKnownBugAnOrderWaitsLongerThanItsClient` |
-| A prompt site waits behind silent ones | Each silent site keeps its socket for the whole time-out | A quick first look at each site caused rejections | `TestKnownBugAPromptSiteWaitsForSilentOnes` |
-| An ACME challenge waits for a socket | No sockets are kept for challenges | It gets the next one that is free | `TestKnownBugChallengesWaitForASlotThatASilentSiteHas` |
-| In `ci/hard-day-native`, 11 of 900 good requests are told to come back | A call that has some receipts is held for only a quarter as long | Holding it longer delays those receipts | `TestKnownBugARequestIsPutOffForItsCallsOtherReceipts` |
+| How it shows | Cause | What is known about a fix |
+|---|---|---|
+| An ACME order waits for its turn for over 200 s | The door takes it on an estimate, and gives no turn without room | Forcing the turn cut `ci/acme-slow-validators` from 228 certificates a batch to 8 |
+| A prompt site waits behind silent ones | Each silent site keeps its socket for the whole time-out | A quick first look at each site caused rejections |
+| An ACME challenge waits for a socket | No sockets are kept for challenges | It gets the next one that is free |
+| In `ci/hard-day-native`, 11 of 900 good requests are told to come back | A call that has some receipts is held for only a quarter as long | Holding it longer delays those receipts |
 
 A fifth was no delay: [a lying door can hand out a certificate that does not verify](lying-door-hands-out-bad-certificate.md).
 
@@ -44,4 +46,4 @@ Such orders get a seventh of a crawl, which is four names a second, and an eight
 | Overdue orders go first whenever there is room | A flood is all admitted in its first 100 s, and would then keep good owners waiting for minutes |
 | **A bounded part, with or without room** | Chosen |
 
-`TestAnOrderHasItsTurnBeforeItsClientGivesUp` replaces the test in the table. If the operators stay out of room while more orders than that fall due, the rest still outwait their clients, and that has no cure.
+`TestAnOrderHasItsTurnBeforeItsClientGivesUp` replaces its test. If the operators stay out of room while more orders than that fall due, the rest still outwait their clients, and that has no cure.

@@ -43,12 +43,12 @@ The bound was eight, since a loop gained one hop at each review, and those were 
 
 **Test.** `TestTheNinthMirrorOfAChainAwaitsToo` failed with 410.
 
-**Limit.** This moves the bound, and does not remove it: `TestKnownBugThe65thMirrorOfAChainCallsMissingEntriesPruned`. Hops alone cannot tell a long chain from a loop. A list of the mirrors on the way could, but mirrors have no names. A mirror of `3e43c57d` still stops at eight, and a loop through one still ends there.
+**Limit.** This moves the bound, and does not remove it, as a test showed. Hops alone cannot tell a long chain from a loop. A list of the mirrors on the way could, but mirrors have no names. A mirror of `3e43c57d` still stops at eight, and a loop through one still ends there.
 
 ## Two claims cannot be believed
 
 Two honest operators that keep a batch and fail to serve it send a mirror the same bytes as two liars that claim a batch which nobody has. So one answer must do for both.
-A threshold of one was coded. It cured `TestKnownBugEntriesThatTwoOperatorsFailToServeLookPruned`, and failed `TestTwoOperatorsCannotMakePrunedEntriesMissing`: liars could stop every export. It was not kept.
+A threshold of one was coded. It cured the case of two operators that fail to serve entries, and failed `TestTwoOperatorsCannotMakePrunedEntriesMissing`: liars could stop every export. It was not kept.
 
 ## Fixed, by not guessing
 

@@ -1,6 +1,8 @@
-# A CSR for a new key replaces the working certificate at once (open)
+# A CSR for a new key replaces the working certificate at once
 
-**Found by** an independent test of the owner's tools. `server.pem` got a certificate that was seconds old, which Chromium refuses until it hears of the batch. `TestKnownBugACSRForANewKeySkipsTheDay` is expected to fail.
+**Fixed** [later](csr-for-a-new-key.md): `TestACSRForANewKeySkipsNoDay`. The rest is as it was written then.
+
+**Found by** an independent test of the owner's tools. `server.pem` got a certificate that was seconds old, which Chromium refuses until it hears of the batch. A test showed that.
 
 **Cause.** With `--csr`, the owner gives the server its key. Lantern cannot see which key that is, and takes it to be the newest.
 

@@ -9,7 +9,7 @@
 **Tests.** `TestARedirectToTheWebServersOwnPortLeadsToTheProxy`.
 
 **Cost.** A web server cannot send a visitor from HTTPS to plain HTTP at the same name. Nor can it send one to the visitor's own machine at the very address of `--to`.
-Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes: `TestKnownBugARedirectToTheVisitorsOwnMachineIsRewritten`.
+Leaving that redirect alone was built, and undone: in a model-run test, a web server that names its own address then sent visitors there. The two have the same bytes, as a test showed.
 
 **A sibling.** A model-run test found that nginx's `server_name_in_redirect` names another of the site's names, and that a `Location` with no path was missed. Any of the proxy's sites at the explicit port of `--to` is now mended too: `TestARedirectToAnotherSiteAtThatPortLeadsToTheProxyToo`.
 

@@ -1,6 +1,8 @@
 # An entry that a departing operator signed is entered again
 
-Open. Both entries are valid, and a revocation of the request covers both.
+**Fixed** by [the switch to slices](../../decisions/the-switch.md): `TestAnEntryThatADepartingOperatorSignedIsNotMadeAgain` now passes. The rest is as it was written then.
+
+Both entries are valid, and a revocation of the request covers both.
 
 **Found by** a review of amendments, and staged by an independent test of the operator's tools: 6 of 6 such requests had a second entry.
 
@@ -19,4 +21,4 @@ stranded, and is made again once another operator has said yes.
 
 None was built.
 
-**Test.** `TestAnEntryThatADepartingOperatorSignedIsNotMadeAgain`, which is expected to fail.
+**Test.** `TestAnEntryThatADepartingOperatorSignedIsNotMadeAgain`, which was expected to fail.

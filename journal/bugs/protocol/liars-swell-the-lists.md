@@ -1,4 +1,6 @@
-# Two liars swell the outcome lists (open)
+# Two liars swell the outcome lists
+
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
 
 **Found by** a review, and shown by an independent test with two lying operators, at a tenth of the default `capacity`.
 
@@ -39,4 +41,4 @@ They might help with two more changes, once all seven have them. An operator wou
 Neither was built. The first takes back yeses that it has named, on which ACME's acknowledgements rest, and a mistake in the second stops the log.
 
 **Tests.** `TestLiarsDetailsLeaveMemory`, `TestAnAbridgedListLosesNothing`, `TestAnOwnerGetsTheVerdictsThatAreOnlyOnDisk`, `TestALongListIsStagedInParts`, and `lantern-lab sim --flood`.
-`TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` and `TestKnownBugEachReportedForkHasACapOfItsOwn` are expected to fail.
+`TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` and another test were expected to fail.

@@ -1,5 +1,7 @@
 # After an outage of over 8 hours, a revocation that got 200 was rejected
 
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
+
 **Found by** an independent test of the core, on real processes whose clocks it moved on.
 
 **How it showed.** Six operators passed an ACME revocation and an order. The quorum was lost for ten hours, and the first five to return had only four of the six among them.
@@ -14,9 +16,9 @@ as with any revocation. To age no revocation in the tally would be simpler, and 
 
 **Test.** `TestARevocationThatFivePassedOutlivesALongOutage`. The script that showed it now ends with the certificate revoked.
 
-## Certificates: still open
+## Certificates: left open then
 
-The order is still rejected (`TestKnownBugALongOutageRejectsARequestWhosePassersAreAway`). Its entry needs five operators that have each checked the site, and CAA within 8 hours.
+The order is still rejected. Its entry needs five operators that have each checked the site, and CAA within 8 hours.
 The fifth that is up has no pass, and a stock client has taken its responses down. Each way out breaks another promise:
 
 | Option | What it breaks |

@@ -1,5 +1,7 @@
 # After a lost disk, a bare quorum gave no receipt until the close
 
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
+
 **Found by** an independent review of [sure yeses](../../superseded/sure-yeses.md), which caused it.
 
 **How it showed.** Operator 1 lost its disk, and recovered while the only peer with its last record was down. That peer returned, and two others went down.
@@ -29,4 +31,4 @@ So it was complete at no peer, no heartbeat named it, and its author never learn
 
 That review also read that the last echoed lane stayed in memory until a restart. It now goes with its batch.
 
-**Still open.** The cases above, and a second lost disk in one batch, which the same review showed on real processes. `TestKnownBugALostDiskDelaysAReceiptOnItsLastChance` is expected to fail.
+**Left open then.** The cases above, and a second lost disk in one batch, which the same review showed on real processes. A test showed that.

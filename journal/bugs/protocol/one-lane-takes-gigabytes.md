@@ -1,5 +1,7 @@
 # One liar's lane took 3.4 GiB of memory
 
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
+
 **Found by** an independent test with a lying operator, on real processes.
 
 **How it showed.** A lane within its cap held 980 parcels of 1 MiB, full of long names. An honest operator went from 35 to 3,448 MiB, and stayed there.
@@ -21,7 +23,7 @@ The operator then peaked at 645 MiB.
 
 **Cost.** A tally may read from disk, and a damaged parcel there stops the operator, as it does for a check.
 
-**Still open.** A lane of a million parcels of one request each takes about 760 MiB, and not 265: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
+**Left open then.** A lane of a million parcels of one request each takes about 760 MiB, and not 265: `TestALaneOfTinyParcelsFitsItsMemory` was expected to fail. The cap
 cannot count parcels until no released operator is left to report such a lane.
 
 | Tried | Result | Kept |

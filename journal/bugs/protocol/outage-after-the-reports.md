@@ -1,4 +1,6 @@
-# An outage between the reports and the signatures issues on old CAA checks (open)
+# An outage between the reports and the signatures issues on old CAA checks
+
+**Gone.** Reports were deleted in [the switch to slices](../../decisions/the-switch.md). Slices have [a limit of the same kind](locked-slice-has-old-caa-checks.md). The rest is as it was written then.
 
 **Found by** the review of [old CAA checks after a lost quorum](old-caa-checks-after-a-lost-quorum.md), and shown in the simulator.
 
@@ -20,7 +22,7 @@ Signing a second window instead gives two heads, since the other four may have s
 **What was done.** The warning was logged at the decision, so an outage between that and the signatures left none. Each operator that signs late, before there is a quorum of signatures, logs it.
 [Five minutes](carried-yes-outlasts-its-hours.md) are allowed for the close. A usual batch has checks of about two hours at most, so the outage must last for six.
 
-**Tests.** `TestASignatureLongAfterTheReportsIsLogged`. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` is expected to fail.
+**Tests.** `TestASignatureLongAfterTheReportsIsLogged`. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` was expected to fail.
 
 **Checked again.** The argument holds, and needs less: with three honest signatures, two liars can finish the batch at any later time, whatever honest operators then do.
 Only the part of the gap before a lock could be closed, which is what the test stages. That needs second reports, and would leave the bug.

@@ -1,5 +1,7 @@
 # Four gaps that sure yeses left
 
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
+
 **Found by** an independent review of [sure yeses](../../superseded/sure-yeses.md), by reading. The tests stage one node with its peers and cuts.
 Each gap needed an honest operator that could not pass the request, or whose yes missed the cut. No wrong certificate was issued.
 
@@ -16,7 +18,7 @@ A door with a slow clock could also count three that came after the reports.
 
 **Fix.** No honest check is older than its request's batch t. So a receipt now rests on no yes from more than 30 minutes before the oldest batch t that the cut can have.
 With the default policy, that leaves 3 hours and 25 minutes. An honest ACME yes can be within half an hour of that, so the door's own first sight of the request would be too strict a bound.
-It gains nothing once `lifetime` + 1 periods come to 7 hours (`TestKnownBugABackdatedYesEndsInAShortOutageIfRequestsLiveLong`).
+It gains nothing once `lifetime` + 1 periods come to 7 hours.
 
 The fix first went by the cut's `lifetime`. An independent review showed that an older order then got no receipt, after an amendment had lowered that. It now takes the longest that a request of the cut can have.
 
@@ -37,6 +39,6 @@ Its noes still end checks on the first chance, or one lost disk would have the b
 
 **Tests.** `TestAForkedNoEndsNoChecks`, `TestAForkedYesMakesNoCheckSpare` and `TestAYesInAForkThatIsNotFollowedMakesNoCheckSpare`.
 
-**Still open** (`TestKnownBugANoThatIsTakenBackEndsTheChecks`). Yes beats no. So if a request is still being checked after its first cut, a liar can give the third no, and a yes just before the last close.
+**Left open then.** Yes beats no. So if a request is still being checked after its first cut, a liar can give the third no, and a yes just before the last close.
 A verdict in a lane that the last cut does not read does as well. Witnesses cannot help, since the no is in the cut. The only cure is to end no check on fewer than five noes, which takes junk
 from three checks to five, and holds sockets on silent sites when they are shortest. That was not built. At least one no is honest, so the liars could have had the request rejected anyway.

@@ -1,4 +1,6 @@
-# A released client retries a site that one or two operators fail (open)
+# A released client retries a site that one or two operators fail
+
+**Gone.** The code that had this fault was deleted in [the switch to slices](../../decisions/the-switch.md), and its test with it. The rest is as it was written then.
 
 **Found by** an independent test of [receipts after verdicts](../../superseded/receipts-after-verdicts.md).
 
@@ -8,4 +10,4 @@ towards their three tries, so they go on until their `--timeout`. They get the c
 **Why no door can cure it.** It sees the same verdicts if the site is good, two liars say no, and an honest operator is slow. Those clients stop only after receipts, or at a refusal.
 A receipt would be broken in that second run, and a refusal would let two liars end a good order that a new request completes.
 
-**Test.** `TestKnownBugAReleasedClientNeverLearnsOfTwoNoes` is expected to fail. It shows the door's side, and runs no released client.
+**Test.** One showed the door's side, and ran no released client.

@@ -1,4 +1,6 @@
-# An operator of `e9294e5` never gets a flooded batch's outcomes (open)
+# An operator of `e9294e5` never gets a flooded batch's outcomes
+
+**Gone.** Since [the switch to slices](../../decisions/the-switch.md), that release no longer runs beside a newer one. The rest is as it was written then.
 
 **Found by** a review, and shown by an independent test of upgrades.
 
@@ -11,4 +13,4 @@ The alert `LanternOutcomesIncomplete` fires after two hours, and says to upgrade
 
 **Why there is no cure.** That release checks each page against the signed window, and each line against its request. So it needs every byte that liars put in the batch, up to a gigabyte a lane, and no change here alters what it checks.
 
-**Test.** `TestKnownBugTheSecondReleaseCannotTakeAFloodedList` is expected to fail.
+**Test.** One showed it.

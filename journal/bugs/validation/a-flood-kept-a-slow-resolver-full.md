@@ -22,7 +22,7 @@ Each is one run of seven processes, at a period of 20 s. The order that failed g
 
 **Cost.** After a resolver has been down, the pace starts from 32 and not 250. By its rate of growth that is about five seconds more, though a model-run test with a real unbound saw no difference after outages, or at 30% loss.
 It did find a new bug. A working resolver that takes 0.6 s for every answer, or drops queries for the root, misses every control and is held at the floor: 300 names took 8 to 10 s, and not 2 to 3.
-`TestKnownBugAResolverWithLateControlsIsHeldAtTheLeastPace` shows it. No cure was tried. The fix stays, since nothing was issued without it.
+`TestKnownBugAResolverWithLateControlsIsHeldAtTheLeastPace` shows it. No cure was tried. The fix stays, since nothing was issued without it. The control [no longer needs the root](the-control-query-needed-the-root.md).
 
 **Still open.** The flood's first burst sets out before any control is missed, and takes half a minute to drain. `TestKnownBugAFloodFillsASlowResolverBeforeItIsPaced` shows only that cause.
 By arithmetic, a resolver that answers under about 150 queries a second still stays full. The flood was not tried with a real unbound.

@@ -1,4 +1,4 @@
-# A key change that took effect got `badNonce` after its core's crash (open)
+# A key change that took effect got `badNonce` after its core's crash
 
 **Found by** a model-run test of the core, with workers behind HAProxy: 10 of 10 calls whose core was killed while they waited. Only the new key then worked. No stock client was tried.
 
@@ -11,8 +11,6 @@
 | The worker says 503 | It ends the stock clients that now sign again and succeed |
 | The core answers a repeated change whatever its nonce | Built. The call gets 200, but so does a replay: in a test, another client sent the same bytes a batch later, and read the account's contacts. Every operator keeps those bytes, and they are in the proofs of some orders |
 | The worker tells the core that an earlier one had the call | Left to try. It needs a new field on their link |
-
-**Test.** `TestKnownBugAKeyChangeThatTookEffectGetsBadNonceFromTheNextCore`.
 
 **Cost.** None.
 

@@ -28,4 +28,4 @@ With all of that day's changes, `seconds.toml` at 67 good requests a second, on 
 - An order's status is made twice, for its finalize and for its download. That was 2.2% of the CPU in all.
 - Questions about challenges and about accounts still have a window each.
 
-The lease is now on the log: see [accounts from the log](accounts-from-the-log.md).
+The lease is now on the log: see [accounts from the log](../decisions/accounts-from-the-log.md).
