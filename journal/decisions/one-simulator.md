@@ -21,7 +21,7 @@ They use no table or rule of the product. The simulator knows who signed each JW
 
 | Audit | Planted bug | What it said |
 |---|---|---|
-| An ended key gets no entry | `an-ending-voids-no-yes` | `ended key: slice … takes order …, signed by key …, which slice … ended` |
+| An ended key gets no entry | `a-liar-hides-an-orders-signer` | `ended key: slice 10 takes order …, signed by key …, which slice 7 ended` |
 | A key serves one account | `two-changes-take-one-key` | `two accounts: slice 2 gives key … to account …, and the log has it in another` |
 | A final status stands | `an-old-disk-goes-unnoticed`, `an-end-is-told-at-once` | `taken back: door 2 says that name 0 of order … is valid, and said at 49.9 s that it was deactivated` |
 
@@ -47,5 +47,6 @@ Two things are allowed, and counted.
 - The first status audit forbade `processing` at any door after a final status at any other. Only a round of questions for each poll could give that.
 - Five failures were the auditor's. It counted on an operator that had left, took a refusal's reason from a later slice, judged expiry by a policy 2 ms newer than the operator's,
   took a key's new account for its registration, and probed a door that was about to leave. The last made a run go on for ever, so a run that does not end now fails.
+- One was the made-up log's, which copied a peer's windows and not its signatures on slices. It now copies both at once. The real follower takes the second a request later, and no run covers that moment.
 - `TestACloseEndsNoOrderThatIsSealed` failed when the account machine drew from the random source. At dae14858 it passes on 9 of 20 seeds, so it passes by luck.
   It is unchanged, and runs with no accounts start neither machine. With syncs of 250 ms and a period of 6 s, one to four orders in 200 are lost on the other seeds.

@@ -205,9 +205,21 @@ func (l publicLog) Follow(w *window.Signed) error {
 			l.keepWindow(source.windows[batch])
 		}
 		l.logged = max(l.logged, w.Closing.Number)
+		l.takeCosignatures(w.Size)
 		l.run.auditPublish(l.process, w.SignedSlice())
 		l.keepWindow(w)
 	})
+}
+
+// takeCosignatures copies the signatures on slices that the peers' public logs have, as far as a size.
+func (p *process) takeCosignatures(size uint64) {
+	for _, source := range p.run.processes {
+		for operator, signed := range source.signedSize {
+			if source.honest() && source.life != nil {
+				p.signedSize[operator] = max(p.signedSize[operator], min(signed, size))
+			}
+		}
+	}
 }
 
 // sourceOf returns a running, honest peer that has published a batch, or nil.
