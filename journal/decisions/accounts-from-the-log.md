@@ -26,6 +26,9 @@ The one exception left is the pause of an upgrade to format 3, before any slice 
 
 **The porch went,** but a burst of registrations then held up the question that reading an account asks. Questions now go first in the outbox, which is three lines.
 
+**Under load** the figures do not settle whether that costs anything. `ci/flood` ran on four cores of a crowded machine, where CI gives it ten. It missed a bound in three of five runs with the switch
+(1, 2, 7, 15 and 31 of 800 good owners refused), and in one of four just before it (0, 1, 3 and 11). In the one run that counted them, which passed, the gate held no call for over 150 ms, and no door had enough open rounds for the porch to have acted.
+
 ## Contacts
 
 They are in the record of the key that signed them, and not in the account's. So a merge checks them without the log, and "the present key's beat a former key's" is the order in which a door reads.
