@@ -24,6 +24,7 @@ The checks: no status goes back, a `valid` order is never denied, and only a res
 | Kills, stops, all seven at once, three at once, a restart in a cut | 277 | 0, and no door forgot |
 | Backups taken live, paused and stopped. Restores of all, of `acme/`, of `acme/orders/`, of all but `acme/`, and empty disks. Singly, two at once, the same one again, in a cut, with five up, and in a restart of all | 534 | 0 |
 | The same with `instant = false` and a period of 12 s | 463 | 0 |
+| Six restored in turn while the door was down, and then the door. Again with six empty disks | 6 | 0 |
 | Full disks at one, two and three operators, with restarts while full. Before and after the fix of gaps | 168, 193 | 0, and no door forgot |
 | The first start on the data of `dae14858`, with five and then seven. Then four restores of its backups | 187 | 0. Only the restored forgot |
 | An eviction with a rotation of both keys, or of either. Restores from before it once it was in force, and in one run a restart and a restore in the handover | 599 | 0 |
@@ -58,4 +59,4 @@ Each test of a deactivation or a failure has a successor that demands 404 or 503
 
 ## Not tried
 
-Stock clients; liars that forge or withhold commit numbers on real processes, which only unit tests have; wrong clocks on real processes; a restore of a newcomer; all seven restored in turn; and any load over 30 orders a second.
+Stock clients; liars that forge or withhold commit numbers on real processes, which only unit tests have; wrong clocks on real processes; a restore of a newcomer; and any load over 30 orders a second.
