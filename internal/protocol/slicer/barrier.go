@@ -10,9 +10,10 @@ type report struct{ round, next uint64 }
 func (c *Core) Barrier() uint64 { return c.peers.serial + 1 }
 
 // confirm finds the last round of pulses since which a quorum, this operator among them, have
-// been at slices that the stores now have. They share an honest member with any slice's signers.
+// been at slices that the stores now have. They are members for the next slice that the stores lack, and
+// so share an honest one with its signers. The members of a later batch need not.
 func (c *Core) confirm() {
-	ps := c.peers
+	ps, members := c.peers, c.newest.At(c.storer.stored.Batch()).Members()
 	reach := func(b *backing, now report) uint64 {
 		if b.awaited.next <= c.storer.stored.Number()+1 {
 			b.round, b.awaited = max(b.round, b.awaited.round), now
@@ -24,11 +25,11 @@ func (c *Core) confirm() {
 	}
 	own, rounds := reach(&ps.backing, report{ps.serial, c.next()}), make([]uint64, 0, 8)
 	for _, p := range ps.all {
-		if p.pulse.Echo.Boot == c.Boot && c.inForce().Members().Has(p.number) {
+		if p.pulse.Echo.Boot == c.Boot && members.Has(p.number) {
 			rounds = append(rounds, reach(&p.backing, report{p.pulse.Echo.Serial, p.pulse.Next}))
 		}
 	}
-	if c.inForce().Members().Has(c.Self) {
+	if members.Has(c.Self) {
 		rounds = append(rounds, own)
 	}
 	if slices.Sort(rounds); len(rounds) >= c.newest.Quorum {
