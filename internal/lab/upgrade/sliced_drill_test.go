@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 )
 
@@ -28,7 +29,7 @@ func (b builds) switchOver(t *testing.T) {
 	check(t, err)
 
 	c.install(b.current)
-	for _, nodes := range [][]*cluster.Node{c.Operators[:3], c.Operators[3:], c.Mirrors} {
+	for step, nodes := range [][]*cluster.Node{c.Operators[:3], c.Operators[3:], c.Mirrors} {
 		c.stop(nodes...)
 		c.start(nodes...)
 		c.awaitReady(nodes...)
@@ -36,6 +37,9 @@ func (b builds) switchOver(t *testing.T) {
 			orders = append(orders, o.finalize(o.validate(c.register(c.Operator(door), o.key))))
 		}
 		o.verify(o.collect(orders[len(orders)-2:]...))
+		if step == 0 {
+			c.awaitRefusal(c.Operator(1), c.Operator(4))
+		}
 	}
 	o.verify(o.collect(append(orders, o.finalize(ready))...))
 	c.run(b.current, "", "renew", "--policy", c.PolicyPath, site)
@@ -50,6 +54,19 @@ func (b builds) switchOver(t *testing.T) {
 		t.Errorf("the lifetime is %d", lifetime)
 	}
 	c.awaitRun(slices.Concat([]string{"audit", "--policy", c.PolicyPath}, c.URLs(), c.MirrorURLs())...)
+}
+
+// awaitRefusal waits until an operator that has upgraded names one that has not, and that one hears nobody.
+func (c consortium) awaitRefusal(upgraded, left *cluster.Node) {
+	c.await(func() error {
+		if h, _ := upgraded.Health(c.Context()); !slices.ContainsFunc(h.Peers, func(p api.Peer) bool { return p.Operator == left.Number && p.OtherRelease && !p.Up }) {
+			return fmt.Errorf("%s has the peers %+v", upgraded.Name, h.Peers)
+		}
+		if h, _ := left.Health(c.Context()); len(h.Peers) == 0 || slices.ContainsFunc(h.Peers, func(p api.Peer) bool { return p.Up }) {
+			return fmt.Errorf("%s has the peers %+v", left.Name, h.Peers)
+		}
+		return nil
+	})
 }
 
 // mendAShortOrder upgrades while an order's entry waits for the signature of a validator that is gone.
