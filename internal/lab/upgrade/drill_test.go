@@ -55,6 +55,7 @@ func TestUpgrade(t *testing.T) {
 		{"together", sixth, builds.switchOver},
 		{"together", fifth, builds.switchOver},
 		{"a slice that is locked", sixth, builds.finishALockedSlice},
+		{"busy, with power cuts", sixth, builds.switchOverWhileBusy},
 		{"a short entry", sixth, builds.mendAShortOrder},
 		{"a short entry", fifth, builds.mendAShortOrder},
 		{"a long pause", fourth, builds.outlastAPause},
