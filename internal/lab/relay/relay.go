@@ -7,7 +7,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -77,6 +79,10 @@ func (r *Relay) Serve(ctx context.Context, ln net.Listener) {
 
 func (r *Relay) forward(ctx context.Context, near net.Conn) {
 	defer near.Close()
+	early, ok := r.awaitCaller(ctx, near)
+	if !ok {
+		return
+	}
 	// The caller's own handshake was instant, so charge it that round trip here.
 	for _, path := range []*Path{r.out, r.back} {
 		if _, arrives := path.send(time.Now(), 1); !r.await(ctx, arrives) {
@@ -91,9 +97,10 @@ func (r *Relay) forward(ctx context.Context, near net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, direction := range []struct {
-		from, to net.Conn
-		path     *Path
-	}{{near, far, r.out}, {far, near, r.back}} {
+		from io.Reader
+		to   net.Conn
+		path *Path
+	}{{io.MultiReader(bytes.NewReader(early), near), far, r.out}, {far, near, r.back}} {
 		flight := make(chan chunk, chunksInFlight)
 		go launch(ctx, direction.from, direction.path, flight)
 		go func() {
@@ -104,6 +111,29 @@ func (r *Relay) forward(ctx context.Context, near net.Conn) {
 	<-ctx.Done()
 }
 
+// awaitCaller holds a new connection while the relay is cut, and returns what its caller has sent meanwhile.
+// It reports false as soon as the caller gives up: through a real cut, nothing of that attempt would arrive.
+func (r *Relay) awaitCaller(ctx context.Context, near net.Conn) (early []byte, ok bool) {
+	r.mu.Lock()
+	cut := r.cuts > 0
+	r.mu.Unlock()
+	if !cut {
+		return nil, true
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mended := make(chan bool, 1)
+	go func() {
+		ok := r.await(ctx, time.Now())
+		mended <- near.SetReadDeadline(time.Now()) == nil && ok
+	}()
+	early, err := io.ReadAll(io.LimitReader(near, chunkSize))
+	if len(early) < chunkSize && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, false
+	}
+	return early, <-mended && near.SetReadDeadline(time.Time{}) == nil
+}
+
 // A chunk is bytes in flight. An empty one is the end of the stream.
 type chunk struct {
 	data    []byte
@@ -111,7 +141,7 @@ type chunk struct {
 }
 
 // launch reads from a connection no faster than the path can take.
-func launch(ctx context.Context, from net.Conn, path *Path, flight chan<- chunk) {
+func launch(ctx context.Context, from io.Reader, path *Path, flight chan<- chunk) {
 	buffer := make([]byte, chunkSize)
 	for {
 		n, _ := from.Read(buffer) // TCP reads nothing only at an error or the end.

@@ -55,6 +55,12 @@ func (l *starved) Accept() (net.Conn, error) {
 
 // dialEcho connects to an echo server through a new relay, whose first Accept fails.
 func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
+	r, dial := relayEcho(t, q)
+	return r, dial()
+}
+
+// relayEcho starts that relay. Its echo server takes one connection.
+func relayEcho(t *testing.T, q Quality) (r *Relay, dial func() *net.TCPConn) {
 	listen := func() net.Listener {
 		ln, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -70,14 +76,16 @@ func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
 			_, _ = io.Copy(conn, conn) // The reader notices a failure.
 		}
 	}()
-	r := New(echo.Addr().String(), NewPath(q, 1), NewPath(q, 2))
+	r = New(echo.Addr().String(), NewPath(q, 1), NewPath(q, 2))
 	go r.Serve(t.Context(), &starved{Listener: front})
-	conn, err := net.Dial("tcp", front.Addr().String())
-	if err != nil {
-		t.Fatal(err)
+	return r, func() *net.TCPConn {
+		conn, err := net.DialTCP("tcp", nil, front.Addr().(*net.TCPAddr))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
 	}
-	t.Cleanup(func() { conn.Close() })
-	return r, conn
 }
 
 func TestBytesArriveWholeAndLate(t *testing.T) {
@@ -111,5 +119,28 @@ func TestCutIsSilentUntilEveryCutIsMended(t *testing.T) {
 	}
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		t.Fatalf("read after mending: %v", err)
+	}
+}
+
+func TestACutKeepsOnlyTheCallersThatStillWait(t *testing.T) {
+	for _, size := range []int{100, 3 * chunkSize} {
+		r, dial := relayEcho(t, Quality{})
+		mend := r.Cut()
+		patient, hasty := dial(), dial()
+		sent, got := make([]byte, size), make([]byte, size)
+		rand.Read(sent)
+		_, first := patient.Write(sent)
+		_, second := hasty.Write([]byte("hello"))
+		limit := time.Now().Add(10 * time.Second)
+		if err := errors.Join(first, second, hasty.CloseWrite(), hasty.SetDeadline(limit), patient.SetDeadline(limit)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := hasty.Read(got); !errors.Is(err, io.EOF) {
+			t.Fatalf("the relay kept the socket of a caller that gave up: %v", err)
+		}
+		mend()
+		if _, err := io.ReadFull(patient, got); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("the echo differs from the %d bytes sent during the cut (error %v)", size, err)
+		}
 	}
 }
