@@ -102,8 +102,7 @@ func (o *orderer) finish(ctx context.Context) {
 		o.endedInvalid(&t, err)
 	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
 		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
-		// With one name, first_try counts an owner whose door had a fault. Nobody takes its order elsewhere.
-		if l.internet == nil || l.roster.has(o.door) && o.latestEvent(o.door, int(o.reached.Load())) < 0 {
+		if !o.isStranded(err) { // first_try counts one that is.
 			l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
 		}
 	default:
@@ -251,6 +250,7 @@ func (o *orderer) race(ctx context.Context) bool {
 	default:
 		o.noteFailure(err)
 		o.noteFailure(other)
+		o.endFirstRun(err) // No stock client would finalize once more.
 		return false
 	}
 	return true
@@ -355,6 +355,7 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 			if err == nil || !repeats || errors.Is(err, acmeclient.ErrInvalid) || o.maxProcessing > 0 && time.Since(began) > o.maxProcessing || !pace.For(ctx, o.ownPace) {
 				return err
 			}
+			o.noteFailure(err)
 		}
 	})
 	return der, err

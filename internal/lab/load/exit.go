@@ -65,10 +65,9 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 // scenario has taken out, so its owner then moves it by hand, and that is counted.
 // An owner who has only the consortium's URL knows of no other door.
 func (o *orderer) changesDoor(door int, err error) bool {
-	if o.patient || o.internet != nil {
+	if o.noteFailure(err); o.patient || o.internet != nil {
 		return o.patient
 	}
-	o.noteFailure(err)
 	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, err, o.unanswered) })
 	if out && !o.moved {
 		o.moved = true

@@ -47,7 +47,7 @@ func (o *orderer) endFirstRun(err error) {
 			return
 		}
 		doors, why := []int{int(o.reached.Load()), o.home}, cause(o.step, err)
-		if event, door, ok := o.suddenFault(doors); ok && !errors.Is(verdictOrOutage(err), acmeclient.ErrInvalid) {
+		if event, door, ok := o.suddenFault(doors); ok && !isWrongAnswer(err) {
 			runs.Struck(event, door).Lost.Add(o.describe(event)+": "+why, 1)
 			return
 		}
@@ -56,18 +56,31 @@ func (o *orderer) endFirstRun(err error) {
 	})
 }
 
+// isWrongAnswer reports whether a good owner's site was blamed, or its certificate was false. No fault excuses that.
+func isWrongAnswer(err error) bool {
+	return errors.Is(verdictOrOutage(err), acmeclient.ErrInvalid) || errors.Is(err, errFalseCertificate)
+}
+
 // suddenFault returns the event that may excuse a run which has just failed at one of the doors. It must
 // have struck during the run, or so little before it that the door was still out and the DNS could not know.
+// It must also be the last to have struck them: a run that outlived a crash is not excused a full disk.
 func (o *orderer) suddenFault(doors []int) (event, door int, ok bool) {
-	for i, e := range slices.Backward(o.Scenario.Events) {
-		s := spanOf(e, o.policy, o.Scenario.Load.First)
-		for _, door := range doors {
-			if e.IsSudden(o.policy.Faults()) && slices.Contains(e.Operators, door) && s.overlaps(o.started, time.Now()) && o.started.Sub(s.from) <= scenario.Excused {
-				return i, door, true
-			}
-		}
+	if event = o.latestEvent(doors...); event < 0 {
+		return 0, 0, false
 	}
-	return 0, 0, false
+	e := o.Scenario.Events[event]
+	s := spanOf(e, o.policy, o.Scenario.Load.First)
+	door = doors[slices.IndexFunc(doors, func(door int) bool { return slices.Contains(e.Operators, door) })]
+	return event, door, e.IsSudden(o.policy.Faults()) && s.overlaps(o.started, time.Now()) && o.started.Sub(s.from) <= scenario.Excused
+}
+
+// isStranded reports whether the client of a finalized order has exited at a door that is out, from which
+// its owner would have moved it, if it had known another.
+func (o *orderer) isStranded(err error) bool {
+	return o.internet != nil && (!o.roster.has(o.door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
+		struck := slices.Contains(e.Operators, o.door) || slices.Contains(e.Operators, int(o.reached.Load()))
+		return struck && explains(e, err, o.unanswered) && spanOf(e, o.policy, o.Scenario.Load.First).overlaps(o.finalized.Add(-callTimeout), time.Now())
+	}))
 }
 
 // latestEvent returns the last event to begin of those that bear on the owner's run so far, or -1. It must

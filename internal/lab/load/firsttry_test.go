@@ -63,6 +63,10 @@ func TestOnlyASuddenFaultOfItsOwnDoorExcusesAnOwner(t *testing.T) {
 		{kill, 50, 59, io.EOF, false},
 		{kill, 58, 61, blamed, false},
 		{kill, 58, 61, syscall.EMFILE, false},
+		{kill, 58, 61, errFalseCertificate, false},
+		{kill + `, for = "2s"}, {at = "2m", action = "full-disk", operators = [1]`, 58, 61, io.EOF, true},
+		{kill + `, for = "2s"}, {at = "2m", action = "full-disk", operators = [1]`, 58, 125, io.EOF, false},
+		{kill + `}, {at = "50s", action = "slow-cpu", operators = [1]`, 58, 61, io.EOF, true},
 		{kill + `, for = "2s"`, 61, 65, io.EOF, true},
 		{kill + `, for = "2s"`, 63, 65, io.EOF, false},
 		{`action = "kill", operators = [2]`, 58, 61, io.EOF, false},
@@ -88,6 +92,35 @@ func TestOnlyASuddenFaultOfItsOwnDoorExcusesAnOwner(t *testing.T) {
 			}
 			if void := len(l.violations.List()) > 0; void != errors.Is(c.err, syscall.EMFILE) {
 				t.Errorf("after %v, the violations are %v", c.err, l.violations.List())
+			}
+		})
+	}
+}
+
+func TestOnlyADoorThatIsOutExplainsTheExitOfAFinalizedOrder(t *testing.T) {
+	for _, c := range []struct {
+		event    string // a minute into the run, which is just after the finalize
+		err      error
+		stranded bool
+	}{
+		{`action = "kill", operators = [1]`, io.EOF, true},
+		{`action = "pause", operators = [1], for = "40s"`, errOutOfPatience, true},
+		{`action = "full-disk", operators = [1]`, errOutOfPatience, true},
+		{`action = "kill", operators = [2]`, io.EOF, false},
+		{`action = "kill", operators = [1], for = "2s"`, errOutOfPatience, false},
+		{`action = "restart", operators = [1]`, io.EOF, false},
+		{`action = "slow-cpu", operators = [1]`, errOutOfPatience, false},
+		{`action = "broken-resolver", operators = [1]`, errOutOfPatience, false},
+		{`action = "partition", operators = [1, 2, 3], for = "15s"`, errOutOfPatience, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newOneNameLoad(t, `at = "1m", `+c.event)
+			time.Sleep(59 * time.Second)
+			o := l.ownerAt(1, scenario.Lego)
+			o.door, o.finalized = 1, time.Now()
+			time.Sleep(31 * time.Second)
+			if o.changesDoor(1, c.err) || o.isStranded(c.err) != c.stranded {
+				t.Errorf("%s, and then %v: stranded must be %v", c.event, c.err, c.stranded)
 			}
 		})
 	}
