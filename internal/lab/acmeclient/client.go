@@ -65,6 +65,7 @@ type Manner struct {
 	Agent       string        // its User-Agent
 	Timeout     time.Duration // of each call; default: 30 s
 	Redirects   time.Duration // if it is set, bounds a call with its redirects, and each of those has the Timeout
+	NoRedirects bool          // it takes one as a failure
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	NonceTries  int           // of a message that gets badNonce; default: 5
 	Retries     int           // of a message that got a 5xx, or no answer
@@ -106,13 +107,15 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 
 // follow makes a call, and again while it is redirected. A server redirects only to the same URL.
 func (c *Client) follow(ctx context.Context, method, url string, body []byte) (*Response, error) {
-	limit := mannerOf(ctx).Redirects
-	if limit == 0 {
-		return exchange(ctx, c.http, method, url, body)
+	client, manner := *c.http, mannerOf(ctx)
+	if manner.NoRedirects {
+		client.CheckRedirect = func(*http.Request, []*http.Request) error { return errors.New("the client follows no redirect") }
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	if manner.Redirects == 0 {
+		return exchange(ctx, &client, method, url, body)
+	}
+	ctx, cancel := context.WithTimeout(ctx, manner.Redirects)
 	defer cancel()
-	client := *c.http
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	for range maxRedirects {
 		if resp, err := exchange(ctx, &client, method, url, body); err != nil || resp.Status != http.StatusTemporaryRedirect {

@@ -41,7 +41,7 @@ func (h habits) withOneName(c scenario.Client) habits {
 		h.NonceTries, h.repeatsPolls = 11, true
 	case scenario.Dehydrated:
 		// The kernel ends a connection that gets no reply, and curl a handshake.
-		h.reach = reach{connect: 135 * time.Second, answer: 5 * time.Minute}
+		h.reach, h.NoRedirects = reach{connect: 135 * time.Second, answer: 5 * time.Minute}, true
 	default:
 		h.NonceTries, h.resident = 10, true
 	}

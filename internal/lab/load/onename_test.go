@@ -109,3 +109,20 @@ func TestAMachineWithNoPowerIsSilent(t *testing.T) {
 		t.Errorf("a new connection, with door 3 first, reached door %d after %v: %v", door, time.Since(began), err)
 	}
 }
+
+func TestOfTheStockClientsOnlyDehydratedFailsAtARedirect(t *testing.T) {
+	for _, c := range []scenario.Client{scenario.Certbot, scenario.Lego, scenario.Caddy, scenario.Dehydrated} {
+		var asked atomic.Bool
+		door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !asked.Swap(true) {
+				http.Redirect(w, r, r.URL.Path, http.StatusTemporaryRedirect)
+				return
+			}
+			_, _ = w.Write([]byte("{}")) // The client notices a failure.
+		}))
+		_, err := acmeclient.Dial(acmeclient.With(t.Context(), defaultHabits(c).withOneName(c).Manner), door.Client(), door.URL)
+		if door.Close(); (err != nil) != (c == scenario.Dehydrated) {
+			t.Errorf("%s got %v", c, err)
+		}
+	}
+}
