@@ -58,12 +58,11 @@ func (s *Server) workerFor(c *call) func(key []byte) bool {
 // admitSigner is the one gate of every call that an account signs. It holds the call until this operator has every key
 // change and deactivation that was confirmed before the call came. A door that is in touch passes at once, on its lease.
 func (s *Server) admitSigner(c *call) error {
-	// A stock client exits at a 503, so even a door with no room for held calls waits out a slow round.
 	for began := time.Now(); !s.Accounts.IsCurrentFor(c.arrived) || s.Issuer.CatchingUp(); {
 		switch {
 		case s.hasLeft() && time.Since(began) >= leaversSearch: // Its peers may never answer again.
 			return errLeft()
-		case !c.pause() && (time.Since(began) >= overtime || !pace.For(c.Context(), account.LeaseTime/10)):
+		case !c.pauseForPeers(began):
 			if why, _ := s.closed(); why != nil {
 				return s.encore(c, tryLater(s.pause(), why.Reason))
 			}
@@ -71,6 +70,11 @@ func (s *Server) admitSigner(c *call) error {
 		}
 	}
 	return nil
+}
+
+// pauseForPeers is [call.pause] in a wait for the peers' word. A stock client exits at a 503, so even a door with no room for held calls waits out a slow round.
+func (c *call) pauseForPeers(began time.Time) bool {
+	return c.pause() || time.Since(began) < overtime && pace.For(c.Context(), account.LeaseTime/10)
 }
 
 // isUnreadable reports whether this operator cannot tell of a key from its own log and records, and soon may.
@@ -94,7 +98,11 @@ func (s *Server) lookUp(c *call, by func(account.Keys, string) (account.Account,
 
 // lookUpSigner is lookUp for an account whose key is to be obeyed or refused. It may ask the peers, so a stranger's call must first meet a limit.
 func (s *Server) lookUpSigner(c *call, by func(account.Keys, string) (account.Account, error), thumbprint string) (account.Account, error) {
-	return whenReadable(c, func() (account.Account, error) { return s.Accounts.ForCall(by, thumbprint) })
+	for began := time.Now(); ; {
+		if found, err := s.Accounts.ForCall(by, thumbprint); !isUnreadable(err) || !c.pauseForPeers(began) {
+			return found, err
+		}
+	}
 }
 
 func (s *Server) record(c *call, thumbprint string) (account.Record, error) {

@@ -15,6 +15,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -140,6 +141,15 @@ func TestADoorThatMissedAnOldEndingObeysNoFormerKey(t *testing.T) {
 		must(w.client(7).Register(w.ctx, newKey()))
 		begin()
 		w.wantContacts(present, "mailto:last@a.test")
+	})
+}
+
+// A stock client exits at a 503, and a door is at its busiest when it has just come back.
+func TestADoorWithNoRoomWaitsForItsPeersWordOnAKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.upgradeAccounts()
+		w.room.Store(new(serve.Full))
+		w.owner()
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -210,6 +211,29 @@ func TestANewcomersCopyIsCompleteOnlyOnceItIsInForce(t *testing.T) {
 		}
 		if copied := o.step().Copied; copied != (next == 12) {
 			t.Errorf("in batch %d, copied is %v", next, copied)
+		}
+	}
+}
+
+// Otherwise two keys that were stolen, and one that is stolen after their replacement, could close any account.
+func TestOnlyKeysInForceCloseAnAccount(t *testing.T) {
+	for name, changes := range map[string][]policytest.Change{
+		"evicted": {policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9)},
+		"rekeyed": {policytest.Rotate(6), policytest.Rotate(7)},
+	} {
+		o, id := newOperator(), ordertest.NewKey(1).Thumbprint
+		closesAfter := func(from int) bool {
+			o.Poll(id)
+			o.Receive(from, account.Reply{ID: id, Stance: account.Stance{Kind: account.Deactivated}})
+			return account.Vouch(o.Keys, o.Policy, o.Poll, ending.Unsigned(id, id))
+		}
+		closesAfter(6)
+		closesAfter(7)
+		o.Follow(must(o.Policy.Amend(policytest.Amendment(o.Policy, changes...), 10)), 12)
+		for from := 2; from <= 4; from++ {
+			if closesAfter(from) != (from == 4) {
+				t.Errorf("with two %s, the word of %d in force closes it: %t", name, from-1, from != 4)
+			}
 		}
 	}
 }

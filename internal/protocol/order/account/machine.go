@@ -93,6 +93,7 @@ type Machine struct {
 	Overdue bool
 	// The operators in force, and those in force for the batch after.
 	members, coming policy.Set
+	inForceFrom     uint64 // the first batch of the policy in force
 
 	now time.Duration
 	out Ready
@@ -119,6 +120,10 @@ func New(c Config) *Machine {
 
 // Follow gives the newest policy, and the first batch that is not published.
 func (m *Machine) Follow(p *policy.Policy, next uint64) {
+	if first := p.At(next).First(); first != m.inForceFrom { // A key that is retired may have been stolen.
+		m.inForceFrom = first
+		clear(m.polls)
+	}
 	m.Policy, m.members, m.coming = p, p.At(next).Members(), p.At(next+1).Members()
 	if !m.members.Has(m.Self) {
 		m.copier.joined = m.now + 1
