@@ -42,7 +42,7 @@ func (s *Server) propose(c *call, change func(*account.Machine) (account.Ticket,
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
 	switch err := s.Accounts.Confirm(ctx, change); {
-	case errors.Is(err, account.ErrFull):
+	case errors.Is(err, account.ErrFull), errors.Is(err, account.ErrClockAhead):
 		return tryLater(s.pause(), err.Error())
 	case errors.Is(err, account.ErrDatedAhead):
 		return badNonce()

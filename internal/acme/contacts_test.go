@@ -66,3 +66,20 @@ func TestADoorThatMissedAChangeOfContactsAsksForThem(t *testing.T) {
 		w.wantContacts(there, "mailto:a@a.test")
 	})
 }
+
+// Stored at that door alone, they would beat the owner's next change, and everywhere once their date had come.
+func TestADoorWhoseClockIsAheadStoresNoContacts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const ahead = 5 * time.Minute
+		w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{FreshNonces: true})
+		a := w.owner()
+		w.skew.Store(int64(ahead))
+		w.refused(w.setContacts(a, "mailto:failed@a.test"), http.StatusServiceUnavailable, typeServerInternal, "clock is ahead")
+		w.skew.Store(0)
+		there := w.at(2, a)
+		there.URL = urlAt(2, a.URL)
+		w.ok(w.setContacts(there, "mailto:confirmed@a.test"))
+		time.Sleep(2 * ahead)
+		w.wantContacts(a, "mailto:confirmed@a.test")
+	})
+}

@@ -103,7 +103,7 @@ func (m *Machine) answerPulls() {
 			continue
 		}
 		if records, next, err := m.Storage.Changes(pull.After); !m.failed(err) {
-			m.send(peer, Page{pull, records, next, m.Importing})
+			m.send(peer, Page{pull, records, next, m.Importing, m.Clock.Unix()})
 		}
 	}
 	clear(m.copier.asked)
@@ -113,6 +113,7 @@ func (m *Machine) takePage(from int, page Page) {
 	if at, err := m.cursor(from); m.failed(err) || page.Life != m.Life || page.After != at {
 		return
 	}
+	m.clocks[from] = page.Clock - int64(m.now/time.Second)
 	if m.copier.heard = m.copier.heard.With(from); !page.Importing {
 		m.copier.imported = m.copier.imported.With(from)
 	}

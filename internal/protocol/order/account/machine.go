@@ -105,6 +105,7 @@ type Machine struct {
 	tickets  Ticket
 	copier   copier
 	polls    map[string]*poll
+	clocks   [policy.MaxOperator + 1]int64 // by peer that was heard: what its clock showed when this machine was made
 	budget   spending
 	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
@@ -193,6 +194,9 @@ func (m *Machine) Recall(thumbprint string) (Ticket, error) {
 }
 
 func (m *Machine) propose(r Record) (_ Ticket, err error) {
+	if r.Contacts.Signed != nil && m.isAheadOfPeers(min(r.Contacts.Date, m.Clock.Unix())) {
+		return 0, ErrClockAhead
+	}
 	if r.ID, err = request.Thumbprint(r.Key); err == nil {
 		err = m.merge(m.Self, offered, r)
 	}

@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/request"
@@ -12,6 +13,20 @@ var errUnproved = errors.New("the record has a key or contacts that do not verif
 
 // ErrDatedAhead means that contacts were signed with a nonce from the future. They would beat the owner's next change.
 var ErrDatedAhead = errors.New("the nonce is dated ahead")
+
+// ErrClockAhead means that this operator has issued such a nonce, by the clocks of its peers.
+var ErrClockAhead = errors.New("this operator's clock is ahead of the others', so it can store no contacts; use another operator")
+
+// isAheadOfPeers reports whether more peers than can lie would refuse contacts for their date.
+func (m *Machine) isAheadOfPeers(date int64) bool {
+	refusers := 0
+	for peer := range (m.copier.heard & m.members).All() {
+		if date > m.clocks[peer]+int64((m.now+clockSlack)/time.Second) {
+			refusers++
+		}
+	}
+	return refusers > m.Policy.Faults()
+}
 
 // merge adds what another copy of a record has to this operator's own, if a purse can pay for it.
 func (m *Machine) merge(from int, p purse, theirs Record) error {

@@ -51,8 +51,9 @@ type Page struct {
 	Pull
 	Records []Record
 	Next    Cursor
-	// Importing is the sender's [Machine.Importing].
+	// Importing and Clock are those of the sender's [Machine]. The clock is in Unix seconds.
 	Importing bool
+	Clock     int64
 }
 
 const (
@@ -104,6 +105,7 @@ func (p Page) Write(w *wire.Writer) {
 	w.U64(p.Next.Change)
 	w.U64(p.Next.Life)
 	w.Bool(p.Importing)
+	w.U64(uint64(p.Clock))
 	w.U32(len(p.Records))
 	for _, r := range p.Records {
 		r.Write(w)
@@ -147,7 +149,7 @@ func Parse(packet []byte) ([]Message, error) {
 		case kindPull:
 			messages = append(messages, readPull(r))
 		case kindPage:
-			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}, Importing: r.Bool()}
+			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}, Importing: r.Bool(), Clock: int64(r.U64())}
 			for range r.Count(PageRecords) {
 				page.Records = append(page.Records, ReadRecord(r))
 			}
