@@ -23,7 +23,7 @@ func (l *life) auditCheck(s *site, c order.Check) {
 		r.violate("challenge", "operator %d tries %v for door %d, and it was made at %d", l.number, s, c.Door, s.door)
 	case s.Batch > max(s.madeIn, 1): // The first two batches have no window to name.
 		r.violate("challenge", "operator %d tries %v, which was made in batch %d and is dated %d", l.number, s, s.madeIn, s.Batch)
-	case !l.clock().Before(r.policy.Close(s.Batch + l.given().At(s.Batch).Lifetime - 2)):
+	case !l.clock().Before(r.policy.Close(s.Batch + l.orderer.Policy.At(s.Batch).Lifetime - 2)):
 		r.violate("challenge", "operator %d tries %v, which has expired", l.number, s)
 	}
 }

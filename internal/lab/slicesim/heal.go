@@ -318,8 +318,9 @@ func (r *run) owedProbes() (owed bool) {
 }
 
 // probeWithAccount has a new subscriber register and order, if the period leaves time for a challenge.
+// A steady run has its own orders, at a door that is not slow.
 func (r *run) probeWithAccount() {
-	if r.noAccounts || r.policy.Period < 20*time.Second || r.probeDue != 0 {
+	if r.noAccounts || r.Steady || r.policy.Period < 20*time.Second || r.probeDue != 0 {
 		return
 	}
 	door, h := pick(r, r.serving()...), r.newSubscriber()
