@@ -62,5 +62,6 @@ func (b builds) switchOverWhileBusy(t *testing.T) {
 	}
 	o.verify(certificates)
 	c.awaitRun(append([]string{"audit", "--policy", c.PolicyPath}, c.URLs()...)...)
+	c.wantNothingSetAside()
 	t.Logf("%d certificates", len(certificates))
 }

@@ -54,6 +54,17 @@ func (b builds) switchOver(t *testing.T) {
 		t.Errorf("the lifetime is %d", lifetime)
 	}
 	c.awaitRun(slices.Concat([]string{"audit", "--policy", c.PolicyPath}, c.URLs(), c.MirrorURLs())...)
+	c.wantNothingSetAside()
+}
+
+// wantNothingSetAside fails if an operator took the release's data for damaged. It would fetch that again, and answer as ever.
+func (c consortium) wantNothingSetAside() {
+	c.Helper()
+	for _, n := range c.Operators {
+		if aside, _ := filepath.Glob(filepath.Join(n.Data, "*.damaged")); len(aside) > 0 {
+			c.Errorf("%s has set aside %v", n.Name, aside)
+		}
+	}
 }
 
 // awaitRefusal waits until an operator that has upgraded names one that has not, and that one hears nobody.
