@@ -40,6 +40,7 @@ func shareAccounts(t *testing.T, o *Operator, endings ending.Table) {
 		running.Go(func() { _ = r.Run(t.Context()) })
 	}
 	logtest.Eventually(t, "the accounts are copied", o.acme.Accounts.IsCopied)
+	logtest.Eventually(t, "the door knows whether it was restored", o.acme.Orders.Knows)
 }
 
 func TestAnEnteredRequestIsCheckedAgainAfterAKeyChange(t *testing.T) {
