@@ -111,6 +111,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [one-limiter](decisions/one-limiter.md) | One limiter | Current |
 | [the-simulators-cost](decisions/the-simulators-cost.md) | The simulator's cost | Current |
 | [where-cpu-and-memory-go](decisions/where-cpu-and-memory-go.md) | Where an operator's CPU and memory go | Current |
+| [one-url-at-full-size](decisions/one-url-at-full-size.md) | One URL at full size | Current |
 
 ## Amendments and revocation
 
@@ -192,6 +193,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [accounts-from-the-log](decisions/accounts-from-the-log.md) | Accounts from the log, their contacts, and one check that a door is up to date | Current |
 | [a-restored-door-knows](decisions/a-restored-door-knows.md) | How a door notices that its disk is old | Current |
 | [revocation-ends-no-order](decisions/revocation-ends-no-order.md) | Revocation ends certificates, and never orders | Current |
+| [what-ordering-accounts-cost](decisions/what-ordering-accounts-cost.md) | What ordering accounts cost | Current |
 
 ## Workers
 
@@ -303,6 +305,8 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [limits-tried-again](reviews/limits-tried-again.md) | The documented limits, looked at again | Current |
 | [leads-left](reviews/leads-left.md) | Suspicions that are not traced, and what is not tried | Current |
 | [review-of-the-stores-fixes](reviews/review-of-the-stores-fixes.md) | A second reading of the stores' fixes | Current |
+| [review-of-accounts-in-the-log](reviews/review-of-accounts-in-the-log.md) | Accounts in the log | Current |
+| [review-of-restored-doors](reviews/review-of-restored-doors.md) | Restored doors, and revocations that end no order | Current |
 
 ## Speed
 

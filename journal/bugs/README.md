@@ -86,12 +86,15 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A read that failed for want of memory destroyed a sound `accounts.db`](acme/failed-read-counts-as-damage.md)
 - [A change of contacts that had failed undid a newer one](acme/failed-update-undoes-contacts.md)
 - [A P-256 account key was refused because it "must be P-256"](acme/false-reason-for-a-key.md)
+- [A door with a fast clock kept contacts that it had failed to store](acme/fast-clock-kept-failed-contacts.md)
 - [A finalize at an order's expiry got a 500 that blamed the operators](acme/finalize-at-the-expiry-got-500.md)
 - [Just after a cut, finalize bound an order to a key that had been listed](acme/finalize-screened-by-old-lists.md)
 - [Two first registrations of one key never agreed on its contacts](acme/first-contacts-never-agree.md)
 - [With the consortium's URL, dehydrated could not change or close its account](acme/foreign-nonce-at-an-accounts-url.md)
 - [At a door that was cut off, a replaced key read orders and ruined a ready one](acme/former-key-at-a-cut-off-door.md)
+- [A door that had missed an old ending obeyed the former key](acme/former-key-before-the-import.md)
 - [A former key still read its orders, under a made-up `kid`](acme/former-key-reads-orders.md)
+- [Former operators ended a restored door's recovery](acme/former-operators-ended-a-doors-recovery.md)
 - [A door whose disk was full named itself in the consortium's directory](acme/full-door-named-itself.md)
 - [Going back to `e9294e5` lost finalized orders](acme/going-back-loses-orders.md)
 - [A dead door's acknowledged orders got no certificate](acme/heirs-dropped-their-duty.md)
@@ -156,6 +159,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [An orderly restart gave 503 to much of the crowd that the door had held](acme/restart-refused-held-polls.md)
 - [A door that was restored or killed called issued orders `invalid`](acme/restored-door-calls-order-invalid.md)
 - [Restores in turn lost an authorization's deactivation](acme/restores-in-turn-lost-a-deactivation.md)
+- [Retired keys still counted towards closing an account](acme/retired-keys-kept-their-stances.md)
 - [A restarted door told a revoked certificate to renew in a week](acme/revoked-certificate-told-to-wait.md)
 - [An order whose key was listed stayed `processing`, and then turned `valid`](acme/revoked-order-turned-valid.md)
 - [After a lost disk, one address could fetch only 1,000 of its orders](acme/search-limit-hides-orders.md)
@@ -177,6 +181,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [Orders that could not be sealed stopped their door's line](acme/unsealed-orders-kept-the-lines-room.md)
 - [One operator could rewrite contacts, and unchanged ones spent a limit](acme/unsigned-and-unchanged-contacts.md)
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
+- [A finalize whose seal was voided waited, and was called endorsed](acme/voided-seal-was-called-endorsed.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
 
 ## Front doors
@@ -547,6 +552,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 
 - [A door kept a short request whose key was listed, and never rejected it](protocol/a-barred-request-lacked-its-noes.md)
 - [A request that a revocation had barred was called waiting](protocol/a-barred-request-was-called-waiting.md)
+- [A barrier counted the wrong members in a handover](protocol/a-barrier-crossed-a-handover.md)
 - [A door with a wrong clock kept requests that it could not seal](protocol/a-door-with-a-wrong-clock-kept-requests.md)
 - [A full batch had an empty slice signed each second](protocol/a-full-batch-signed-empty-slices.md)
 - [A lane that was slow to fetch delayed a batch past ten minutes](protocol/a-lane-that-is-slow-to-fetch.md)
@@ -714,6 +720,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 
 ## Storage
 
+- [A backup that was copied over newer files left a gap](storage/a-backup-copied-over-newer-files-left-a-gap.md)
 - [One liar made every operator lose a batch's outcomes](storage/a-batch-loses-its-outcomes.md)
 - [The lost oldest file of `requests/` or `recent/` passed for pruned](storage/a-lost-first-file-passed-for-pruned.md)
 - [A second damage deleted the first `orders.damaged`](storage/a-second-damage-deleted-the-first.md)
