@@ -44,10 +44,11 @@ Clients recorded every answer. After each 200 for an ending, the old key was tri
 |---|---|
 | Soaks, with and without `instant` | Rival changes and deactivations, two accounts for one key, RSA keys, contacts, revocations, and a change between each two steps of an order. Two operators at a time, and briefly more, were killed, paused, cut off, or given an old or empty disk, or an old, newer, missing or damaged `endings/` |
 | The import from all six releases | Chains, RSA keys and deactivations, with a thief at the door. Some runs had operators that had missed the changes, and others late. From `dae14858`, all seven were then rebuilt in turn |
+| An import after a crash | `dae14858` was killed amid 66 changes, many of them rivals. Each of the 40 accounts then had one key, the same at all doors |
 | An import of 1,529 endings | 1,500 took about 12 s, and new key changes 3 to 6 s meanwhile. A chain takes a second for each key |
 | Two liars, power cuts and 1,128 other requests | 296 endings won their races at the honest doors, in 4 s at the median and 9.5 s at worst. Two cuts hit all five honest operators |
 | Three amendments in a row | Each replaced an operator while keys changed. The three newcomers and two founders then served every account |
-| Disks, workers and bursts | Two full disks, and three short ones. Calls through workers. 400 changes at once at one door took 6.5 s |
+| Disks, workers and bursts | Two full disks, and three short ones. A full batch. Calls through workers. certbot and dehydrated changed contacts and deactivated. 400 changes at once at one door took 6.5 s |
 
 ## Open
 
@@ -55,4 +56,4 @@ Clients recorded every answer. After each 200 for an ending, the old key was tri
 - A key that registers while a change to it is under way gets 201, perhaps with the other account's URL. If it then updates its contacts, they become that account's. Both need the holder of both keys.
 - A peer calls its import done 2 s after it has *stored* its last ending. If that slice is still unsigned then, a door can lack it.
 
-Not tried on real processes: a full batch, a spent share, an amendment during the import, stock clients, and liars that forge endings. The first two and the last have tests or the simulator.
+Not tried on real processes: a spent share, an amendment during the import, a stock client's key change, and liars that forge endings. The first and the last have tests or the simulator.
