@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
@@ -55,7 +56,11 @@ func TestARebuiltOperatorCallsNoRevocationFromBeforeTheUpgradeExpired(t *testing
 		chained := grantIn(upgrade + 1)
 		if closeUpTo(s, 14); rebuilt {
 			s.Leap()
-			s.Backfill()
+			s.Backfill(upgrade)
+			if _, err := answering(t, s).status(t.Context(), unchained[1]); !errors.As(err, new(*api.RetryError)) {
+				t.Errorf("before it has copied how the batch began, it says: %v", err)
+			}
+			s.Backfill(0)
 		}
 		o := answering(t, s)
 		for _, id := range append(unchained, chained) {
@@ -71,4 +76,22 @@ func TestARebuiltOperatorCallsNoRevocationFromBeforeTheUpgradeExpired(t *testing
 			}
 		}
 	}
+}
+
+// No opening comes before the first batch, to show that it began under earlier rules.
+func TestKnownBugARevocationFromAnUpgradeInTheFirstBatchIsExpired(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	s := originstest.New(t, p)
+	s.Rules = seal.Rules0
+	r := sealtest.Revocation(p, 0, 0, s.Enter(sealtest.Item(p, 0, 0).Request), false).Request
+	s.Grant(r)
+	s.Rules = seal.CurrentRules
+	closeUpTo(s, 8)
+	s.Leap()
+	s.Backfill(0)
+	_, err := answering(t, s).status(t.Context(), r.ID(p))
+	if !errors.Is(err, api.ErrExpired) {
+		err = nil
+	}
+	knownbug.Shows(t, err)
 }

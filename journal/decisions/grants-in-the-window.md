@@ -20,3 +20,4 @@ On disk they are pages of 256. At the close each batch gets a hash table of 8-by
 **What is left.** Slices from before the upgrade have no chain. Their grants stay where they were stored, but an operator that is rebuilt within 14 days of the upgrade cannot copy them. It said `expired`, and now says `tryLater`.
 An ID does not show whether it is a revocation's, so that holds for any request that it lacks, if a batch of its lifetime was copied, had such slices, and has a list.
 An operator that replayed those slices still says `expired`, so owners are not kept from making new requests. That is wrong only where the earlier release had dropped the grant itself, as `3e43c57d` did past the horizon.
+[The review](../reviews/review-of-versioned-rules.md#left) has two rare cases at a rebuilt one.

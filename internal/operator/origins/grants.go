@@ -174,6 +174,9 @@ func (o *Origins) MayLackGrants(batch uint64) (bool, error) {
 	}
 	// The batch of the upgrade closed under later rules than it began with.
 	for _, closed := range []uint64{batch, max(batch, 1) - 1} {
+		if o.standing().lacks(closed, closed) {
+			return false, ErrGap
+		}
 		if opening, err := o.Opening(closed); err != nil || opening != nil && apply.ClosedUnder(opening) == seal.Rules0 {
 			return err == nil, err
 		}

@@ -99,9 +99,9 @@ func (s *Script) Leap() {
 	s.Slices = rebuilt
 }
 
-// Backfill follows Leap. It copies what the gap lacks, as from a peer.
-func (s *Script) Backfill() {
-	for gap := s.Slices.Gap(); !gap.IsEmpty(); gap = s.Slices.Gap() {
+// Backfill follows Leap. It copies the batches from one on, as from a peer.
+func (s *Script) Backfill(from uint64) {
+	for gap := s.Slices.Gap(); !gap.IsEmpty() && gap.To > from; gap = s.Slices.Gap() {
 		page := s.pages[gap.To-1]
 		if gap.LacksOnlyGrants() {
 			page.Records = nil
