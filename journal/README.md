@@ -292,6 +292,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-heirs-and-faster-slices](reviews/review-of-heirs-and-faster-slices.md) | Review of heirs and faster slices | Current |
 | [review-of-limits-and-stolen-keys](reviews/review-of-limits-and-stolen-keys.md) | Review of the door's limits, and of stolen keys | Current |
 | [review-of-who-gets-a-yes](reviews/review-of-who-gets-a-yes.md) | Review of who gets a yes, after the work on scale | Current |
+| [review-of-versioned-rules](reviews/review-of-versioned-rules.md) | Review of the versioned rules, and of the upgrade on real processes | Current |
 | [tests-changed-for-scale](reviews/tests-changed-for-scale.md) | Are the tests as strict as at 57a8f0d8? | Current |
 | [validation-and-the-proxy-read](reviews/validation-and-the-proxy-read.md) | The validator's changes and the proxy, read | Current |
 | [adoption-from-the-manual](reviews/adoption-from-the-manual.md) | Adoption, from the manual alone | Current |
