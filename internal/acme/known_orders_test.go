@@ -148,6 +148,20 @@ func (w *world) wantEverywhere(want string, a *acmeclient.Account, o *acmeclient
 	}
 }
 
+func TestADoorThatLosesAKeeperOfSignaturesDoesNotTakeValidBack(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.wantEverywhere(statusValid, a, o)
+		unkept := *w.statusOf(o.Request)
+		unkept.Certificate = nil
+		w.ownStatuses.Store(1, &unkept)
+		if status := must(w.pollAt(1, a, o)); status != mayHaveEnded {
+			t.Errorf("it was valid, and is %s", status)
+		}
+	})
+}
+
 func TestARestartedDoorThatCannotTellDoesNotTakeValidBack(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()

@@ -61,9 +61,10 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 		return outcome{unsure: o.MayHaveEnded(v) && !errors.Is(err, api.ErrExpired) && !s.isHeld(o)}
 	}
 	closed := slices.ContainsFunc(status.Entries, func(e api.Entry) bool { return e.Batch < v.Next })
+	untilClose := len(status.Entries) > 0 && !closed && (o.Wishes().Compact || !v.Policy.At(v.Next).Instant)
 	return outcome{
-		acknowledged: true, revoked: revocationOf(status),
-		untilClose: len(status.Entries) > 0 && !closed && (o.Wishes().Compact || !v.Policy.At(v.Next).Instant),
+		acknowledged: true, revoked: revocationOf(status), untilClose: untilClose,
+		unsure: len(status.Entries) > 0 && !untilClose && o.MayHaveEnded(v),
 	}
 }
 

@@ -39,6 +39,7 @@ Two things are allowed, and counted.
 |---|---|---|
 | A door said `valid`, restarted, and said `processing`, since it could not tell | 9 of 300 seeds | It holds the poll, and then answers 503 |
 | A rebuilt door said `processing`, since only an old head had one validator's signature | 1 of 700 | While it is forgetful and a peer claims those signatures, it cannot tell |
+| A door said `processing` once too few members announced that they store the signatures, after a handover | 1 of about 3,000 | The same hold, and then 503. The native API still says that it is waiting for them |
 | `invalid` on the peers' word for a stamp could become `processing` | By reading, while tracing the first | The same 503 |
 | [A barrier counted the wrong members in a handover](../bugs/protocol/a-barrier-crossed-a-handover.md) | 1 of about 5,000 | Fixed |
 | [A mute peer held up a refusal](../bugs/protocol/a-mute-peer-held-up-a-refusal.md) | One old seed | Fixed |

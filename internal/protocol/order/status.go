@@ -69,9 +69,9 @@ func (o *Order) Status(v View) Status {
 }
 
 // MayHaveEnded reports whether "processing" is only a guess. The operator may have said "valid" or "invalid" before a
-// restart, so it must say that it cannot tell.
+// restart, or before it lost a peer that stored the signatures, so it must say that it cannot tell.
 func (o *Order) MayHaveEnded(v View) bool {
-	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || o.hasMissedItsBatches(v))
+	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || v.Logged == LoggedEntered || o.hasMissedItsBatches(v))
 }
 
 func (o *Order) statusBeforeFinalize(v View) Status {
