@@ -267,6 +267,9 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	}
 	// A seal that gets nothing still settles its parcel, which would otherwise need slices until it lapsed.
 	sealed := seal.New(s.newest, k.endorsements, s.signer())
+	if !s.pool.isLive(sealed) { // This door's clock has stepped since its own yes.
+		return true
+	}
 	k.sealed = true
 	s.score(k)
 	s.pool.receiveSeal(s.Self, sealed)
