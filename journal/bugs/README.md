@@ -21,6 +21,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Four delays that tests had been moved off](acme/waits-that-tests-were-moved-off.md)
 - [A door that had had its part of the batch took ACME orders that it could not finish](doors/a-spent-door-took-orders.md)
+- [An orderly stop can close a connection whose call has just begun](doors/stop-closes-a-call-that-has-just-begun.md)
 - [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
 - [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
@@ -756,6 +757,8 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [The checker passed orders that were wrongly `invalid`](testing/checker-passed-invalid-orders.md)
 - [CI could skip tests, and pass](testing/ci-could-skip-tests.md)
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
+- [The count of first tries excused too much](testing/first-try-excused-too-much.md)
+- [A cut relay kept the sockets of callers that had given up](testing/a-cut-relay-kept-sockets.md)
 - [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
 - [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)

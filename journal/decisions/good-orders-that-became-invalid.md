@@ -22,4 +22,4 @@ That is true, and blames no site. None had been finalized, and the account is no
 The report now has `invalid_by`, so that the next such count comes with its problem, step and door.
 
 **A trap on the way.** A first try, in one process, had five such orders and then many that were invalid with `connection`. The lab had run out of open files, and its sites with it.
-During a `partition`, the relay keeps every connection that an operator tries until the cut ends: about 50 a second from the one that is cut off, and 8 from each of the others. That is still so. Give a cut of over three minutes `spread.sh`, and keep it under six.
+During a `partition`, the relay kept every connection that an operator tries until the cut ends: about 50 a second from the one that is cut off, and 8 from each of the others. That is [fixed](../bugs/testing/a-cut-relay-kept-sockets.md).

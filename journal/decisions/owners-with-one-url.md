@@ -39,7 +39,7 @@ An upgrade is played as a restart of each operator in turn, with the same progra
 | At a door with a full disk: mostly 503, and most of those at finalize | 105 | 72 |
 | 500 at a challenge, away from a full disk | 10 | 10 |
 | A timeout at a challenge, probably the end of the run | 3 | 4 |
-| No answer at a challenge, in an orderly restart. Not traced | 2 | 1 |
+| No answer at a challenge, in an orderly restart. Probably [a race](../bugs/doors/stop-closes-a-call-that-has-just-begun.md) | 2 | 1 |
 | No answer at `newOrder` after a power cut, or 503 at finalize without a quorum | 1 | 3 |
 
 By the examples of a small run, the first row is running Caddys that had kept the dead door's directory, and a few certbots that another door's directory had sent there. It grows for as long as the door stays dead: these are 60 s of it.
@@ -53,12 +53,12 @@ The 500s that were read are all dehydrated's, with 10 or 100 names. Two operator
 | A power cut of 90 s | 109 of 397 | 112 of 412 |
 | Death for good | 174 of 404 | 191 of 410 |
 
-**There is no valid run at full size.** The one that was tried averaged 27 of the 32 cores. It lost under 200 owners until the 15 s without a quorum. Then a backlog grew that never cleared, and the four load processes ran out of open files.
+**One machine gave no valid run at full size.** The one that was tried averaged 27 of the 32 cores. It lost under 200 owners until the 15 s without a quorum. Then a backlog grew that never cleared, and the four load processes ran out of open files.
 By their examples, most of its losses are the lab's own, or 503 at `newOrder`. It does not show whether operators with machines of their own would have recovered. Its causes blamed the doors, so the lab now names its own lack of sockets, and fails such a run as incomplete.
-The wrong guess was that 800 orders a second would fit because 400 take 12 cores: that leaves no room to work off a backlog. The next try needs eight load processes and a second machine.
+The wrong guess was that 800 orders a second would fit because 400 take 12 cores: that leaves no room to work off a backlog. [Nine machines did](one-url-at-full-size.md), with [a stricter count](../bugs/testing/first-try-excused-too-much.md).
 
 ## The form in CI
 
 `scenarios/ci/one-name.toml` has 700 good owners and takes 90 s. In eight runs on two to four cores, half of them on dae14858, it had 0 or 1 misses, and 10 to 24 owners lost with their door.
-Its bounds are counts: `known_misses = 15` and `lost_with_door = 50`. **`known_misses` must go** once a door steps aside and the directory stays under the name, and `lost_with_door` should then fall to about 30.
+Its bounds are counts: `known_misses = 5`, at first 15, and `lost_with_door = 50`. **`known_misses` must go** once a door steps aside and the directory stays under the name, and `lost_with_door` should then fall to about 30.
 Every fault in it ends. A first draft killed one operator for good while another was out, and an order stayed `processing` to the end, probably the known issue of an order that only five passed.
