@@ -42,7 +42,7 @@ Two things are allowed, and counted.
 | A door said `processing` once too few members announced that they store the signatures, after a handover | 1 of about 3,000 | The same hold, and then 503. The native API still says that it is waiting for them |
 | `invalid` on the peers' word for a stamp could become `processing` | By reading, while tracing the first | The same 503 |
 | [A barrier counted the wrong members in a handover](../bugs/protocol/a-barrier-crossed-a-handover.md) | 1 of about 5,000 | Fixed |
-| A door whose clock had just stepped called a request sealed, by a seal that it had itself dropped | 1 of about 6,000 | It packs the request again, and says nothing. Only that seed showed it; two tries at a unit test did not stage it |
+| A door whose clock had just stepped called a request sealed, by a seal that it had itself dropped | 1 of about 6,000 | It packs the request again, and says nothing. A unit test stages it only if the replies come in one step, since the door otherwise gives the parcel up first |
 | [A mute peer held up a refusal](../bugs/protocol/a-mute-peer-held-up-a-refusal.md) | One old seed | Fixed |
 
 ## Wrong guesses

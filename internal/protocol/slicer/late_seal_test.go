@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/request"
@@ -48,4 +49,33 @@ func TestYesesLapseWithinMinutes(t *testing.T) {
 			t.Errorf("after a cut of %v the order is %v", cut, c.last(id).Stage)
 		}
 	}
+}
+
+// The door's clock is slow when it says yes, and right when the others' yeses come, which is in one step.
+func TestADoorWhoseClockHasSteppedDoesNotCallARequestSealed(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	door := c.op(1)
+	door.issue() // A yes lapses by the last slice's time.
+	c.op(4).crash()
+	replies := map[int]*message.Message{}
+	c.lose = func(from, _ int, m *message.Message) bool {
+		if m.Kind == message.SliceReply {
+			replies[from] = m
+		}
+		return m.Kind == message.SliceReply
+	}
+	door.skew = -2 * apply.MaxSkew
+	id := door.submit(c.request())
+	if c.settle(); len(replies) != 2 {
+		t.Fatalf("%d peers have replied", len(replies))
+	}
+	door.skew, c.lose = 0, nil
+	door.event(func(core *Core) {
+		core.Receive(2, replies[2])
+		core.Receive(3, replies[3])
+	})
+	if c.last(id).Stage == Sealed {
+		t.Error("the request is called sealed, by a yes that has lapsed")
+	}
+	c.expect(id, 30*time.Second, Complete)
 }
