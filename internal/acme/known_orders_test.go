@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
 // mayHaveEnded stands for the refusal of an operator at which an order may have ended.
@@ -180,5 +181,37 @@ func TestARestartedDoorThatCannotTellDoesNotTakeValidBack(t *testing.T) {
 		if status := must(w.pollAt(1, a, o)); status != statusValid {
 			t.Errorf("a poll that is held until the door can tell gets %s", status)
 		}
+	})
+}
+
+// The endorsers refuse the order, so they keep its key and no stamp. Only its door's disk has that.
+func TestARebuiltDoorDoesNotTakeInvalidBack(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.locked(func() { w.withholding = w.policy.Members() })
+		w.unsealed(a.Finalize(w.ctx, o, newKey()))
+		stamped := must(w.operator(1).Orders.Store.Order(idOf(o)))
+		for n := 2; n <= 7; n++ {
+			w.ok(w.operator(n).Orders.Do(w.ctx, stamped.ID, func(m *order.Machine) error {
+				return m.Adopt(order.Found{Order: stamped.ID, Terms: stamped.Terms, Binding: order.Binding{KeyHash: stamped.KeyHash}})
+			}))
+		}
+		for range w.policy.Lifetime - 1 {
+			w.nextBatch()
+		}
+		if status := must(w.pollAt(1, a, o)); status != statusInvalid {
+			t.Fatalf("it has expired, and is %s", status)
+		}
+		w.restartFrom(1, t.TempDir())
+		time.Sleep(time.Minute)
+		if status := must(w.pollAt(1, a, o)); status != mayHaveEnded {
+			t.Errorf("it was invalid, and is %s", status)
+		}
+		if status := must(w.pollAt(2, a, o)); status != statusProcessing {
+			t.Errorf("it is %s at an operator that has never ended it", status)
+		}
+		w.nextBatch()
+		w.wantEverywhere(statusInvalid, a, o)
 	})
 }

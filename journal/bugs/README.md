@@ -7,6 +7,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 ## Open, wholly or in part
 
 - [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
+- [A rebuilt door took `invalid` back](acme/a-rebuilt-door-took-invalid-back.md)
 - [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
 - [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
 - [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)

@@ -40,6 +40,7 @@ const (
 // A View is what an operator knows of an order, beside the [Order] itself.
 type View struct {
 	Policy *policy.Policy // the newest
+	Self   int
 	// Knows is [Machine.Knows].
 	Knows bool
 	// Next is the first batch that is not published. It must be read before the log is.
@@ -71,7 +72,13 @@ func (o *Order) Status(v View) Status {
 // MayHaveEnded reports whether "processing" is only a guess. The operator may have said "valid" or "invalid" before a
 // restart, or before it lost a peer that stored the signatures, so it must say that it cannot tell.
 func (o *Order) MayHaveEnded(v View) bool {
-	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || v.Logged == LoggedEntered || o.hasMissedItsBatches(v))
+	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || v.Logged == LoggedEntered || o.mayHaveLostItsStamp(v) || o.hasMissedItsBatches(v))
+}
+
+// mayHaveLostItsStamp reports whether an order has expired with no entry, and its front door knows it only from others.
+// Before it lost its disk, that door may have ended the order by a stamp that no peer has.
+func (o *Order) mayHaveLostItsStamp(v View) bool {
+	return v.Logged == LoggedAbsent && o.door() == v.Self && !o.IsOwn() && !o.Stamped && o.Expired(v.Policy, v.Next)
 }
 
 func (o *Order) statusBeforeFinalize(v View) Status {

@@ -1,0 +1,19 @@
+# A rebuilt door took `invalid` back
+
+**Fixed, for an order that has expired.** `sim --revoke` failed on seed 53008611, one of about 14,000.
+
+The order's key was listed, so every endorser refused it. An endorser keeps an order's key when it reads the parcel, but its stamp only with a yes.
+The order expired, and its door said `invalid`, by a stamp that only its own disk had. It then lost that disk, and got the key from its peers, with no stamp.
+So it said `processing`, until the `lifetime` ended one batch later. The order could not have become `valid`.
+
+The simulator lacks the server's second search for a stamp (`lacksStamp`), so it was the first suspect. But no peer has a stamp to find, and `TestARebuiltDoorDoesNotTakeInvalidBack` got the same answer from the real server.
+
+**The fix.** An order's own door cannot tell, if the order has expired with no entry and the door knows it only from peers, with no stamp. It holds the poll, and then answers 503.
+
+| Option | Result |
+|---|---|
+| Say `invalid` | Not taken. A parcel from before the loss may still be endorsed in this batch |
+| 503 at every operator that lacks the stamp | Tried first. It changes a documented answer at six operators which never gave another |
+| 503 at the order's door | Taken |
+
+**What is left, by reading.** Before an order expires, an operator says `invalid` only if three peers have its stamp. If it then loses its disk, and too few of those answer its search, it says `processing` until they do. No seed has shown that.
