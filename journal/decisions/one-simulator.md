@@ -51,6 +51,9 @@ Two things are allowed, and counted.
 - The first status audit forbade `processing` at any door after a final status at any other. Only a round of questions for each poll could give that.
 - Five failures were the auditor's. It counted on an operator that had left, took a refusal's reason from a later slice, judged expiry by a policy 2 ms newer than the operator's,
   took a key's new account for its registration, and probed a door that was about to leave. The last made a run go on for ever, so a run that does not end now fails.
+- So was seed 53005846 of `--amend --revoke`, where an order kept six short entries. Its owner had signed two finalizes, and a lying door showed two honest operators the other key first.
+  The audit already left out an operator that has another key, but knew only of keys taken with a yes. A real order takes its key before that. The audit now also reads the order, and excuses only the key of the owner's other finalize.
+  Such an order needs the liars' signatures, since only three honest operators can endorse it. An endorser could change keys once the log has an entry, but that loosens the rule of one key, and was not tried.
 - One was the made-up log's, which copied a peer's windows and not its signatures on slices. It now copies both at once. The real follower takes the second a request later, and no run covers that moment.
 - `TestACloseEndsNoOrderThatIsSealed` failed when the account machine drew from the random source. At dae14858 it passes on 9 of 20 seeds, so it passes by luck.
   It is unchanged, and runs with no accounts start neither machine. With syncs of 250 ms and a period of 6 s, one to four orders in 200 are lost on the other seeds.

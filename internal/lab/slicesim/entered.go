@@ -1,11 +1,13 @@
 package slicesim
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -113,6 +115,7 @@ func (r *run) healedPassers(s *site) (passers policy.Set) {
 			o := p.orders[s.order.placed.ID]
 			if passed = o != nil && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Passed() }); passed {
 				checked = o.Results[0].Verdict.Checked
+				passed = !s.hasRivalKey(o.KeyHash) // A real order takes its key before any yes, so the file may lack that.
 			}
 		}
 		bound := p.fileOf(s).order
@@ -122,6 +125,11 @@ func (r *run) healedPassers(s *site) (passers policy.Set) {
 		}
 	}
 	return passers
+}
+
+// hasRivalKey reports whether the order's owner has also finalized it with another key, which has the given hash.
+func (s *site) hasRivalKey(hash mtc.Hash) bool {
+	return slices.ContainsFunc(s.order.finalizations(), func(other *site) bool { return other != s && sha256.Sum256(other.Key) == hash })
 }
 
 // orphan has a doomed door seal an order with a bare quorum of yeses, and stop for good before it signs. The
