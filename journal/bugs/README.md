@@ -563,6 +563,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A peer that never answers held up a refusal](protocol/a-mute-peer-held-up-a-refusal.md)
 - [A peer could queue 4 GiB, and keep its place among the archive's peers](protocol/a-peer-fills-the-queues.md)
 - [A door that had just started trusted withholders for five seconds](protocol/a-restarted-door-trusts-withholders.md)
+- [A revoked entry left its request waiting for the close](protocol/a-revoked-entry-left-its-request-waiting.md)
 - [An amendment took an order's fifth passer](protocol/amendment-takes-a-fifth-passer.md)
 - [An entry could rest on CAA checks of 8 hours and 2 minutes](protocol/carried-yes-outlasts-its-hours.md)
 - [An owner who began at a lying door was held up at honest ones](protocol/check-waits-in-a-liars-turn.md)

@@ -45,6 +45,7 @@ Two things are allowed, and counted.
 | A door whose clock had just stepped called a request sealed, by a seal that it had itself dropped | 1 of about 6,000 | It packs the request again, and says nothing. A unit test stages it only if the replies come in one step, since the door otherwise gives the parcel up first |
 | [A mute peer held up a refusal](../bugs/protocol/a-mute-peer-held-up-a-refusal.md) | One old seed | Fixed |
 | [A rebuilt door took `invalid` back](../bugs/acme/a-rebuilt-door-took-invalid-back.md) | 1 of about 14,000 | The same hold, and then 503 |
+| [A revoked entry left its request waiting](../bugs/protocol/a-revoked-entry-left-its-request-waiting.md) | 1 of 1,500 with outages | Fixed |
 
 ## Wrong guesses
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -14,4 +16,23 @@ func TestAPeerThatNeverAnswersDoesNotHoldUpARefusal(t *testing.T) {
 	}
 	c.op(7).stalls = is[*Examine]
 	c.expect(c.op(1).submit(c.request()), firstWait+time.Second, Rejected)
+}
+
+// A short entry is revoked while its door mends it. Two say so: too few to reject the request, and too many for a quorum of the rest.
+func TestTwoThatFindAnEntryRevokedDoNotLeaveItsRequestWaiting(t *testing.T) {
+	slow := instant
+	slow.Period = time.Hour
+	c := newCast(t, slow, 7)
+	c.op(5).stalls = is[*Sign]
+	c.lose = dropping(set(1), set(6, 7), message.SliceParcel)
+	id := c.op(1).submit(c.request())
+	entry := c.expect(id, 2*c.founding.Tick(), Included).Entry
+	c.op(5).crash()
+	c.lose = dropping(set(1), c.newest.Everyone(), message.SliceParcel)
+	c.wait(4 * time.Second)
+	c.expect(c.op(2).submit(sealtest.Revocation(c.founding, c.sites, 0, entry.Index, false).Request), 2*time.Second, Granted)
+	c.lose = dropping(set(1), set(4, 6, 7), message.SliceParcel)
+	c.expect(id, 3*time.Second, Included)
+	c.lose = dropping(set(4, 6, 7), set(1), message.SliceReply)
+	c.expect(id, 30*time.Second, Rejected)
 }

@@ -148,12 +148,17 @@ func (d *door) isLastChance(t *ticket, e Entry) bool {
 	return leaving != 0 || !t.Held && (e.Batch > t.Stamp || !t.ID.CountsIn(d.newest, e.Batch+1))
 }
 
+// isBar reports whether a no is for a revocation, of the request's key or of its entry.
+func (r Reason) isBar() bool {
+	return r.Problem == request.BadPublicKey || r.Problem == request.AlreadyRevoked
+}
+
 // hopefuls returns the passers that are worth another parcel. One that finds a request barred
 // is among them, since the rest must say so too before the request is rejected.
 func (t *ticket) hopefuls() policy.Set {
 	set := t.passers
 	for _, r := range t.reasons {
-		if r.Final && (r.Problem != request.BadPublicKey || !t.isLogged() || t.isOrder() || t.Held) {
+		if r.Final && (!r.isBar() || !t.isLogged() || t.isOrder() || t.Held) {
 			set &^= only(r.Operator)
 		}
 	}
@@ -207,7 +212,7 @@ func (d *door) isHopeless(t *ticket) bool {
 	p := d.inForce()
 	objectors := t.objectors()
 	for _, r := range t.reasons {
-		if t.isLogged() && r.Problem != request.BadPublicKey && r.Problem != request.AlreadyRevoked {
+		if t.isLogged() && !r.isBar() {
 			objectors &^= only(r.Operator) // Unless a revocation bars it, a late signature can still give it a certificate.
 		}
 	}
