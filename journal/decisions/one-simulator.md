@@ -44,15 +44,15 @@ Two things are allowed, and counted.
 | [A barrier counted the wrong members in a handover](../bugs/protocol/a-barrier-crossed-a-handover.md) | 1 of about 5,000 | Fixed |
 | A door whose clock had just stepped called a request sealed, by a seal that it had itself dropped | 1 of about 6,000 | It packs the request again, and says nothing. A unit test stages it only if the replies come in one step, since the door otherwise gives the parcel up first |
 | [A mute peer held up a refusal](../bugs/protocol/a-mute-peer-held-up-a-refusal.md) | One old seed | Fixed |
-| [A rebuilt door took `invalid` back](../bugs/acme/a-rebuilt-door-took-invalid-back.md) | 1 of about 14,000 | The same hold, and then 503 |
-| [A revoked entry left its request waiting](../bugs/protocol/a-revoked-entry-left-its-request-waiting.md) | 1 of 1,500 with outages | Fixed |
+| [A rebuilt door took `invalid` back](../bugs/acme/a-rebuilt-door-took-invalid-back.md) | 3 of 20,000 | The same hold, and then 503 |
+| [A revoked entry left its request waiting](../bugs/protocol/a-revoked-entry-left-its-request-waiting.md) | 1 of 20,000 | Fixed |
 
 ## Wrong guesses
 
 - The first status audit forbade `processing` at any door after a final status at any other. Only a round of questions for each poll could give that.
 - Five failures were the auditor's. It counted on an operator that had left, took a refusal's reason from a later slice, judged expiry by a policy 2 ms newer than the operator's,
   took a key's new account for its registration, and probed a door that was about to leave. The last made a run go on for ever, so a run that does not end now fails.
-- So was seed 53005846 of `--amend --revoke`, where an order kept six short entries. Its owner had signed two finalizes, and a lying door showed two honest operators the other key first.
+- So was seed 53005846 of `--amend --revoke`, where an order kept six short entries, and seed 53019795. Its owner had signed two finalizes, and a lying door showed two honest operators the other key first.
   The audit already left out an operator that has another key, but knew only of keys taken with a yes. A real order takes its key before that. The audit now also reads the order, and excuses only the key of the owner's other finalize.
   Such an order needs the liars' signatures, since only three honest operators can endorse it. An endorser could change keys once the log has an entry, but that loosens the rule of one key, and was not tried.
 - One was the made-up log's, which copied a peer's windows and not its signatures on slices. It now copies both at once. The real follower takes the second a request later, and no run covers that moment.

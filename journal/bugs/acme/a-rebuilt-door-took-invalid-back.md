@@ -1,6 +1,6 @@
 # A rebuilt door took `invalid` back
 
-**Fixed, for an order that has expired.** `sim --revoke` failed on seed 53008611, one of about 14,000.
+**Fixed, for an order that has expired.** `sim --revoke` failed on seed 53008611, and with `--amend` on 53018419 and 53018879: three of 20,000.
 
 The order's key was listed, so every endorser refused it. An endorser keeps an order's key when it reads the parcel, but its stamp only with a yes.
 The order expired, and its door said `invalid`, by a stamp that only its own disk had. It then lost that disk, and got the key from its peers, with no stamp.
