@@ -79,3 +79,18 @@ func TestADoorWhoseClockHasSteppedDoesNotCallARequestSealed(t *testing.T) {
 	}
 	c.expect(id, 30*time.Second, Complete)
 }
+
+// No slice would count that yes, and the quorum needs it.
+func TestAYesFromAClockFarAheadSealsNothing(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	door := c.op(1)
+	door.issue()
+	c.op(4).crash()
+	c.op(3).skew = 2 * apply.MaxSkew
+	id := door.submit(c.request())
+	if c.wait(5 * time.Second); c.last(id).Stage >= Sealed {
+		t.Errorf("the request is %v, by a yes that cannot count", c.last(id).Stage)
+	}
+	c.op(3).skew = 0
+	c.expect(id, time.Minute, Complete)
+}

@@ -30,7 +30,7 @@ func check(t testing.TB, err error) {
 
 func madeUp(from, to int) (records []account.Record) {
 	for i := from; i < to; i++ {
-		records = append(records, account.Record{ID: fmt.Sprintf("%043d", i*7919%1_000_003), Key: make([]byte, 91), Local: i%3 == 0})
+		records = append(records, account.Record{ID: fmt.Sprintf("%043d", i*7919%1_000_003), Key: slices.Repeat([]byte{1}, 91), Local: i%3 == 0})
 	}
 	return records
 }
