@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 func TestParkedCallsLeaveRoomForPollsAndThoseForOthers(t *testing.T) {
@@ -49,7 +51,7 @@ func TestNoPollIsHeldWhileTheProcessIsShortOfFiles(t *testing.T) {
 func TestNoConnectionIsTakenWhileTheProcessIsShortOfFiles(t *testing.T) {
 	b := newBudget(1<<30, false)
 	b.files = 1
-	ln, err := (&Server{Address: "127.0.0.1:0", Monitor: NewMonitor(slog.New(slog.DiscardHandler), nil)}).listen(b)
+	ln, err := (&Server{Address: "127.0.0.1:0", Monitor: NewMonitor(slog.New(slog.DiscardHandler), prometheus.NewRegistry())}).listen(b)
 	must(t, err)
 	client, err := net.Dial("tcp", ln.Addr().String())
 	must(t, err)

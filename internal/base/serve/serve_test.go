@@ -260,7 +260,13 @@ func TestPanicIsLoggedAndCounted(t *testing.T) {
 	must(t, <-f.ended)
 	families, err := m.registry.(prometheus.Gatherer).Gather()
 	must(t, err)
-	if count := families[len(families)-1].GetMetric()[0].GetCounter().GetValue(); count != 1 || m.Err() == nil {
+	var count float64
+	for _, family := range families {
+		if family.GetName() == "lantern_panics_total" {
+			count = family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	if count != 1 || m.Err() == nil {
 		t.Errorf("%v panics are counted, and the monitor says %v", count, m.Err())
 	}
 	if text := f.logged.String(); !strings.Contains(text, `level=ERROR msg="a handler panicked"`) || !strings.Contains(text, "serve_test.go") {

@@ -31,7 +31,7 @@ type Script struct {
 	Rules seal.Rules
 
 	entries map[request.ID]*revocation.List
-	pages   []apply.Page // all of each batch, the open one too
+	pages   map[uint64]apply.Page // all of each batch, the open one too
 	t       testing.TB
 	open    *logstore.Log
 }
@@ -40,7 +40,7 @@ type Script struct {
 func New(t testing.TB, p *policy.Policy) *Script {
 	s := &Script{
 		Policy: p, Data: t.TempDir(), State: apply.Found(p), Rules: seal.CurrentRules,
-		entries: map[request.ID]*revocation.List{}, pages: make([]apply.Page, 1), t: t,
+		entries: map[request.ID]*revocation.List{}, pages: map[uint64]apply.Page{}, t: t,
 	}
 	dir := datadir.Layout(s.Data)
 	for _, folder := range []string{dir.Log, dir.Recent, dir.Requests} {
@@ -117,7 +117,7 @@ func (s *Script) Backfill(from uint64) {
 }
 
 func (s *Script) keep(change *apply.Change) {
-	page := &s.pages[change.Batch]
+	page := s.pages[change.Batch]
 	for _, r := range change.Records {
 		if r.Revoked == nil {
 			page.Records = append(page.Records, r)
@@ -128,8 +128,8 @@ func (s *Script) keep(change *apply.Change) {
 	}
 	if s.State.Batch() > change.Batch {
 		page.Opening = s.State.Opening()
-		s.pages = append(s.pages, apply.Page{})
 	}
+	s.pages[change.Batch] = page
 }
 
 func (s *Script) step(at time.Time, records ...apply.Record) *window.SignedSlice {
