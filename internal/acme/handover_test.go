@@ -59,7 +59,7 @@ func TestNewcomersAreAskedForAnOrderThatPassedBeforeTheyCame(t *testing.T) {
 		a := w.owner()
 		w.stop(2)
 		closes := w.handOver()
-		w.policy = w.ca.Policy
+		w.locked(func() { w.policy = w.ca.Policy })
 		w.desk.set(func() { w.desk.joined = operators(8, 9) })
 		for _, n := range []int{8, 9} {
 			w.dirs[n] = w.t.TempDir()
