@@ -24,7 +24,7 @@ func TestOperatorThatIsLeavingStarts(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		w.amend(policytest.Evict(7), policytest.Admit(8))
 		w.stop(7)
-		w.policy = w.ca.Policy
+		w.locked(func() { w.policy = w.ca.Policy })
 		w.start(7)
 		if url := w.client(7).Directory.NewOrder; url != doorURL(7)+pathNewOrder {
 			t.Errorf("its directory has %s", url)
