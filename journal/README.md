@@ -293,6 +293,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-limits-and-stolen-keys](reviews/review-of-limits-and-stolen-keys.md) | Review of the door's limits, and of stolen keys | Current |
 | [review-of-who-gets-a-yes](reviews/review-of-who-gets-a-yes.md) | Review of who gets a yes, after the work on scale | Current |
 | [review-of-versioned-rules](reviews/review-of-versioned-rules.md) | Review of the versioned rules, and of the upgrade on real processes | Current |
+| [the-main-job-after-ordering-accounts](reviews/the-main-job-after-ordering-accounts.md) | The main job and the old bugs, after accounts moved into the log | Current |
 | [tests-changed-for-scale](reviews/tests-changed-for-scale.md) | Are the tests as strict as at 57a8f0d8? | Current |
 | [validation-and-the-proxy-read](reviews/validation-and-the-proxy-read.md) | The validator's changes and the proxy, read | Current |
 | [adoption-from-the-manual](reviews/adoption-from-the-manual.md) | Adoption, from the manual alone | Current |

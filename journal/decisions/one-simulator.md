@@ -47,6 +47,20 @@ Two things are allowed, and counted.
 | [A rebuilt door took `invalid` back](../bugs/acme/a-rebuilt-door-took-invalid-back.md) | 3 of 20,000 | The same hold, and then 503 |
 | [A revoked entry left its request waiting](../bugs/protocol/a-revoked-entry-left-its-request-waiting.md) | 1 of 20,000 | Fixed |
 
+## Two runs of 20,000 new seeds
+
+The first ran at dbf027b7, and six seeds failed, from the three causes named here. The second ran at e135e078, which has their fixes, on seeds that nobody had tried. It passed whole.
+
+| `lantern-lab sim` with | First run: seeds | Failed | Second run: seeds | Failed |
+|---|---|---|---|---|
+| `--amend --revoke` | 53000001..53006000, 53014001..53020000 | 4 | 55000001..55006000, 55014001..55020000 | 0 |
+| `--revoke` | 53006001..53010000 | 1 | 55006001..55010000 | 0 |
+| `--outage --amend --revoke` | 53010001..53011500 | 1 | 55010001..55011500 | 0 |
+| `--bare --amend --revoke` | 53011501..53013000 | 0 | 55011501..55013000 | 0 |
+| `--steady` | 53013001..53014000 | 0 | 55013001..55014000 | 0 |
+
+Of the second run's 19,000 seeds with faults, 14,316 began with `instant = true` and 4,684 with `instant = false`. A seed costs about 0.7 s of CPU.
+
 ## Wrong guesses
 
 - The first status audit forbade `processing` at any door after a final status at any other. Only a round of questions for each poll could give that.

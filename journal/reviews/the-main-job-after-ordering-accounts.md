@@ -1,0 +1,20 @@
+# The main job and the old bugs, after accounts moved into the log
+
+**The main job,** at about a3a1746c, on `lantern-lab up --period 1h`. Each client had its default timeouts, and `lantern verify` passed every certificate.
+
+| Seconds, to the nearest | `lantern request` | certbot 2.1 | lego 4.9 |
+|---|---|---|---|
+| Seven operators up | 1 | 4 | 0 |
+| Two killed | 1 | 5 | 1 |
+
+**The 158 scripts that have shown a bug** on real processes ran at 806e70e2, on two cores each. 151 no longer show theirs.
+
+| Scripts | Result | Why |
+|---|---|---|
+| One: an order whose key is listed while its entry is short | Shows | It demands `invalid`. The order is now `processing`, with the revocation as its `error`, and `valid` if the last signature comes. [That is the decision](../decisions/revocation-ends-no-order.md), and the certificate is revoked either way |
+| Two: owners are lost with their door, and a cut-off door sends them to a dead one | Show | They lose orders, and give no wrong answer. Both are known issues |
+| Two: an order is caught between its seal and its slice | Cannot tell | A finalize no longer answers on a seal, so they cannot stage their trigger. That was so at dae14858 too |
+| Two: overload, and a restart in a burst | Not run | They need four cores. Nothing was done for either, and both are known issues |
+
+**What the first whole run of CI found.** Three unit tests had been broken by changes in other packages, one test raced with the new lease, and four planted bugs were no longer caught.
+Two of those edits had come to match an earlier line of their file. A planted bug also counts as caught if its test panics for another reason, so those of the broken packages were run again.
