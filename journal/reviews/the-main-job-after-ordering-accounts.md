@@ -18,3 +18,16 @@
 
 **What the first whole run of CI found.** Three unit tests had been broken by changes in other packages, one test raced with the new lease, and four planted bugs were no longer caught.
 Two of those edits had come to match an earlier line of their file. A planted bug also counts as caught if its test panics for another reason, so those of the broken packages were run again.
+
+`ci/acme-power-cuts` failed once in that run: 9 of 600 native requests expired where 6 may, and 87 orders became invalid. Planted bugs were being built on the same disk, and operators took up to 1.5 s to restart, against 0.1 s at their first cut.
+That is the likely cause, and is not proved. Nine more runs of each release, three of them beside a disk writer, lost no order. Their p99 wait was 2.1 to 3.4 s, and 2.3 to 4.2 s at dae14858. The scenario is unchanged.
+
+**Cost.** One run of each on 32 idle cores, in the mix of `reissue.toml` at 0.4 of its rate for 80 s, shows no change beyond noise. Both runs are too short for the longest orders.
+
+| | dae14858 | 86a2e7a2 |
+|---|---|---|
+| CPU for a certificate: all seven; the busiest | 28.1; 5.0 ms | 28.4; 5.1 ms |
+| The wait: median; p99 | 3.89; 9.8 s | 3.93; 9.8 s |
+| Issued, of 49,600 | 49,551 | 49,553 |
+
+In one run each of `ci/traitor` and `ci/acme-withholders`, neither release lost an owner.
