@@ -37,6 +37,7 @@ type Amendment struct {
 	patience           time.Duration
 	tallyVersion       int
 	caaIdentities      []string
+	sharedURL          string
 	instant            bool
 	draft              mtc.Draft
 	members            Set
@@ -67,7 +68,7 @@ func (p *Policy) Draft(next Policy, expires time.Time) (*Amendment, error) {
 	a := &Amendment{
 		consortium: p.hash, amends: p.RevisionHash(), expires: time.Unix(expires.Unix(), 0).UTC(),
 		lifetime: next.Lifetime, capacity: next.Capacity, patience: next.Patience, tallyVersion: next.TallyVersion,
-		caaIdentities: next.CAAIdentities, instant: next.Instant, draft: next.MTCDraft, members: next.members,
+		caaIdentities: next.CAAIdentities, sharedURL: next.SharedURL, instant: next.Instant, draft: next.MTCDraft, members: next.members,
 	}
 	for _, o := range next.Operators {
 		if old := p.Operator(o.Number); old == nil || old.file() != o.file() {
@@ -140,7 +141,7 @@ func (a *Amendment) apply(p *Policy) (*Policy, error) {
 	}
 	next := *p
 	next.Lifetime, next.Capacity, next.Patience, next.TallyVersion = a.lifetime, a.capacity, a.patience, a.tallyVersion
-	next.Instant, next.MTCDraft = a.instant, a.draft
+	next.Instant, next.MTCDraft, next.SharedURL = a.instant, a.draft, a.sharedURL
 	next.CAAIdentities, next.Operators = a.caaIdentities, slices.Clone(a.operators)
 	for _, o := range p.Operators {
 		if a.members.Has(o.Number) && !slices.ContainsFunc(a.operators, func(b Operator) bool { return b.Number == o.Number }) {

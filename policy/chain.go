@@ -115,6 +115,18 @@ func (p *Policy) Latest(number int) *Operator {
 	return nil
 }
 
+// SharedURLs yields the shared URL of p and of each earlier policy that has one. They all count
+// for ever, since clients and CAA records keep the URLs of accounts under them.
+func (p *Policy) SharedURLs() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for q := p; q != nil; q = q.link.previous {
+			if q.SharedURL != "" && !yield(q.SharedURL) {
+				return
+			}
+		}
+	}
+}
+
 // Joined returns the operators that p's amendment admitted.
 func (p *Policy) Joined() Set {
 	if p.link.previous == nil {

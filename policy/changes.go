@@ -49,5 +49,6 @@ func (p *Policy) Changes() (sentences []string) {
 	differs("Whether certificates are instant", before.Instant, p.Instant)
 	differs("The draft", before.MTCDraft, p.MTCDraft)
 	differs("The list of CAA identities", strings.Join(before.CAAIdentities, ", "), strings.Join(p.CAAIdentities, ", "))
+	differs("The shared URL", before.SharedURL, p.SharedURL)
 	return sentences
 }

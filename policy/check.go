@@ -48,6 +48,8 @@ func (p *Policy) checkValues() error {
 		return fmt.Errorf("%d test suffixes, want at most %d", len(p.TestSuffixes), maxTestSuffixes)
 	case len(p.CAAIdentities) > maxCAAIdentities:
 		return fmt.Errorf("%d CAA identities, want at most %d", len(p.CAAIdentities), maxCAAIdentities)
+	case p.SharedURL != "" && !isBaseURL(p.SharedURL):
+		return fmt.Errorf("shared URL %q must be like https://host[:port][/path], with no slash at the end", p.SharedURL)
 	}
 	for _, identity := range p.CAAIdentities {
 		if len(identity) > maxTextSize || !suffixPattern.MatchString(identity) {
@@ -186,7 +188,7 @@ func (p *Policy) CheckNew(now time.Time) error {
 }
 
 // CheckAddresses refuses two operators at one address, where at most one of them could
-// be reached. It is for drafts: a policy that has been signed stands as it is.
+// be reached, and one at the shared URL, where its orders would reach the others. It is for drafts: a policy that has been signed stands as it is.
 func (p *Policy) CheckAddresses() error {
 	owners := map[string]*Operator{}
 	for i := range p.Operators {
@@ -198,6 +200,9 @@ func (p *Policy) CheckAddresses() error {
 			}
 			owners[key] = o
 		}
+	}
+	if o := owners[strings.ToLower(p.SharedURL)]; o != nil {
+		return fmt.Errorf("the shared URL %s is operator %d's (%s), and must be a name of its own", p.SharedURL, o.Number, o.Name)
 	}
 	return nil
 }

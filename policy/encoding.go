@@ -17,6 +17,7 @@ import (
 const (
 	amendmentV1 = 0x51
 	amendmentV2 = 0x53 // for a policy that NeedsSlices
+	amendmentV3 = 0x54 // for one with a shared URL
 	proofSize   = mldsa44.SignatureSize + ed25519.SignatureSize
 	// seatSize bounds what one seat adds to an amendment: a description, an approval and a proof.
 	seatSize = 8 << 10
@@ -76,7 +77,12 @@ func (a *Amendment) terms() []byte {
 		e.operator(&a.operators[i])
 		e.text(a.operators[i].ACMEURL)
 	}
-	if needsSlices(a.instant, a.draft) {
+	switch {
+	case a.sharedURL != "":
+		e[0] = amendmentV3
+		e.slicing(a.instant, a.draft)
+		e.text(a.sharedURL)
+	case needsSlices(a.instant, a.draft):
 		e[0] = amendmentV2
 		e.slicing(a.instant, a.draft)
 	}
@@ -101,7 +107,7 @@ func ParseAmendment(b []byte) (*Amendment, error) {
 	switch {
 	case len(b) > MaxAmendmentSize:
 		return nil, fmt.Errorf("amendment has more than %d bytes", MaxAmendmentSize)
-	case len(b) == 0 || b[0] != amendmentV1 && b[0] != amendmentV2:
+	case len(b) == 0 || b[0] != amendmentV1 && b[0] != amendmentV2 && b[0] != amendmentV3:
 		return nil, errors.New("not an amendment that this release reads")
 	}
 	a, d := &Amendment{draft: mtc.Draft5}, decoder{rest: bytes.Clone(b[1:])}
@@ -119,9 +125,13 @@ func ParseAmendment(b []byte) (*Amendment, error) {
 	for range d.number(MaxOperator) {
 		a.operators = append(a.operators, d.operator())
 	}
-	if b[0] == amendmentV2 {
+	if b[0] != amendmentV1 {
 		a.instant, a.draft = d.number(1) == 1, mtc.Draft(d.number(uint64(mtc.Draft9)))
-		d.need(needsSlices(a.instant, a.draft) && a.draft != 0)
+		d.need(a.draft != 0 && (b[0] == amendmentV3 || needsSlices(a.instant, a.draft)))
+	}
+	if b[0] == amendmentV3 {
+		a.sharedURL = d.text()
+		d.need(a.sharedURL != "")
 	}
 	a.approvals = d.signatures(mldsa44.SignatureSize)
 	a.proofs = d.signatures(proofSize)

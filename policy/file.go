@@ -40,6 +40,7 @@ type policyFile struct {
 	TallyVersion  int               `toml:"tally_version" json:"tally_version"`
 	TestSuffixes  []string          `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
 	CAAIdentities []string          `toml:"caa_identities,omitempty" json:"caa_identities,omitempty"`
+	SharedURL     string            `toml:"shared_url,omitempty" json:"shared_url,omitempty"`
 	Instant       bool              `toml:"instant,omitempty" json:"instant,omitempty"`
 	Draft         mtc.Draft         `toml:"draft,omitempty" json:"draft,omitempty"`
 	Operators     []operatorFile    `toml:"operator" json:"operators"`
@@ -112,7 +113,7 @@ func parseFounding(data []byte) (*Policy, error) {
 		CAID: f.CAID, Start: f.Start, Period: f.Period.Duration, WindowLength: f.WindowLength,
 		Quorum: f.Quorum, Lifetime: f.Lifetime, Patience: f.Patience.Duration, Capacity: f.Capacity,
 		TestSuffixes: f.TestSuffixes, TallyVersion: f.TallyVersion, CAAIdentities: f.CAAIdentities,
-		Instant: f.Instant, MTCDraft: f.Draft,
+		SharedURL: f.SharedURL, Instant: f.Instant, MTCDraft: f.Draft,
 	}
 	for _, of := range f.Operators {
 		o, err := of.operator()
@@ -132,7 +133,7 @@ func (p *Policy) file() policyFile {
 	f := policyFile{
 		Version: fileVersion, CAID: p.CAID, Start: p.Start, Period: tomlfile.Duration{Duration: p.Period}, WindowLength: p.WindowLength,
 		Quorum: p.Quorum, Lifetime: p.Lifetime, Patience: tomlfile.Duration{Duration: p.Patience}, Capacity: p.Capacity,
-		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion, CAAIdentities: p.CAAIdentities,
+		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion, CAAIdentities: p.CAAIdentities, SharedURL: p.SharedURL,
 	}
 	if p.NeedsSlices() { // otherwise the file is one that earlier releases read
 		f.Instant, f.Draft = p.Instant, p.MTCDraft

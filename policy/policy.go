@@ -71,6 +71,9 @@ type Policy struct {
 	// CAAIdentities are the domain names by which CAA records allow this CA. If there
 	// are none, each operator's configuration gives them.
 	CAAIdentities []string
+	// SharedURL is the base URL of the consortium's own name, under which every operator serves
+	// ACME. It may be empty. See [Policy.SharedURLs].
+	SharedURL string
 	// Instant lets relying parties trust a slice, and so a certificate before its
 	// batch has closed. Without it only signatures on windows count.
 	Instant bool
@@ -153,12 +156,15 @@ func (p *Policy) canonical() []byte {
 		acmeURLs = append(acmeURLs, p.Operators[i].ACMEURL)
 	}
 	// A policy without these keeps the hash that the first release gave it.
-	if len(p.CAAIdentities) > 0 || cmp.Or(acmeURLs...) != "" || p.NeedsSlices() {
+	if len(p.CAAIdentities) > 0 || cmp.Or(acmeURLs...) != "" || p.NeedsSlices() || p.SharedURL != "" {
 		e.texts(p.CAAIdentities)
 		e.texts(acmeURLs)
 	}
-	if p.NeedsSlices() {
+	if p.NeedsSlices() || p.SharedURL != "" {
 		e.slicing(p.Instant, p.MTCDraft)
+	}
+	if p.SharedURL != "" {
+		e.text(p.SharedURL)
 	}
 	return e
 }

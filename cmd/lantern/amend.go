@@ -50,7 +50,7 @@ func newAmendDraftCommand() *cobra.Command {
 		changes          amend.Changes
 		expires          time.Duration
 		offline, instant bool
-		out              string
+		out, sharedURL   string
 	)
 	cmd := &cobra.Command{
 		Use:   "draft --policy FILE --out FILE CHANGE...",
@@ -79,6 +79,9 @@ func newAmendDraftCommand() *cobra.Command {
 		if cmd.Flags().Changed("instant") {
 			changes.Instant = &instant
 		}
+		if cmd.Flags().Changed("shared-url") {
+			changes.SharedURL = &sharedURL
+		}
 		proposal, err := amend.Draft(p, changes, time.Now().Add(expires))
 		if err != nil {
 			return err
@@ -97,6 +100,7 @@ func newAmendDraftCommand() *cobra.Command {
 	flags.Uint64Var(&changes.Capacity, "capacity", 0, "entries that one batch may have")
 	flags.Uint64Var(&changes.Lifetime, "lifetime", 0, "batches for which a request counts")
 	flags.StringSliceVar(&changes.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; give the whole new list")
+	flags.StringVar(&sharedURL, "shared-url", "", "the `URL` of the consortium's own name, under which every operator serves ACME, or \"\" to stop offering it")
 	flags.BoolVar(&instant, "instant", false, "trust a certificate before its batch closes, or with =false stop that")
 	flags.Uint8Var((*uint8)(&changes.Draft), "draft", 0, "the `number` of the draft that new certificates follow, 5 or 9")
 	flags.DurationVar(&expires, "expires", 7*24*time.Hour, "how long the operators have to sign and submit it")

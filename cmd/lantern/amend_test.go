@@ -85,8 +85,8 @@ func TestAmendingFromTheFoundingPolicy(t *testing.T) {
 	amend("submit rival", false, "another change to the same policy came first")
 
 	expectRun(t, "keygen --name operator-2 --number 2 --peer-address 127.0.0.1:7002 --out 2 --keep-cosign-key 2.key --url "+url+"/as2", true, "")
-	said := amend("draft --update 2/operator.toml --caa-identity CA.example --acme-url 3=https://acme.example/ --out c", true, "gets a new peer key")
-	if text := string(said); strings.Contains(text, "cosigning") || !strings.Contains(text, "from none to ca.example.") {
+	said := amend("draft --update 2/operator.toml --caa-identity CA.example --acme-url 3=https://acme.example/ --shared-url https://all.example/ --out c", true, "gets a new peer key")
+	if text := string(said); strings.Contains(text, "cosigning") || !strings.Contains(text, "from none to ca.example.") || !strings.Contains(text, "from none to https://all.example.") {
 		t.Errorf("the draft says:\n%s", text)
 	}
 	amend("sign c --key 1.key", false, "neither in force nor brought in")

@@ -37,6 +37,7 @@ operator should check its own keys in the file, and compare the hash that
 				}
 			}
 			draft.TestSuffixes, draft.CAAIdentities = lowerNames(draft.TestSuffixes), lowerNames(draft.CAAIdentities)
+			draft.SharedURL = strings.TrimRight(draft.SharedURL, "/")
 			for _, path := range paths {
 				o, err := userfile.Load(path, policy.ParseOperator)
 				if err != nil {
@@ -72,6 +73,7 @@ operator should check its own keys in the file, and compare the hash that
 	flags.Uint8Var((*uint8)(&draft.MTCDraft), "draft", 0, "the `number` of the draft that certificates follow, 5 or 9 (default 5)")
 	flags.Uint64Var(&draft.Capacity, "capacity", policy.DefaultCapacity, "entries that one batch may have")
 	flags.StringSliceVar(&draft.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; may be repeated")
+	flags.StringVar(&draft.SharedURL, "shared-url", "", "the `URL` of the consortium's own name, under which every operator serves ACME")
 	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
 	for _, required := range []string{"ca-id", "start"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))

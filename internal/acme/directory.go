@@ -67,6 +67,22 @@ func basesOf(o *policy.Operator) (bases [2]string) {
 	return [2]string{strings.TrimRight(cmp.Or(o.ACMEURL, o.URL), "/"), strings.TrimRight(o.URL, "/")}
 }
 
+// ByName reports whether a request came by a name that the consortium's operators share, or once did.
+func ByName(p *policy.Policy, r *http.Request) bool {
+	for shared := range p.SharedURLs() {
+		if strings.EqualFold(hostOf(shared), hostOf(r.Host)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hostOf returns the host of a base URL or a Host header, with its port unless that is a default one.
+func hostOf(url string) string {
+	host, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(url, "https://"), "http://"), "/")
+	return strings.TrimSuffix(strings.TrimSuffix(host, ":443"), ":80")
+}
+
 // healthyBase returns the URL of this front door if it can take orders. Otherwise it is another's, and one that can if any is known.
 func (s *Server) healthyBase() string {
 	p := s.newest()

@@ -133,7 +133,7 @@ func (c Config) Identities(p *policy.Policy) []string {
 	return c.CAAIdentities
 }
 
-// Doors returns the URLs of the consortium's front doors, with no slash at the end.
+// Doors returns the URLs of the consortium's front doors and of its shared name, with no slash at the end.
 // Former ones are among them: a CAA record that names an account under one still means
 // that account's key.
 func (c Config) Doors(p *policy.Policy) (urls []string) {
@@ -142,6 +142,7 @@ func (c Config) Doors(p *policy.Policy) (urls []string) {
 			urls = append(urls, o.URL, cmp.Or(o.ACMEURL, o.URL))
 		}
 	}
+	urls = slices.AppendSeq(urls, p.SharedURLs())
 	if len(p.CAAIdentities) == 0 {
 		for _, door := range c.ACMEURLs {
 			urls = append(urls, strings.TrimRight(door, "/"))

@@ -83,7 +83,7 @@ type amendment struct {
 func (p *Policy) parseAmendment(raw []byte) (*amendment, error) {
 	r := reader{rest: raw}
 	version := r.uint(1)
-	r.require((version == 0x51 || version == 0x53) && r.hash() == p.Hash)
+	r.require((version == 0x51 || version == 0x53 || version == 0x54) && r.hash() == p.Hash)
 	a := &amendment{choices: defaultChoices, amends: r.hash(), expiry: r.uint(8), lifetime: r.uint(8), described: map[int]Operator{}}
 	r.take(3 * 8) // patience, capacity and the tally's version
 	for n := r.uint(8); n > 0 && !r.failed; n-- {
@@ -97,11 +97,14 @@ func (p *Policy) parseAmendment(raw []byte) (*amendment, error) {
 		r.require(err == nil && len(peerKey) == ed25519.PublicKeySize && number < 64 && a.members.Has(int(number)))
 		a.described[int(number)] = Operator{string(url), string(id), cosignKey, peerKey}
 	}
-	if version == 0x53 {
+	if version != 0x51 {
 		instant := r.uint(8)
 		a.choices = choices{instant == 1, r.uint(8)}
 		_, known := drafts[a.draft]
-		r.require(instant <= 1 && known && a.needSlices())
+		r.require(instant <= 1 && known && (version == 0x54 || a.needSlices()))
+	}
+	if version == 0x54 {
+		r.require(len(r.vector(2)) > 0) // the shared URL
 	}
 	a.hash = Sum(p.message("amendment", raw[:len(raw)-len(r.rest)]))
 	a.approvals, a.proofs = r.signatures(cosignSize), r.signatures(cosignSize+ed25519.SignatureSize)

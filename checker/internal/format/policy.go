@@ -76,8 +76,9 @@ func ParsePolicy(text string) (*Policy, error) {
 	if n := len(p.Operators); n > 63 || n%3 != 1 || p.Quorum != n-n/3 || p.Period < time.Second {
 		return nil, fmt.Errorf("policy: %d operators, a quorum of %d and a period of %v are not allowed", n, p.Quorum, p.Period)
 	}
-	if identities := top.list("caa_identities"); len(identities) > 0 || strings.Join(acmeURLs, "") != "" || chosen.needSlices() {
-		hashed = slices.Concat(hashed, counted(identities), counted(acmeURLs), chosen.encode())
+	end := chosen.encode(top.values["shared_url"])
+	if identities := top.list("caa_identities"); len(identities) > 0 || strings.Join(acmeURLs, "") != "" || end != nil {
+		hashed = slices.Concat(hashed, counted(identities), counted(acmeURLs), end)
 	}
 	p.Hash = Sum(hashed)
 	founding := revision{hash: p.Hash, lifetime: top.number("lifetime"), choices: chosen, operators: map[int]Operator{}}
@@ -99,14 +100,18 @@ var defaultChoices = choices{instant: false, draft: 5}
 func (c choices) needSlices() bool { return c != defaultChoices }
 
 // encode returns the end of what the policy hash covers.
-func (c choices) encode() []byte {
-	switch {
-	case !c.needSlices():
-		return nil
-	case c.instant:
-		return append(be(8, 1), be(8, c.draft)...)
+func (c choices) encode(sharedURL string) []byte {
+	var instant uint64
+	if c.instant {
+		instant = 1
 	}
-	return append(be(8, 0), be(8, c.draft)...)
+	switch {
+	case sharedURL != "":
+		return slices.Concat(be(8, instant), be(8, c.draft), vector(2, sharedURL))
+	case c.needSlices():
+		return slices.Concat(be(8, instant), be(8, c.draft))
+	}
+	return nil
 }
 
 func (t *table) choices() choices {

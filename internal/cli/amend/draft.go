@@ -23,6 +23,7 @@ type Changes struct {
 
 	Capacity, Lifetime uint64
 	CAAIdentities      []string
+	SharedURL          *string
 	Instant            *bool
 	Draft              mtc.Draft
 }
@@ -33,6 +34,9 @@ func Draft(p *policy.Policy, c Changes, expires time.Time) (*Proposal, error) {
 	next.Capacity, next.Lifetime = cmp.Or(c.Capacity, p.Capacity), cmp.Or(c.Lifetime, p.Lifetime)
 	if len(c.CAAIdentities) > 0 {
 		next.CAAIdentities = c.CAAIdentities
+	}
+	if c.SharedURL != nil {
+		next.SharedURL = strings.TrimRight(*c.SharedURL, "/")
 	}
 	if next.MTCDraft = cmp.Or(c.Draft, p.MTCDraft); c.Instant != nil {
 		next.Instant = *c.Instant

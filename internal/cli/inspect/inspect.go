@@ -148,6 +148,9 @@ func describePolicy(data []byte) (d Description, err error) {
 	if len(p.CAAIdentities) > 0 {
 		d.add("CAA identities", "%s", strings.Join(p.CAAIdentities, ", "))
 	}
+	if p.SharedURL != "" {
+		d.add("Shared URL", "%s", p.SharedURL)
+	}
 	for i := range p.Operators {
 		d.addOperator(&p.Operators[i])
 	}

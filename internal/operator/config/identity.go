@@ -99,6 +99,9 @@ func (c *Config) CheckPeers(p *policy.Policy) error {
 // Its accounts would have URLs that no CAA accounturi can name, and their orders would be rejected.
 func (c *Config) CheckDoor(p *policy.Policy) error {
 	door := strings.TrimRight(c.ACME.URL, "/")
+	if door != "" && door == p.SharedURL {
+		return fmt.Errorf("acme.url: %s is the consortium's shared URL, and an order's calls must reach the operator that made it: remove the setting", door)
+	}
 	if door == "" || slices.Contains(c.Validation.Doors(p), door) {
 		return nil
 	}
