@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/heap"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -52,6 +53,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 	metrics := prometheus.NewRegistry()
 	monitor := serve.NewMonitor(log, metrics)
 	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return heap.Pace(ctx, heap.Worker) })
 	if c.Checks() {
 		transport := link.NewTransport(c.Core, own.TLS())
 		defer transport.CloseIdleConnections()

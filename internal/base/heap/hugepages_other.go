@@ -1,5 +1,5 @@
 //go:build !linux
 
-package operator
+package heap
 
 func askForHugePages(uint64) {}

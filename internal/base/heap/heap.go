@@ -1,4 +1,5 @@
-package operator
+// Package heap paces the garbage collector of a process that runs for long.
+package heap
 
 import (
 	"context"
@@ -28,9 +29,9 @@ const (
 	leastPartOfLive = 3
 )
 
-// A footprint is the memory that a process aims to stay within, and the most of it that
+// A Footprint is the memory that a process aims to stay within, and the most of it that
 // fast allocation may claim as headroom.
-type footprint struct {
+type Footprint struct {
 	aim, busyHeadroom uint64
 	hugePages         bool // which gain little unless the CPU goes on the heap, and not on signatures and sockets
 }
@@ -39,31 +40,31 @@ type footprint struct {
 // memtables if cgo is on (100), and the pages of the accounts that are in use.
 const besideHeap = 256 << 20
 
-// footprintOf aims at 1 GiB in all. A core with workers has
-// 3 GiB: it is what limits its operator, and each collection marks its whole heap.
-func footprintOf(hasWorkers bool) footprint {
-	if hasWorkers {
-		return footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20, hugePages: true}
-	}
-	return footprint{aim: 1<<30 - besideHeap, busyHeadroom: 512 << 20}
-}
+var (
+	// Operator aims at 1 GiB in all.
+	Operator = Footprint{aim: 1<<30 - besideHeap, busyHeadroom: 512 << 20}
+	// Core is an operator with workers. It has 3 GiB: it is what limits them, and each collection marks its whole heap.
+	Core = Footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20, hugePages: true}
+	// Worker has little that lives long, so Go's default would collect several times a second, and shrink its stacks each time.
+	Worker = Footprint{aim: 1536 << 20, busyHeadroom: 1024 << 20, hugePages: true}
+)
 
-func (f footprint) headroom(rate uint64) uint64 {
+func (f Footprint) headroom(rate uint64) uint64 {
 	return min(max(rate*headroomSeconds, minHeadroom), f.busyHeadroom)
 }
 
 // memoryLimit returns the soft limit for a process that has a live heap, takes overhead
 // beside its heap's objects, and allocates at a rate.
-func (f footprint) memoryLimit(live, overhead, rate uint64) uint64 {
+func (f Footprint) memoryLimit(live, overhead, rate uint64) uint64 {
 	least := max(min(uint64(float64(rate)*leastSeconds), maxLeast), live/leastPartOfLive, minHeadroom/2)
 	most := max(f.headroom(rate)*9/8, live)
 	return min(max(f.aim, overhead+live+least), overhead+live+most)
 }
 
-// paceCollector sizes the garbage collector's headroom, unless GOGC does. Go's
+// Pace sizes the garbage collector's headroom, unless GOGC does. Go's
 // default of doubling collects too often while a batch is young, and takes
 // gigabytes more than it needs once a large one has built up.
-func paceCollector(ctx context.Context, f footprint) error {
+func Pace(ctx context.Context, f Footprint) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}

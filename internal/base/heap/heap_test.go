@@ -1,4 +1,4 @@
-package operator
+package heap
 
 import (
 	"context"
@@ -17,7 +17,7 @@ func TestCollectorsLimitFollowsTheLiveHeap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		go func() { _ = paceCollector(ctx, footprintOf(false)) }()
+		go func() { _ = Pace(ctx, Operator) }()
 		look := func() int64 {
 			runtime.GC()
 			time.Sleep(time.Second)
@@ -46,7 +46,7 @@ func TestHeadroomGivesWayOnlyWhileThatIsCheap(t *testing.T) {
 		"fast allocation is given room": {live: 400, overhead: 250, rate: 400, want: 650 + 512},
 		"a large heap is given room":    {live: 2400, overhead: 250, rate: 130, want: 2650 + 800},
 	} {
-		if got := footprintOf(false).memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
+		if got := Operator.memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
 			t.Errorf("%s: the limit is %d MiB, want %d", name, got, c.want)
 		}
 	}
@@ -58,7 +58,7 @@ func TestCoreWithWorkersSpendsMemoryOnlyWhileItIsBusy(t *testing.T) {
 		"a busy core keeps to its aim": {live: 600, overhead: 250, rate: 800, want: 2560},
 		"a large heap gets no more":    {live: 2000, overhead: 250, rate: 800, want: 2250 + 666},
 	} {
-		if got := footprintOf(true).memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
+		if got := Core.memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
 			t.Errorf("%s: the limit is %d MiB, want %d", name, got, c.want)
 		}
 	}
