@@ -7,6 +7,9 @@ import (
 	"maps"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +21,9 @@ import (
 
 // memory is the listener's budget. Its callers are few.
 const memory = 16 << 20
+
+// mutexFraction is how many contended unlocks there are for each that is sampled.
+const mutexFraction = 50
 
 // Server returns the settings of an admin listener.
 func Server(address string, monitor *serve.Monitor) serve.Server {
@@ -50,10 +56,28 @@ func Handler(registry *prometheus.Registry, space func() (free, size uint64, err
 		}
 		pprof.Index(w, r)
 	})
+	// Go never samples a lock whose queue has not been empty since sampling began, so that cannot wait for a call.
+	runtime.SetMutexProfileFraction(mutexFraction)
+	mux.HandleFunc("/debug/pprof/block", blockProfile())
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
+}
+
+// blockProfile serves the profile of all waits. It costs CPU to gather, so that is done only during a call's ?seconds=N.
+func blockProfile() http.HandlerFunc {
+	var busy sync.Mutex
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !busy.TryLock() {
+			http.Error(w, "this profile is already being taken", http.StatusConflict)
+			return
+		}
+		defer busy.Unlock()
+		runtime.SetBlockProfileRate(int(time.Millisecond))
+		defer runtime.SetBlockProfileRate(0)
+		pprof.Index(w, r)
+	}
 }
 
 // Collector returns a Collector that calls collect at every scrape.

@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"bytes"
+	"compress/gzip"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -63,5 +67,35 @@ func TestMetricsAreServedWhileFilesAreShort(t *testing.T) {
 	}
 	if open, _ := strconv.Atoi(string(gauge[1])); open > limit.ForAdmin() {
 		t.Errorf("it has %d connections, and its share is %d", open, limit.ForAdmin())
+	}
+}
+
+func TestProfilesShowALockThatIsAlwaysContended(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	ln, err := Server("127.0.0.1:0", serve.NewMonitor(slog.New(slog.DiscardHandler), registry)).Listen()
+	must(t, err)
+	handler := Handler(registry, nil)
+	go func() { _ = ln.Serve(t.Context(), handler) }()
+	var lock sync.Mutex
+	for range 8 {
+		go func() {
+			for t.Context().Err() == nil {
+				lock.Lock()
+				runtime.Gosched()
+				lock.Unlock()
+			}
+		}()
+	}
+	for _, kind := range []string{"mutex", "block"} {
+		answer, err := http.Get("http://" + ln.Addr().String() + "/debug/pprof/" + kind + "?seconds=1")
+		must(t, err)
+		defer answer.Body.Close()
+		unzipped, err := gzip.NewReader(answer.Body)
+		must(t, err)
+		profile, err := io.ReadAll(unzipped)
+		must(t, err)
+		if !bytes.Contains(profile, []byte(t.Name())) {
+			t.Errorf("the %s profile lacks the lock that eight goroutines share", kind)
+		}
 	}
 }

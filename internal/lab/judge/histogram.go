@@ -45,13 +45,14 @@ func (h *Histogram) merge(other Histogram) {
 type Spread struct {
 	Count int     `json:"count"`
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 }
 
 // Spread returns the histogram's percentiles.
 func (h *Histogram) Spread() Spread {
-	return Spread{h.count(), seconds(h.quantile(0.5)), seconds(h.quantile(0.99)), seconds(h.Max)}
+	return Spread{h.count(), seconds(h.quantile(0.5)), seconds(h.quantile(0.9)), seconds(h.quantile(0.99)), seconds(h.Max)}
 }
 
 // Waits has the waits that have ended, of all that began.

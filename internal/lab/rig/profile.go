@@ -53,6 +53,8 @@ func (r *Rig) profilers(ctx context.Context, span time.Duration) map[string]func
 	for _, n := range r.Local() {
 		for suffix, path := range map[string]string{
 			".cpu":        fmt.Sprint("/debug/pprof/profile?seconds=", int(span.Seconds())),
+			".mutex":      "/debug/pprof/mutex",
+			".block":      fmt.Sprint("/debug/pprof/block?seconds=", int(span.Seconds())),
 			".heap":       "/debug/pprof/heap",
 			".goroutines": "/debug/pprof/goroutine?debug=1",
 			".metrics":    "/metrics",

@@ -1,0 +1,251 @@
+#!/usr/bin/env python3
+"""Measures where the time goes in the main job: the mix of reissue.toml, at doors that are evenly loaded.
+
+Run `play` on every machine, with the same arguments but for --here. Gather each machine's --out in one
+directory, and run `table` on that. It needs Linux, and `table` needs Go for the profiles.
+
+  measure.py play --bin bin --out out/$host --data /var/tmp/run --here $host --start $start --rate 1550 \\
+      --cores a,b,c,d,e,f,g --beside h,i,j,k,l,m,n --load o,p,q [FLAG of lantern-lab node...]
+  measure.py table out
+"""
+import argparse
+import collections
+import glob
+import gzip
+import http.client
+import json
+import os
+import re
+import shutil
+import ssl
+import struct
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+
+SCENARIO_RATE = 1550  # good orders a second in reissue.toml
+PORT = 9000  # the lab's first
+TICKS = os.sysconf("SC_CLK_TCK")
+SETTLING = 30  # seconds at the start of the load that the shares leave out
+
+
+def play(a, flags):
+    cores, beside = a.cores.split(","), a.beside.split(",") if a.beside else []
+    # With a second machine, an operator has one worker beside its core and two on that.
+    workers = [host for core, other in zip(cores, beside) for host in (core, other, other)]
+    os.makedirs(a.out)
+    os.makedirs(a.data)
+    node = subprocess.Popen(
+        [f"{a.bin}/lantern-lab", "node", f"{os.path.dirname(__file__)}/reissue.toml", "--allow-slow", "--distance",
+         f"--length={a.length}s", f"--scale={a.rate / SCENARIO_RATE}", f"--processes={a.processes}",
+         "--set=event=[]", f'--set=load.drain="{a.drain}s"', f"--set=consortium.cores={os.cpu_count()}",
+         f"--set=load.operators={[1] * len(cores)}", f"--set=load.acme_providers.count={len(cores)}",
+         f"--operators={a.cores}", f"--sites={a.cores}", f"--load={a.load}", f"--here={a.here}", f"--start={a.start}",
+         *(["--workers=3", "--worker-hosts=" + ",".join(workers)] if workers else []),
+         f"--dir={a.data}", f"--profiles={a.out}", f"--report={a.out}/report.json", *flags],
+        stdout=open(f"{a.out}/lab.log", "w"), stderr=subprocess.STDOUT)
+    operator = next((hosts.index(a.here) + 1 for hosts in (cores, beside) if a.here in hosts), 0)
+    admins = {f"worker-{i % 3 + 1}": PORT + 302 + 10 * i for i, host in enumerate(workers) if host == a.here}
+    found = {"here": a.here, "operator": operator, "start": a.start, "length": a.length, "rate": a.rate,
+             "cpus": os.cpu_count(), "samples": [], "slices": []}
+    if a.here in cores:
+        admins["core"] = PORT + 10 * operator + 2
+        threading.Thread(target=watch_slices, args=(a.here, PORT + 10 * operator, found["slices"]), daemon=True).start()
+    judge = a.here == a.load.split(",")[0]
+    try:
+        while node.poll() is None and (judge or time.time() < a.start + a.length + a.drain + a.linger):
+            found["samples"].append(sample(node.pid, admins))
+            time.sleep(5 - time.time() % 5)
+    finally:
+        node.terminate()
+        with gzip.open(f"{a.out}/samples.json.gz", "wt") as file:
+            json.dump(found, file)
+        node.wait()
+        for log in glob.glob(f"{a.data}/operator-*/*.log") + glob.glob(f"{a.data}/operator-*.log"):
+            with gzip.open(f"{a.out}/{os.path.relpath(log, a.data).replace('/', '-')}.gz", "wt") as file:
+                file.write(read(log)[-1 << 20:])
+        shutil.rmtree(a.data)
+
+
+def read(path):
+    try:
+        with open(path, errors="replace") as file:
+            return file.read()
+    except OSError:  # The process or thread has ended.
+        return ""
+
+
+def sample(lab, admins):
+    """Returns the machine's counters, and those of the lab and its children."""
+    counts = dict(zip("user nice system idle iowait irq softirq steal".split(),
+                      (int(n) / TICKS for n in read("/proc/stat").split()[1:9])))
+    counts["time"] = time.time()
+    for resource in "cpu", "io":
+        counts[f"{resource}_stall"] = int(re.search(r"total=(\d+)", read(f"/proc/pressure/{resource}") or "total=0")[1]) / 1e6
+    counts["sent"] = max([int(line.split(":")[1].split()[8]) for line in read("/proc/net/dev").splitlines()[2:] if "lo:" not in line] or [0])
+    counts["written"] = max([512 * int(line.split()[9]) for line in read("/proc/diskstats").splitlines()] or [0])
+    counts = collections.Counter(counts)
+    for path in glob.glob("/proc/[0-9]*"):
+        stat = read(f"{path}/stat").rpartition(")")[2].split()
+        if not stat or lab not in (int(path[6:]), int(stat[1])):
+            continue
+        words = read(f"{path}/cmdline").split("\0")
+        role = "worker" if "worker" in words else "core" if "operator" in words else "lab"
+        counts[f"{role}_cpu"] += (int(stat[11]) + int(stat[12])) / TICKS
+        counts[f"{role}_rss"] = max(counts[f"{role}_rss"], int(stat[21]) * os.sysconf("SC_PAGE_SIZE"))
+        counts[f"{role}_files"] = max(counts[f"{role}_files"], len(glob.glob(f"{path}/fd/*")) if role != "lab" else 0)
+    return {**counts, "metrics": {name: scrape(port) for name, port in admins.items()}}
+
+
+def scrape(port):
+    try:
+        page = urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=2).read().decode()
+    except (OSError, http.client.HTTPException):  # It is starting, stopping or out.
+        return {}
+    pairs = (line.rsplit(" ", 1) for line in page.splitlines() if not line.startswith("#") and "_bucket" not in line)
+    return {name: float(value) for name, value in pairs if float(value)}
+
+
+def watch_slices(host, port, slices):
+    """Notes when the core first serves each signed slice, to 20 ms: its number, date and size, and that time."""
+    door = http.client.HTTPSConnection(host, port, timeout=10, context=ssl._create_unverified_context())
+    size = 0
+    while True:
+        try:
+            door.request("GET", f"/v1/slice?after={size}")
+            answer = door.getresponse()
+            body = answer.read()
+            if answer.status == 200:
+                number, date, size = struct.unpack_from(">QQQ", body, 42)  # after two versions, the policy's hash and the batch
+                slices.append((number, date / 1000, size, time.time()))
+        except (OSError, http.client.HTTPException):
+            door.close()
+        time.sleep(0.02)
+
+
+def quantile(values, q):
+    return sorted(values)[min(int(q * len(values)), len(values) - 1)]
+
+
+def show(title, head, rows):
+    print(f"\n**{title}**\n")
+    for row in [head, ["---"] * len(head), *rows]:
+        print("| " + " | ".join(cell if isinstance(cell, str) else f"{cell:,.0f}" if abs(cell) >= 100 else f"{cell:.3g}" for cell in row) + " |")
+
+
+def table(a):
+    machines = [json.load(gzip.open(path)) for path in glob.glob(f"{a.dir}/*/samples.json.gz")]
+    machines.sort(key=lambda m: (m["operator"] or 99, not m["slices"], m["here"]))
+    for path in glob.glob(f"{a.dir}/*/report.json"):
+        show_orders(json.load(open(path)))
+    show_slices([m for m in machines if m["slices"]])
+    show_machines(machines)
+    for role, pattern in ("cores", "operator-?.cpu"), ("workers", "operator-*-worker-*.cpu"):
+        if profiles := glob.glob(f"{a.dir}/*/at-*/{pattern}"):
+            show_shares(role, profiles)
+
+
+def show_orders(r):
+    print(f"{r['issued']:,} of {r['good']:,} good owners were served, {r['rate']:,.0f} a second. By twelfths: {r['rates']}.")
+    print(f"Losses: {r.get('losses')}. The lab was up to {max(r['held_up_s']['max'], r['sites_held_up_s'])} s late.")
+    print(f"Broken: {sorted({v['rule'] for v in r['violations']})}.")
+    rows = []
+    for group in "small", "providers":
+        steps = {**r[group].get("steps_s", {}), "all": r[group]["wait_s"]}
+        rows += [[group, step, *(s[k] for k in ("count", "p50", "p90", "p99"))] for step, s in steps.items()]
+        print(f"Held back, of the {group}: {r[group].get('held_back')}.")
+    show("An order's phases, in seconds", ["Accounts", "Phase", "Count", "Median", "p90", "p99"], rows)
+
+
+def show_slices(cores):
+    """Of seven operators, half is the fourth, and 90% is the sixth or the last."""
+    had, sizes = collections.defaultdict(dict), {}
+    for m in cores:
+        for number, date, size, at in m["slices"]:
+            if m["start"] + SETTLING < date < m["start"] + m["length"]:
+                had[number][m["operator"]], sizes[number] = at - date, (date, size)
+    whole = [sorted((took, operator) for operator, took in times.items()) for times in had.values() if len(times) == len(cores)]
+    closes = sorted(took for m in cores if (took := max(s["metrics"]["core"].get("lantern_publication_seconds_sum", 0) for s in m["samples"])))
+    places = {"first": 0, "half": len(cores) // 2, "all but one": -2, "last": -1}
+    rows = [[name, *(quantile([times[i][0] for times in whole], q) for q in (0.5, 0.9, 0.99)), closes[i] if len(closes) == len(cores) else "?"]
+            for name, i in places.items() if whole]
+    show(f"Seconds from a slice's date until operators served it, for {len(whole)} of {len(had)} slices", ["Operators", "Median", "p90", "p99", "The close"], rows)
+    print(f"\nHow often each was last: {dict(sorted(collections.Counter(times[-1][1] for times in whole).items()))}.")
+    steps = [(sizes[n][0] - sizes[n - 1][0], sizes[n][1] - sizes[n - 1][1]) for n in sizes if n - 1 in sizes]
+    if steps:
+        for name, values in zip(("Seconds between slices", "Entries in a slice"), zip(*steps)):
+            print(f"{name}: median {quantile(values, 0.5):.5g}, p90 {quantile(values, 0.9):.5g}, most {max(values):.5g}.")
+
+
+def show_machines(machines):
+    rows = []
+    for m in machines:
+        steady = [s for s in m["samples"] if m["start"] + SETTLING <= s["time"] <= m["start"] + m["length"]]
+        if len(steady) < 2:
+            continue
+        # Counters of a process that restarts begin again.
+        rate = lambda key: sum(max(b.get(key, 0) - a.get(key, 0), 0) for a, b in zip(steady, steady[1:])) / (steady[-1]["time"] - steady[0]["time"])
+        most = lambda key: max(s.get(key, 0) for s in steady)
+        ours, busy = [rate(f"{role}_cpu") for role in ("core", "worker", "lab")], sum(map(rate, "user nice system irq softirq".split()))
+        rows.append([m["here"], m["operator"] or "owners", *ours, max(busy - sum(ours), 0), rate("steal"), rate("iowait"), rate("idle"),
+                     100 * rate("cpu_stall"), 100 * rate("io_stall"), rate("sent") / 1e6, rate("written") / 1e6,
+                     most("core_rss") / 2**20, most("worker_rss") / 2**20, max(most("core_files"), most("worker_files"))])
+    show("Each machine's cores, by use", ["Machine", "Operator", "Core", "Workers", "Lab", "Other", "Stolen", "Disk wait", "Idle", "% of time with a CPU queue",
+                                          "With a disk queue", "Sent, MB/s", "Written, MB/s", "Core's MiB", "Worker's MiB", "Most files"], rows)
+
+
+# A sample of a CPU profile counts for the first of these that one of its frames matches.
+USES = {
+    "Collector": r"gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge",
+    "Disk: system calls": r"os\.\(\*File\)|syscall\.(Fdatasync|Fsync|Pwrite|Pread|Fallocate)|unix\.(Fdatasync|SyncFileRange)",
+    "Sending and receiving: system calls": r"syscall\.(Raw)?Syscall|runtime\.netpoll|syscall/linux\.",
+    "Stores": r"pebble|bbolt|internal/storage",
+    "TLS handshakes": r"[hH]andshake",
+    "Tests of RSA keys": r"validate/rules",
+    "Signatures": r"ecdsa|crypto/rsa|nistec|ed25519|mldsa|order/jws|validate/proof",
+    "Scheduler": r"runtime\.(schedule|mcall|mstart|morestack|newstack)",
+    "Checks of sites and DNS": r"internal/validate",
+    "Slices": r"protocol/slicer|slicehost|slicedriver|operator/peer",
+    "Orders and ACME": r"internal/acme|protocol/order",
+    "Links to workers": r"internal/worker",
+    "HTTP": r"net/http|base/serve",
+    "Other": r"",
+}
+
+
+def show_shares(role, profiles):
+    traces = subprocess.run(["go", "tool", "pprof", "-traces", "-unit=ms", *profiles], capture_output=True, text=True, check=True).stdout
+    used = collections.Counter()
+    for trace in re.split(r"-+\+-+\n", traces)[1:]:
+        if took := re.search(r"([\d.]+)ms ", trace):
+            used[next(use for use, frames in USES.items() if re.search(frames, trace))] += float(took[1])
+    show(f"The CPU of {role}", ["Use", "%"], [[use, 100 * ms / sum(used.values())] for use, ms in used.most_common()])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("table").add_argument("dir")
+    player = commands.add_parser("play", allow_abbrev=False)
+    for name, text in {"bin": "has the programs", "out": "a new directory for the findings", "data": "a new directory for the disks, which is removed",
+                       "here": "this host", "cores": "the operators' hosts", "load": "the owners' hosts"}.items():
+        player.add_argument(f"--{name}", required=True, help=text)
+    player.add_argument("--beside", help="a second host for each operator, which then has three workers")
+    player.add_argument("--start", type=int, required=True, help="when the load begins, in Unix seconds")
+    for name, default, text in [("rate", SCENARIO_RATE, "good orders a second"), ("length", 180, "seconds of load, with a close in the middle"),
+                                ("drain", 45, "seconds for the last orders"), ("linger", 25, "seconds for the judge's audit"),
+                                ("processes", 3, "on each of the owners' hosts")]:
+        player.add_argument(f"--{name}", type=int, default=default, help=text)
+    a, flags = parser.parse_known_args()
+    if a.command == "play":
+        play(a, flags)
+    elif flags:
+        sys.exit(f"table takes no {flags[0]}")
+    else:
+        table(a)
+
+
+if __name__ == "__main__":
+    main()
