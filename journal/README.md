@@ -124,6 +124,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [revoking-by-authorization](decisions/revoking-by-authorization.md) | Revoking with ACME authorizations alone | Current |
 | [revocation-lists](decisions/revocation-lists.md) | Getting revocations to every reader | What stays in memory is superseded by [revocation-room](decisions/revocation-room.md) |
 | [revocation-room](decisions/revocation-room.md) | Who may use up the revocation lists | Its pools are superseded by [rations](decisions/rations.md) and [the-last-of-a-share](decisions/the-last-of-a-share.md) |
+| [a-key-in-an-agent](decisions/a-key-in-an-agent.md) | The cosigning key behind an ssh-agent | Current |
 | [retired-keys](decisions/retired-keys.md) | What retired keys still count for | Current |
 | [what-a-listed-key-keeps](decisions/what-a-listed-key-keeps.md) | What a listed key keeps | Current |
 

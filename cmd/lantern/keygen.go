@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ func newKeygenCommand() *cobra.Command {
 	var (
 		name, url, peerAddress, cosignerID, dir string
 		acmeURL, keepCosign, keepPeer           string
+		agent, agentKey                         string
 		number                                  int
 	)
 	cmd := &cobra.Command{
@@ -29,12 +31,18 @@ func newKeygenCommand() *cobra.Command {
   operator.toml  the public part, for "lantern policy" or "lantern amend draft"
 
 An existing key file is never replaced. If it is gone, the same operator's
-public file is.`,
+public file is.
+
+With --agent, the cosigning key is an ML-DSA-44 key that an ssh-agent holds,
+and operator.key has only its public part and the agent's socket.`,
 		Example: `  lantern keygen --name "Example Trust" --number 3 \
     --url https://ca.example.org --peer-address ca.example.org:7000 --out /etc/lantern`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			k, err := makeKeys(keepCosign, keepPeer)
+			if agentKey != "" && agent == "" {
+				return errors.New("--agent-key needs --agent")
+			}
+			k, err := makeKeys(keepCosign, keepPeer, agent, agentKey)
 			if err != nil {
 				return err
 			}
@@ -53,7 +61,7 @@ public file is.`,
 					return fmt.Errorf("%s exists, and is not operator %d's: choose another --out, or move it away", public, number)
 				}
 			}
-			if err := k.Save(private); err != nil {
+			if err := saveKeys(k, private, agent != ""); err != nil {
 				return err
 			}
 			if err := os.WriteFile(public, o.Marshal(), 0o644); err != nil {
@@ -72,7 +80,10 @@ public file is.`,
 	flags.StringVar(&acmeURL, "acme-url", "", "where it will serve ACME (default: at --url)")
 	flags.StringVar(&keepCosign, "keep-cosign-key", "", "rotate only the peer key: take the cosigning key from this key `file`")
 	flags.StringVar(&keepPeer, "keep-peer-key", "", "rotate only the cosigning key: take the peer key from this key `file`")
+	flags.StringVar(&agent, "agent", "", "take the cosigning key from the ssh-agent at this `socket`")
+	flags.StringVar(&agentKey, "agent-key", "", "the key's `fingerprint` (SHA256:...), if the agent has several")
 	cmd.MarkFlagsMutuallyExclusive("keep-cosign-key", "keep-peer-key")
+	cmd.MarkFlagsMutuallyExclusive("keep-cosign-key", "agent")
 	flags.StringVar(&dir, "out", ".", "the `directory` to write to")
 	for _, required := range []string{"name", "number", "url", "peer-address"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))
@@ -80,17 +91,30 @@ public file is.`,
 	return cmd
 }
 
-// makeKeys returns new keys, but for the one that is to be kept from either file.
-func makeKeys(keepCosign, keepPeer string) (*keys.Keys, error) {
-	if keepCosign == "" && keepPeer == "" {
-		return keys.Generate(), nil
+// makeKeys returns new keys, but for those that are to come from either file or the agent.
+func makeKeys(keepCosign, keepPeer, agent, agentKey string) (k *keys.Keys, err error) {
+	k = keys.Generate()
+	if old := cmp.Or(keepCosign, keepPeer); old != "" {
+		if k, err = keys.Load(old); err != nil {
+			return nil, err
+		}
 	}
-	old, err := keys.Load(cmp.Or(keepCosign, keepPeer))
 	switch {
-	case err != nil:
-		return nil, err
+	case agent != "":
+		return k.WithAgentKey(agent, agentKey)
 	case keepCosign != "":
-		return old.WithNewPeerKey(), nil
+		return k.WithNewPeerKey(), nil
 	}
-	return old.WithNewCosignKey(), nil
+	return k.WithNewCosignKey(), nil
+}
+
+func saveKeys(k *keys.Keys, path string, fromAgent bool) error {
+	if !fromAgent {
+		return k.Save(path)
+	}
+	dir, err := os.UserConfigDir()
+	if err != nil {
+		return fmt.Errorf("no place to note that the agent's key is in use: %w", err)
+	}
+	return k.SaveOnce(path, filepath.Join(dir, "lantern", "agent-keys"))
 }

@@ -147,6 +147,21 @@ func (o *Operator) lacksKeys() bool {
 	return !view.Recovering && inForce.Members().Has(o.number) && !o.keys.Serves(inForce)
 }
 
+// checkAgent returns an error while an agent fails to sign with the key that is in force. The core stays closed
+// meanwhile, or it would say yes to entries that then wait for its signature.
+func (o *Operator) checkAgent() error {
+	me := o.Newest().At(o.store.Count()).Operator(o.number)
+	for _, k := range o.member.identity.AllKeys() {
+		if me == nil || !k.Are(me) {
+			continue
+		}
+		if err := k.CheckAgent(); err != nil {
+			return fmt.Errorf("%w: %w", slicer.ErrKey, err)
+		}
+	}
+	return nil
+}
+
 // describeOffer returns what the amendment that the core offers would change, or nil. The core
 // has it from its disk after a restart.
 func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {

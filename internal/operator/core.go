@@ -45,6 +45,9 @@ func (o *Operator) runCore(ctx context.Context, start *apply.State) error {
 }
 
 func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
+	if err := o.checkAgent(); err != nil {
+		return err
+	}
 	h, err := slicehost.Open(slicehost.Config{
 		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Owing: o.upgrade.Owing(), Self: o.number, Keys: o.keys,
 		Desk: o.newEndorser, Network: o.link, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,

@@ -64,13 +64,18 @@ func (e *exam) published() uint64 {
 	return log.Count()
 }
 
-// keyFiles checks that the operator can record its log, and each amendment, in its key files.
+// keyFiles checks that the operator can record its log, and each amendment, in its key files, and that their agents sign.
 func (e *exam) keyFiles() {
 	for _, k := range e.AllKeys() {
 		if err := k.CheckRecording(e.Policy); err != nil && e.published() == 0 {
 			e.note(Fail, "keys", err, "")
 		} else if err := k.CheckWritable(); err != nil {
 			e.note(Warn, "keys", fmt.Sprint("the next amendment cannot be recorded in the key file: ", err), "make it writable for the operator")
+		}
+		if err := k.CheckAgent(); err != nil {
+			e.note(Fail, "agent", err, "start the agent with that key, and let the operator's user connect to its socket")
+		} else if k.Agent() != "" {
+			e.ok("agent", "%s signs with the cosigning key", k.Agent())
 		}
 	}
 }

@@ -1,7 +1,8 @@
 // Package keys makes, stores and loads an operator's private keys.
 //
 // The key file holds two PKCS #8 PEM blocks: an ML-DSA-44 seed (RFC 9881) and
-// an Ed25519 seed (RFC 8410). Everything else sees them only as crypto.Signer.
+// an Ed25519 seed (RFC 8410). If an ssh-agent holds the first key, the file has its
+// public part and the agent's socket instead. Everything else sees the keys only as crypto.Signer.
 package keys
 
 import (
@@ -16,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 
@@ -32,6 +32,8 @@ const (
 	// The PKCS #8 encoding of each key is a fixed prefix and the seed.
 	cosignPrefix = "\x30\x34\x02\x01\x00\x30\x0b\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x11\x04\x22\x80\x20"
 	peerPrefix   = "\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"
+	// So is the SubjectPublicKeyInfo of an ML-DSA-44 key.
+	publicPrefix = "\x30\x82\x05\x32\x30\x0b\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x11\x03\x82\x05\x21\x00"
 )
 
 // Keys are one operator's private keys.
@@ -42,6 +44,8 @@ type Keys struct {
 	Peer crypto.Signer
 
 	cosignSeed, peerSeed [seedSize]byte
+	// agent, if it is not nil, stands in place of cosignSeed.
+	agent *agentKey
 
 	// Of keys from a file: its path, what [parseLog] makes of it, and the signer that is Cosign.
 	path      string
@@ -66,6 +70,13 @@ func Generate() *Keys {
 func FromSeeds(cosign, peer [seedSize]byte) *Keys {
 	_, cosignKey := mldsa44.NewKeyFromSeed(&cosign)
 	return &Keys{Cosign: cosignKey, Peer: ed25519.NewKeyFromSeed(peer[:]), cosignSeed: cosign, peerSeed: peer}
+}
+
+// useAgent makes a the cosigning key, unless it is nil.
+func (k *Keys) useAgent(a *agentKey) {
+	if a != nil {
+		k.Cosign, k.agent = a, a
+	}
 }
 
 // Load reads the key file at path. It refuses a file that anyone but its owner
@@ -98,10 +109,17 @@ func Load(path string) (*Keys, error) {
 
 func parse(data []byte) (*Keys, error) {
 	var cosign, peer []byte
+	var agent *agentKey
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
 		if seed, ok := bytes.CutPrefix(block.Bytes, []byte(cosignPrefix)); ok && cosign == nil {
 			cosign = seed
+		} else if public, ok := bytes.CutPrefix(block.Bytes, []byte(publicPrefix)); ok && cosign == nil {
+			var err error
+			if agent, err = parseAgentKey(data, public); err != nil {
+				return nil, err
+			}
+			cosign = make([]byte, seedSize)
 		} else if seed, ok := bytes.CutPrefix(block.Bytes, []byte(peerPrefix)); ok && peer == nil {
 			peer = seed
 		} else {
@@ -111,12 +129,16 @@ func parse(data []byte) (*Keys, error) {
 	if len(cosign) != seedSize || len(peer) != seedSize {
 		return nil, errors.New("want one ML-DSA-44 and one Ed25519 private key in PEM, as lantern keygen writes them")
 	}
+	if agent == nil && bytes.Contains(data, []byte(agentPrefix)) {
+		return nil, errors.New("it names an agent, and yet has the private cosigning key: make a file without that by `lantern keygen --agent`")
+	}
 	log, err := parseLog(data)
 	if err != nil {
 		return nil, err
 	}
 	k := FromSeeds([seedSize]byte(cosign), [seedSize]byte(peer))
 	k.log, k.pledges = log, parsePledges(data)
+	k.useAgent(agent)
 	return k, nil
 }
 
@@ -127,7 +149,15 @@ func (k *Keys) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("key file: %w", err)
 	}
-	text := slices.Concat(encode(cosignPrefix, k.cosignSeed), encode(peerPrefix, k.peerSeed))
+	text := encode(cosignPrefix, k.cosignSeed)
+	if k.agent != nil {
+		text = pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: append([]byte(publicPrefix), k.agent.public.Bytes()...)})
+		text = fmt.Appendf(text, "%s%s\n", agentPrefix, k.agent.socket)
+	}
+	text = append(text, encode(peerPrefix, k.peerSeed)...)
+	for _, pledge := range k.pledges {
+		text = fmt.Appendf(text, "\n%s%s\n", pledgePrefix, pledge)
+	}
 	if k.log != "" {
 		text = fmt.Appendf(text, "\n%s%s\n", logPrefix, k.log)
 	}
