@@ -15,17 +15,16 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func (w *world) Current(context.Context) error { return w.Closed() }
 
-func (c *core) Healthy() policy.Set {
+func (c *core) Service() Service {
 	if c.Closed() != nil {
-		return c.desk.Up() &^ operators(c.door)
+		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door)}
 	}
-	return c.desk.Up()
+	return Service{}
 }
 
 // fallBehind has every core catch up, until the result is called.

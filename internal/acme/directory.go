@@ -83,15 +83,15 @@ func hostOf(url string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(host, ":443"), ":80")
 }
 
-// healthyBase returns the URL of this front door if it can take orders. Otherwise it is another's, and one that can if any is known.
+// healthyBase returns the URL of the front door at which a new order is best made.
 func (s *Server) healthyBase() string {
-	p := s.newest()
+	p, service := s.newest(), s.Issuer.Service()
 	// A leaver's open orders go with it, and a newcomer takes none yet.
-	healthy := s.Issuer.Healthy() & p.Members() & p.At(s.published()).Members()
-	if healthy.Has(s.Self) {
-		return s.base()
+	seated := p.Members() & p.At(s.published()).Members()
+	if service.Aside != "" || service.Instead != 0 || !seated.Has(s.Self) {
+		return otherBase(p, s.Self, cmp.Or(service.Instead&seated, seated))
 	}
-	return otherBase(p, s.Self, healthy)
+	return s.base()
 }
 
 func otherBase(p *policy.Policy, self int, healthy policy.Set) string {

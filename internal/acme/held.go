@@ -57,6 +57,8 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bo
 		if leave(); errors.Is(end, serve.ErrHungUp) {
 			s.Orders.HangUp(poll.order)
 		}
+		out.held = nil
+		s.underWay.answered(poll.order, out)
 		s.answer(w, pattern, true, out, s.asProblem(context.Background(), pattern, err))
 		return nil
 	}

@@ -31,7 +31,10 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
-		return h(c, o)
+		s.underWay.expect(o.ID, holdPoll+overtime)
+		out, err := h(c, o)
+		s.underWay.answered(o.ID, out)
+		return out, err
 	})
 }
 

@@ -88,6 +88,7 @@ func (s *Server) newOrder(c *call) (response, error) {
 }
 
 func (s *Server) showNewOrder(c *call, o *order.Order) response {
+	s.underWay.expect(o.ID, nextCall)
 	out := s.showOrder(c.Context(), c.base, o)
 	out.status = http.StatusCreated
 	return c.paced(out)

@@ -13,6 +13,8 @@ const (
 	PathDirectory = Prefix + "directory"
 	// PathConsortium is the one for a client that any operator may serve.
 	PathConsortium = Prefix + "consortium"
+	// PathHealth is the health check of the consortium's name. [HealthChecks] answers it.
+	PathHealth = Prefix + "health"
 )
 
 const (

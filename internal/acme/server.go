@@ -46,8 +46,8 @@ type Issuer interface {
 	Closed() error
 	// CatchingUp reports whether it is closed only until it has fetched what it missed, from a quorum that it can reach.
 	CatchingUp() bool
-	// Healthy returns the front doors at which an order could get its certificate, as far as this one knows.
-	Healthy() policy.Set
+	// Service says whether this door serves the consortium's name. It does not block.
+	Service() Service
 	// Current returns nil once the log here has all that any operator had acknowledged before the call.
 	// It waits a few seconds at most, and its error is an *api.RetryError.
 	Current(context.Context) error
@@ -128,6 +128,7 @@ type Server struct {
 	gates       gates
 	outage      outage
 	encores     encores
+	underWay    underWay
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.

@@ -3,12 +3,10 @@ package operator
 import (
 	"cmp"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -58,15 +56,7 @@ func (c clerk) Closed() error { return nativeDoor(c).Closed() }
 
 func (c clerk) FewEndingsLeft() bool { return 2*c.view().ShareUsed >= apply.ChangesShare }
 
-// Healthy goes by the operator's health, and by its shares of the batch and the disks.
-func (c clerk) Healthy() policy.Set {
-	h := c.Health()
-	stopped := slices.ContainsFunc(h.Faults, func(f api.Fault) bool { return f.Kind != api.Impaired })
-	if stopped || c.Closed() != nil || c.desk.IsSpent() || c.view().DiskLeft(c.rations.Left(c.number)) <= 0 {
-		return h.Active() &^ policy.Set(0).With(c.number)
-	}
-	return h.Active()
-}
+func (c clerk) Service() acme.Service { return c.service() }
 
 // screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }

@@ -108,7 +108,7 @@ func (o *Operator) followCore(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-loads:
-			if h, load := o.host.Load(), o.desk.Load(); h != nil {
+			if h, load := o.host.Load(), o.load(); h != nil {
 				h.Do(func(c *slicer.Core) { c.SetLoad(load) })
 			}
 		case <-o.tickets.stepped:

@@ -69,6 +69,8 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 		`nameindex.Pattern`:          "it is a hint, which its reader checks against the log",
 		`"GET "+api.PathHealth`:      "it is the operator's word on itself",
 		`api.PathHealth`:             "it is the operator's word on itself",
+		`"GET "+acme.PathHealth`:     "it is the operator's word on itself",
+		`acme.PathHealth`:            "it is the operator's word on itself",
 		`"GET "+day.Path`:            "it is the operator's word on itself",
 	}
 	for _, file := range []string{"public.go", "frontdoor/frontdoor.go"} {

@@ -49,6 +49,15 @@ func (p *diskProbe) hangs() bool {
 	return began != nil && time.Since(*began) > healthPatience
 }
 
+// deadlock is how long the core may take no step, or the locks give no health, before only a restart can help.
+const deadlock = time.Minute
+
+// hangs is for the watchdog. A restart would not mend a disk that hangs, and meanwhile the operator still serves its log.
+func (o *Operator) hangs() bool {
+	stepped, looked := o.view().At, o.health.answered.Load()
+	return !o.disk.hangs() && (!stepped.IsZero() && time.Since(stepped) > deadlock || looked != nil && time.Since(*looked) > deadlock)
+}
+
 func (o *Operator) touchDisk() error {
 	return errors.Join(os.Chtimes(o.dir.WAL, time.Time{}, time.Now()), disk.Disk(nil).SyncDir(o.dir.WAL))
 }

@@ -33,6 +33,7 @@ type healthCache struct {
 	health api.Health
 	asking context.Context // nil, or ends with the answer or with the patience
 
+	answered     atomic.Pointer[time.Time] // when it was last taken, which is several times a second
 	accountsFail spell
 }
 
@@ -51,6 +52,7 @@ func (o *Operator) Health() api.Health {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.health, c.taken, c.asking = health, time.Now(), nil
+			c.answered.Store(new(c.taken))
 		}()
 	}
 	asking := c.asking

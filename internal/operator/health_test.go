@@ -57,9 +57,9 @@ func TestADoorIsNamedForNewOrdersOnlyWhileItsHealthAllowsThem(t *testing.T) {
 	o.rations.Turn(p, 0, 1<<40)
 	o.health.taken = time.Now().Add(time.Hour)
 	for kind, named := range map[api.FaultKind]bool{api.Impaired: true, api.Failing: false, api.Behind: false} {
-		o.health.health = api.Health{Operator: 1, Faults: []api.Fault{{Kind: kind}}, Peers: []api.Peer{{Operator: 2, Up: true}, {Operator: 3, Up: true, Unable: true}}}
-		if doors := (clerk{o}).Healthy(); doors.Has(1) != named || !doors.Has(2) || doors.Has(3) {
-			t.Errorf("one that is %s names %v", kind, doors)
+		o.health.health = api.Health{Operator: 1, Faults: []api.Fault{{Kind: kind}}}
+		if why := o.findUnfit(); (why == "") != named {
+			t.Errorf("one that is %s says %q", kind, why)
 		}
 	}
 }
@@ -146,8 +146,8 @@ func TestADoorWithNoEntryLeftIsNotNamedForNewOrders(t *testing.T) {
 		o.rations = ration.Open(fmt.Appendf(nil, `{"Bursts":{},"Certificates":[0,%d]}`, int(p.Capacity)/ration.QuotaParts(p)-left))
 		o.rations.Turn(p, 0, 1<<40)
 		o.desk = desk.New(nativeDoor{o}, desk.Options{Self: 1, Validator: o.validator, Rations: o.rations, Now: time.Now})
-		if named := (clerk{o}).Healthy(); named.Has(1) != (left > 0) {
-			t.Errorf("with %d entries left it names %v", left, named)
+		if why := o.findUnfit(); (why == "") != (left > 0) {
+			t.Errorf("with %d entries left it says %q", left, why)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -38,6 +39,7 @@ func (o *Operator) publicHandler() http.Handler {
 		}
 	}
 	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk, Log: o.store, Now: o.parts.Now})
+	mux.HandleFunc("GET "+acme.PathHealth, o.serveNamesHealth)
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
@@ -158,7 +160,9 @@ func (o *Operator) servePublic(ctx context.Context) error {
 		// The hub outlives ctx, to carry the last answers.
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
-		<-ctx.Done()
+		for ok := true; ok; ok = pace.For(ctx, presencePause) {
+			clients.Announce(o.shared().Hosts, o.service().Aside)
+		}
 		clients.Stop(linger)
 		unlink()
 		if err := clients.Save(o.parts.Disk, calls); err != nil {
@@ -177,6 +181,7 @@ func (o *Operator) listenPublic(ctx context.Context) error {
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
 		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, Monitor: o.monitor,
+		Shared: o.shared, SharedAddresses: c.Listen.Consortium,
 	}.Run(ctx, o.public)
 }
 
@@ -184,6 +189,7 @@ func (o *Operator) serveAdmin(ctx context.Context) error {
 	o.metrics.MustRegister(issuanceGauges(o.policy, o.Health), validationGauges(o.validator.Stats))
 	mux := admin.Handler(o.metrics, func() (free, size uint64, err error) { return datadir.Space(o.config.Data) })
 	mux.Handle(api.PathHealth, o.public)
+	mux.Handle(acme.PathHealth, o.public)
 	l := o.config.Listen
 	admin.ServeAddresses(mux, l.Public, l.Peer, l.Admin, o.config.Workers.Listen)
 	return admin.Server(o.config.Listen.Admin, o.monitor).Run(ctx, mux)

@@ -24,6 +24,7 @@ type Config struct {
 	Listen struct {
 		// Public makes it serve clients. The rest are as an operator's.
 		Public         string         `toml:"public"`
+		Consortium     []string       `toml:"consortium,omitempty"`
 		Admin          string         `toml:"admin"`
 		TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
 		MemoryMiB      int            `toml:"memory_mib"`
@@ -69,6 +70,9 @@ func (c *Config) check() error {
 		return errors.New("there is nothing to do: set validation.resolver to check, listen.public to serve clients, or both")
 	case (c.TLS.Certificate == "") != (c.TLS.Key == ""):
 		return errors.New("tls: set both certificate and key, or neither")
+	}
+	if err := serve.CheckShared(c.Listen.Public, c.Listen.Consortium); err != nil {
+		return fmt.Errorf("listen.consortium: %w", err)
 	}
 	if err := serve.CheckMemory(c.Listen.MemoryMiB); err != nil {
 		return fmt.Errorf("listen.memory_mib: %w", err)

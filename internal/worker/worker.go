@@ -20,10 +20,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/heap"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/base/watchdog"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
@@ -54,6 +56,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 	monitor := serve.NewMonitor(log, metrics)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return heap.Pace(ctx, heap.Worker) })
+	g.Go(func() error { watchdog.Run(ctx, func() bool { return false }); return nil })
 	if c.Checks() {
 		transport := link.NewTransport(c.Core, own.TLS())
 		defer transport.CloseIdleConnections()
@@ -67,6 +70,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 		// A balancer's checks must not wait behind the clients, and go on until the last has its answer.
 		door := serving.NewDoor(c.Core, own.TLS(), log)
 		mux.HandleFunc(serving.PathHealth, door.ServeHealth)
+		mux.Handle(acme.PathHealth, door)
 		var served context.CancelFunc
 		watched, served = context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error {
@@ -86,6 +90,7 @@ func serveClients(ctx context.Context, c *Config, door *serving.Door, monitor *s
 	ln, err := serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
 		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Relays: true, Monitor: monitor,
+		Shared: door.Shared, SharedAddresses: c.Listen.Consortium,
 	}.Listen()
 	if err != nil {
 		return fmt.Errorf("listen.public: %w", err)

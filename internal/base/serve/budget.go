@@ -61,6 +61,7 @@ type budget struct {
 	files                files.Limit
 	proxies              []netip.Prefix
 	stopping             atomic.Bool
+	shared               func() Shared
 
 	mu      sync.Mutex
 	size    int64
@@ -77,7 +78,7 @@ type budget struct {
 }
 
 func emptyBudget(size, connCost, parkedCost int64) *budget {
-	return &budget{files: files.OfProcess(), size: size, connCost: connCost, parkedCost: parkedCost, held: limit.Held[source.Source]{}, answers: limit.Held[source.Source]{}}
+	return &budget{files: files.OfProcess(), shared: func() Shared { return Shared{} }, size: size, connCost: connCost, parkedCost: parkedCost, held: limit.Held[source.Source]{}, answers: limit.Held[source.Source]{}}
 }
 
 // newBudget returns the budget of a listener's connections.

@@ -58,6 +58,8 @@ type conn struct {
 
 	nonce     atomic.Pointer[string] // in its last answer, if that was to an ACME client
 	dismissed atomic.Bool
+	parting   atomic.Bool
+	onShared  atomic.Bool // its last call was to the [Shared] name
 
 	// The budget's lock guards the rest.
 	source   source.Source
@@ -167,6 +169,7 @@ func (c *conn) beginCall(r *http.Request) {
 		}
 	}
 	c.kept = 0
+	c.onShared.Store(c.budget.shared().isCalled(r))
 	c.budget.mu.Lock()
 	c.called, c.forwards = true, c.forwards || r.Header["X-Forwarded-For"] != nil
 	c.posts = c.posts || r.Method == http.MethodPost || r.Method == http.MethodHead

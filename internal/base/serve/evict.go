@@ -2,6 +2,7 @@ package serve
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,15 +34,13 @@ func (b *budget) shed() bool {
 
 // closeSilent is for a server that is stopping. It closes the connections on which no call seems to be coming.
 func (b *budget) closeSilent() {
-	var silent []*conn
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	for at := b.waiting.Front(); at != nil && time.Since(at.Value.(*conn).since) > parting; at = at.Next() {
-		if c := at.Value.(*conn); c.waits == forHead && (c.called || time.Since(c.since) > lastCall) && c.isBlocked() {
-			silent = append(silent, c)
+		if c := at.Value.(*conn); c.waits == forHead && (c.called || time.Since(c.since) > lastCall) {
+			c.part()
 		}
 	}
-	b.mu.Unlock()
-	closeAll(silent)
 }
 
 func closeAll(conns []*conn) {
@@ -120,7 +119,7 @@ func (c *conn) isBlocked() bool {
 	return c.reading.Load() && !hasMoreThan(tcp, received)
 }
 
-func isReady(c *net.TCPConn, event int16) (ready bool) {
+func isReady(c syscall.Conn, event int16) (ready bool) {
 	control(c, func(fd int) {
 		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
 		ready = n > 0 || err != nil // it was interrupted

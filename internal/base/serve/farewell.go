@@ -27,7 +27,7 @@ const SameURL = "#"
 // farewellTime bounds a write that the socket's buffer nearly always takes at once.
 const farewellTime = 250 * time.Millisecond
 
-// dismiss ends a connection that keeps the listener waiting. Its goroutine finds out, and ends.
+// dismiss ends a connection that has lost its room. Its goroutine finds out, and ends.
 func (c *conn) dismiss() {
 	if c.nonce.Load() == nil || c.inCall.Load() {
 		_ = c.Conn.Close()
@@ -37,12 +37,37 @@ func (c *conn) dismiss() {
 	_ = c.SetReadDeadline(time.Unix(1, 0)) // or it is closed
 }
 
+// part ends an idle connection, unless its next call comes first. Only its own goroutine can tell that, so
+// this just ends its read. It needs the budget's lock.
+func (c *conn) part() {
+	if c.parting.Swap(true) { // before the look at the socket, so that a read which then returns sees it
+		return
+	}
+	if c.isBlocked() {
+		_ = c.SetReadDeadline(time.Unix(1, 0)) // or it is closed
+	} else {
+		c.parting.Store(false)
+	}
+}
+
+// stay takes back [conn.part], since a call has come.
+func (c *conn) stay() {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	if c.parting.Swap(false) {
+		_ = c.SetReadDeadline(time.Now().Add(idleTime)) // or it is closed
+	}
+}
+
 // readOrPart reads, unless the wait for the next call is over. A call that it answers has not spent the last nonce.
 func (s stream) readOrPart(b []byte) (n int, err error) {
 	c := s.conn
 	if c.inCall.Load() || !c.dismissed.Load() {
 		// A call may begin during the read, which net/http then ends with a deadline.
-		if n, err = s.Conn.Read(b); c.inCall.Load() || !c.dismissed.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if n, err = s.Conn.Read(b); n > 0 && c.parting.Load() {
+			c.stay()
+		}
+		if c.inCall.Load() || !c.dismissed.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
 	}

@@ -27,7 +27,7 @@ func (b *budget) mayKeep() bool {
 // keep is mayKeep for a connection whose answer is about to leave. It reserves the place of one that posts.
 func (c *conn) keep() bool {
 	b := c.budget
-	if !b.mayKeep() {
+	if !b.mayKeep() || c.onShared.Load() && b.shared().Aside {
 		return false
 	}
 	b.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/files"
@@ -49,6 +50,9 @@ type Server struct {
 	// Inherit takes the socket from systemd, if it passed one. Only one server
 	// of a process may.
 	Inherit bool
+	// Shared, which may be nil, must not block. SharedAddresses are further addresses, which only that name leads to.
+	Shared          func() Shared
+	SharedAddresses []string
 	// Certificate and Key are PEM files. With them the listener speaks TLS, and
 	// follows changes to the files.
 	Certificate, Key string
@@ -70,6 +74,7 @@ type Listener struct {
 	net.Listener
 	server Server
 	budget *budget
+	shared []*listener // each of a sharedSocket
 }
 
 // Listen binds the server's address.
@@ -80,12 +85,26 @@ func (s Server) Listen() (*Listener, error) {
 		b.connCost = max(b.connCost, s.Memory/int64(b.files.ForAdmin()))
 		b.files = files.Unlimited
 	}
+	if s.Shared != nil {
+		b.shared = s.Shared
+	}
 	ln, err := s.listen(b)
 	if err != nil {
 		return nil, err
 	}
+	l := &Listener{Listener: ln, server: s, budget: b}
+	for _, address := range s.SharedAddresses {
+		socket, err := listenShared(address)
+		if err != nil {
+			for _, other := range append(l.shared, ln) {
+				err = errors.Join(err, other.Close())
+			}
+			return nil, err
+		}
+		l.shared = append(l.shared, &listener{Listener: socket, budget: b, tls: ln.tls})
+	}
 	s.Monitor.watch(s.Name, b)
-	return &Listener{ln, s, b}, nil
+	return l, nil
 }
 
 // Run listens, and then serves.
@@ -133,6 +152,11 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(l.Listener) }()
 	go func() { _ = server.Serve(parent.returned) }() // which fails only when it is closed
+	var sharing sync.WaitGroup
+	defer sharing.Wait()
+	shares, stopSharing := context.WithCancel(ctx)
+	defer stopSharing()
+	sharing.Go(func() { l.serveShared(shares, server) })
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -141,6 +165,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	// Server.Shutdown would drop a call that arrives on a connection that is
 	// already accepted, and some clients do not try again.
 	l.budget.stopping.Store(true)
+	sharing.Wait()
 	_, _ = l.Close(), parent.returned.Close()
 	<-failed
 	l.budget.spareAll()

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -16,6 +17,25 @@ func CheckAddress(address string) error {
 	}
 	return nil
 }
+
+// CheckShared reports why a server with the first address cannot have the others as its SharedAddresses.
+func CheckShared(public string, shared []string) error {
+	host, port, _ := net.SplitHostPort(public)
+	for _, address := range shared {
+		if err := CheckAddress(address); err != nil {
+			return err
+		}
+		switch itsHost, itsPort, _ := net.SplitHostPort(address); {
+		case public == "":
+			return errors.New("it needs listen.public")
+		case itsPort == port && port != "0" && (host == itsHost || isEveryHost(host) || isEveryHost(itsHost)):
+			return fmt.Errorf("%q overlaps with listen.public, %q: give each an IP address of its own", address, public)
+		}
+	}
+	return nil
+}
+
+func isEveryHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
 // PublicMemory returns a public listener's budget in bytes, given its setting. The default
 // follows the cores, since each order that they can serve keeps a connection for some seconds.

@@ -33,7 +33,7 @@ func TestHowLongAClientMayBeSilent(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() {
-			ended <- (&Listener{&listener{Listener: dialed, budget: b}, s, b}).Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ended <- (&Listener{Listener: &listener{Listener: dialed, budget: b}, server: s, budget: b}).Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				_, err := io.ReadAll(r.Body)
 				if time.Sleep(2 * TransferTimeout); err == nil && r.Context().Err() == nil {
 					_, _ = io.WriteString(w, "whole")

@@ -67,6 +67,9 @@ func (c *Config) File() (path string, text []byte) { return c.path, c.text }
 type Listen struct {
 	// Public serves the API, ACME, the log and the status page. An operator with workers may leave it to them.
 	Public string `toml:"public"`
+	// Consortium serves what Public does, at addresses to which only the consortium's name leads. They refuse
+	// connections while the operator has stepped aside.
+	Consortium []string `toml:"consortium,omitempty"`
 	// Peer serves the other operators.
 	Peer string `toml:"peer"`
 	// Admin serves metrics, status and profiles to anyone who can connect.
@@ -185,6 +188,9 @@ func (c *Config) check() error {
 		if err := serve.CheckAddress(s[1]); err != nil {
 			return fmt.Errorf("%s: %w", s[0], err)
 		}
+	}
+	if err := serve.CheckShared(c.Listen.Public, c.Listen.Consortium); err != nil {
+		return fmt.Errorf("listen.consortium: %w", err)
 	}
 	if err := serve.CheckMemory(c.Listen.MemoryMiB); err != nil {
 		return fmt.Errorf("listen.memory_mib: %w", err)

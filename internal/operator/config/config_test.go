@@ -95,6 +95,7 @@ func TestExample(t *testing.T) {
 	}
 	visit(reflect.TypeFor[Config]())
 
+	c.Listen.Consortium = []string{"192.0.2.2:8443"} // An empty list is not written.
 	written, err := c.Marshal()
 	if err != nil {
 		t.Fatal(err)

@@ -14,6 +14,8 @@ type Load struct {
 	Disk int64           // the bytes that are left of the door's share of its disk
 	// Unable says that it can say yes to no certificate just now.
 	Unable bool
+	// Serves says that its own front door takes new orders, and has room for them.
+	Serves bool
 }
 
 func (l Load) write(w *wire.Writer) {
@@ -22,6 +24,7 @@ func (l Load) write(w *wire.Writer) {
 	}
 	w.U64(uint64(l.Disk))
 	w.Bool(l.Unable)
+	w.Bool(l.Serves)
 }
 
 func readLoad(r *wire.Reader) Load {
@@ -36,6 +39,6 @@ func readLoad(r *wire.Reader) Load {
 	for standing := range l.Fit {
 		l.Fit[standing] = names()
 	}
-	l.Disk, l.Unable = int64(r.U64()), r.Bool()
+	l.Disk, l.Unable, l.Serves = int64(r.U64()), r.Bool(), r.Bool()
 	return l
 }

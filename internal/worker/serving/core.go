@@ -37,6 +37,7 @@ type Clients struct {
 	mu       sync.Mutex
 	accounts map[string]*account // by the worker's name
 	shifts   map[*shift]bool
+	presence *presence
 }
 
 // An account is one worker's part of the memory.
@@ -51,7 +52,7 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 	c := &Clients{
 		hub: h, handler: handler, memory: memory - memory/tracesPart, monitor: monitor,
 		spent:    spent{visits: map[digest]*visit{}, traces: traces{room: memory / tracesPart, byCall: map[digest]*trace{}}},
-		accounts: map[string]*account{}, shifts: map[*shift]bool{},
+		accounts: map[string]*account{}, shifts: map[*shift]bool{}, presence: new(presence),
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	go c.clerks.dismiss(c.running)
@@ -99,7 +100,6 @@ func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error 
 	defer c.leave(s)
 	defer s.abandon()
 	defer c.monitor.WatchCertificate("worker "+hub.Caller(ctx).Name, s.certificateExpiry)()
-	l.Send(&task{Welcome: true})
 	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
 }
 
@@ -116,6 +116,7 @@ func (c *Clients) join(name string, s *shift) error {
 	s.account.links++
 	c.shifts[s] = true
 	c.divide()
+	s.link.Send(&task{Welcome: true, Presence: c.presence})
 	return nil
 }
 

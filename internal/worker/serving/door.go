@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -52,11 +53,14 @@ type Door struct {
 	closing context.Context
 	close   context.CancelFunc
 
+	presence atomic.Pointer[presence] // as the core last announced it, or as a lost link leaves it
+	leaving  atomic.Bool
+	checks   acme.HealthChecks
+
 	mu      sync.Mutex
 	link    *link.Link[task, report] // nil unless the core has welcomed it
 	lost    time.Time                // when link last became nil
 	broken  error                    // why the last link ended
-	leaving bool
 	errands map[uint64]*errand
 	lastID  uint64
 }
@@ -69,6 +73,7 @@ func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 	}
 	d.closing, d.close = context.WithCancel(context.Background())
 	d.proxy = d.newProxy()
+	d.presence.Store(&presence{Aside: unlinked})
 	return d
 }
 
@@ -80,7 +85,7 @@ func (d *Door) Serve(ctx context.Context, ln *serve.Listener) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		if d.leave() {
-			pace.For(listening, notice)
+			pace.For(listening, max(notice, d.checks.Notice()))
 		}
 		stop()
 		time.AfterFunc(notice, d.close)
@@ -92,7 +97,7 @@ func (d *Door) Serve(ctx context.Context, ln *serve.Listener) error {
 func (d *Door) leave() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.leaving = true
+	d.leaving.Store(true)
 	d.send(&report{Leaving: true})
 	return d.link != nil
 }
@@ -121,9 +126,12 @@ func (d *Door) Work(ctx context.Context) error {
 	l := link.Dial[task, report](ctx, d.links, linkPath)
 	l.Gather = gather
 	err := l.Run(ctx, func(t *task) error {
+		if t.Presence != nil {
+			d.presence.Store(t.Presence)
+		}
 		if t.Welcome {
 			d.resume(l)
-		} else {
+		} else if t.Presence == nil {
 			d.perform(l, t)
 		}
 		return nil
@@ -132,6 +140,7 @@ func (d *Door) Work(ctx context.Context) error {
 	defer d.mu.Unlock()
 	if d.broken = err; d.link != nil {
 		d.link, d.lost = nil, time.Now()
+		d.presence.Store(&presence{Hosts: d.presence.Load().Hosts, Aside: unlinked})
 		for _, e := range d.errands {
 			d.offer(e)
 		}
@@ -152,7 +161,7 @@ func (d *Door) resume(l *link.Link[task, report]) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.link = l
-	if d.leaving {
+	if d.leaving.Load() {
 		l.Send(&report{Leaving: true})
 	}
 	for _, e := range d.errands {
@@ -164,7 +173,7 @@ func (d *Door) resume(l *link.Link[task, report]) {
 func (d *Door) state() (linked, hopeful, leaving bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.link != nil, d.link != nil || time.Since(d.lost) < outage, d.leaving
+	return d.link != nil, d.link != nil || time.Since(d.lost) < outage, d.leaving.Load()
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -175,6 +184,8 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch _, movable := receivedAt(r); {
 	case r.URL.Path == PathHealth:
 		d.ServeHealth(w, r)
+	case r.URL.Path == acme.PathHealth:
+		d.checks.Answer(w, d.aside())
 	case !hopeful && (!movable || !goesOnLink(r.URL)):
 		tryLater(w, r.URL, errNoCore)
 	case goesOnLink(r.URL):

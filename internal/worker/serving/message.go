@@ -98,6 +98,8 @@ type task struct {
 	Answer *answer `cbor:"5,keyasint,omitempty"`
 	// NoRoom says that the call was not looked at, and may be offered again.
 	NoRoom bool `cbor:"6,keyasint,omitempty"`
+	// Presence goes with the welcome, and whenever it changes.
+	Presence *presence `cbor:"7,keyasint,omitempty"`
 }
 
 // An answer with no status means that the core could give none.

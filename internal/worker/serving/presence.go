@@ -1,0 +1,41 @@
+package serving
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/base/serve"
+)
+
+// A presence is the core's part in the consortium's name, which its workers play for it.
+type presence struct {
+	Hosts []string `cbor:"1,keyasint,omitempty"`
+	Aside string   `cbor:"2,keyasint,omitempty"` // why it has stepped aside, if it has
+}
+
+const unlinked = "this server has no link to its core"
+
+// Announce tells the workers the hosts of the consortium's name, and why the operator has stepped aside from it, or "".
+func (c *Clients) Announce(hosts []string, aside string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if aside == c.presence.Aside && slices.Equal(hosts, c.presence.Hosts) {
+		return
+	}
+	c.presence = &presence{hosts, aside}
+	for s := range c.shifts {
+		s.link.Send(&task{Presence: c.presence})
+	}
+}
+
+// aside returns why the name's clients are better off elsewhere, or "".
+func (d *Door) aside() string {
+	if d.leaving.Load() {
+		return errStopping.Error()
+	}
+	return d.presence.Load().Aside
+}
+
+// Shared is for the listener's setting of that name.
+func (d *Door) Shared() serve.Shared {
+	return serve.Shared{Hosts: d.presence.Load().Hosts, Aside: d.aside() != ""}
+}
