@@ -67,3 +67,17 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACoreThatLongTakesNoStepOnASoundDiskIsLeftToTheWatchdog(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	o := idleOperator(t, p, "127.0.0.1:1", 0)
+	for still, hangs := range map[time.Duration]bool{healthPatience: false, 2 * deadlock: true} {
+		if o.standing.Store(&slicehost.View{At: time.Now().Add(-still)}); o.hangs() != hangs {
+			t.Errorf("after %v it hangs: %t", still, !hangs)
+		}
+	}
+	o.standing.Store(&slicehost.View{At: time.Now().Add(-2 * deadlock)})
+	if o.disk.began.Store(new(time.Now().Add(-deadlock))); o.hangs() {
+		t.Error("it is to be killed for a disk that hangs")
+	}
+}

@@ -27,7 +27,8 @@ type Shared struct {
 }
 
 func (s Shared) isCalled(r *http.Request) bool {
-	return slices.ContainsFunc(s.Hosts, func(host string) bool { return strings.EqualFold(host, r.Host) })
+	plain := func(host string) string { return strings.TrimSuffix(strings.TrimSuffix(host, ":443"), ":80") }
+	return slices.ContainsFunc(s.Hosts, func(host string) bool { return strings.EqualFold(plain(host), plain(r.Host)) })
 }
 
 const (

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const getShared = "GET / HTTP/1.1\r\nHost: Shared.test\r\n\r\n"
+const getShared = "GET / HTTP/1.1\r\nHost: Shared.test:443\r\n\r\n"
 
 func startSharing(t *testing.T, addresses ...string) (*fixture, *atomic.Bool) {
 	aside := new(atomic.Bool)
