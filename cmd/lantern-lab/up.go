@@ -22,7 +22,8 @@ func newUpCommand() *cobra.Command {
 		Short: "Keep a cluster running on this machine",
 		Long: `Found a consortium in a new directory, and run its operators, mirrors and
 simulated sites until interrupted. When all are ready, DIR/cluster.json has the
-policy's path, and each node's URLs, pid, data directory and command line.
+policy's path, the consortium's ACME URL, and each node's
+URLs, pid, data directory and command line.
 
 It prints commands to try, which end with a page open in Chromium. That page is
 served for every certificate in a folder under DIR/www.
@@ -55,7 +56,7 @@ A node that you kill stays down. Its command line starts it again.`,
 			return fmt.Errorf("--first-close is %v, but must be whole seconds, and at most the period (%v)", *firstClose, table.Period)
 		}
 		o.Elapsed = (table.Period.Duration - *firstClose) % table.Period.Duration
-		o.TLS, o.Progress = true, cmd.ErrOrStderr()
+		o.TLS, o.Name, o.Progress = true, "localhost", cmd.ErrOrStderr()
 		r, err := rig.Start(cmd.Context(), s, o)
 		if err != nil {
 			return err
@@ -95,6 +96,11 @@ In another terminal, point a name at a port of yours and get it a certificate:
   %[7]s verify --policy policy.toml --offline shop.test/standalone.pem
   %[7]s inspect shop.test/cert.pem
 
+Or use a stock ACME client. Its one URL still works when you kill %[18]d of the operators:
+
+  REQUESTS_CA_BUNDLE=%[10]s certbot certonly --server %[9]s -n --agree-tos --register-unsafely-without-email --config-dir certbot --work-dir certbot --logs-dir certbot --standalone --http-01-port 8080 -d www.shop.test
+  %[7]s verify --policy policy.toml certbot/live/www.shop.test/cert.pem
+
 Forbid a name by CAA, and see what each operator says:
 
   %[6]s dns --dir . add 'no.shop.test. CAA 0 issue "other.example"'
@@ -113,6 +119,7 @@ Chromium needs the compact form, so wait for the batch to close (the first does 
 
 Status page:     %[8]s/
 ACME directory:  %[9]s (its HTTPS root is %[10]s)
-`, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Operator(1).ACME, r.TLSRoot,
-		chromium.Versions, webFolder, browser, chromium.Features, site.secure, site.start, r.Policy.Close(r.FirstBatch).Local().Format(time.TimeOnly))
+`, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Directory(), r.TLSRoot,
+		chromium.Versions, webFolder, browser, chromium.Features, site.secure, site.start, r.Policy.Close(r.FirstBatch).Local().Format(time.TimeOnly),
+		r.Policy.Faults())
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +24,7 @@ import (
 )
 
 // TestUp runs the commands that up prints, as they stand but for the port and
-// the browser's window.
+// the browser's window. Two operators are killed just before certbot's.
 func TestUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -71,7 +72,8 @@ func TestUp(t *testing.T) {
 	check(err)
 	var transcript string
 	var closing uint64 // the batch that was open after the last command
-	for line := range strings.Lines(strings.ReplaceAll(string(text), "127.0.0.1:8080", address)) {
+	_, port, _ := strings.Cut(address, ":")
+	for line := range strings.Lines(strings.NewReplacer("127.0.0.1:8080", address, "-port 8080", "-port "+port).Replace(string(text))) {
 		if !strings.HasPrefix(line, "  ") {
 			continue
 		}
@@ -79,8 +81,11 @@ func TestUp(t *testing.T) {
 			browse(ctx, t, dir, line, tour)
 			continue
 		}
+		if strings.Contains(line, " certbot ") {
+			check(errors.Join(syscall.Kill(manifest.Operators[0].PID, syscall.SIGKILL), syscall.Kill(manifest.Operators[1].PID, syscall.SIGKILL)))
+		}
 		if strings.Contains(line, " renew ") {
-			for _, operator := range manifest.Operators {
+			for _, operator := range manifest.Operators[2:] {
 				awaitWindow(ctx, operator.URL, closing)
 			}
 		}
@@ -92,7 +97,8 @@ func TestUp(t *testing.T) {
 		}
 		transcript, closing = transcript+string(output), p.OpenBatch(time.Now())
 	}
-	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "no: caa") || !served(tour) {
+	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "Successfully received certificate") ||
+		!strings.Contains(transcript, "no: caa") || !served(tour) {
 		t.Errorf("the tour gave:\n%s", transcript)
 	}
 

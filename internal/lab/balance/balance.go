@@ -135,7 +135,8 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 		} else if !workers[i].takesCalls() {
 			continue
 		}
-		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil {
+		// A deadline is the client's own, and it has then hung up.
+		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 		if r.GetBody != nil {

@@ -50,6 +50,9 @@ type Options struct {
 	Lantern, Lab string
 	// TLS gives every operator a second URL, with HTTPS from a test root, for ACME.
 	TLS bool
+	// Name, if it is set, is the host of the policy's shared URL, and each door has a listener for it. The
+	// caller resolves it to those, unless TLS is set: the cluster then serves it itself, at a port of loopback.
+	Name string
 	// Hooks readies every operator and link for any event, listed or not.
 	Hooks bool
 	// KeepSockets keeps an operator's public port open while a listed event restarts it.
@@ -91,7 +94,8 @@ type Cluster struct {
 
 	options Options
 	founded time.Time
-	places  []place // of the operators
+	places  []place  // of the operators
+	shared  endpoint // where a cluster with TLS serves its name
 	network *network
 	ports   process.Ports
 	tls     config.TLS // of every public listener
@@ -170,7 +174,7 @@ func (n *Node) ready(ctx context.Context) bool {
 		return GetJSON(ctx, n.URL+api.PathTip, new(any)) == nil
 	}
 	health, err := n.Health(ctx)
-	return err == nil && !health.Recovering
+	return err == nil && !health.Recovering && (n.cluster.options.Name == "" || takesOrders(ctx, n.URL))
 }
 
 // Health asks an operator how it is.

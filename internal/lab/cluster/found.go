@@ -143,6 +143,9 @@ func (c *Cluster) writePolicy() (err error) {
 		Capacity:     cmp.Or(table.Capacity, policy.DefaultCapacity),
 		TestSuffixes: []string{"test"},
 	}
+	if template.SharedURL, err = c.sharedURL(); err != nil {
+		return err
+	}
 	if table.History == 0 {
 		c.chooseForms(&template)
 	}

@@ -59,6 +59,7 @@ func (c *Cluster) configure(n *Node) error {
 		Intake:     config.Intake{PerSource: math.MaxInt32}, // one host plays every client
 		Validation: c.options.Validation(n.Number),
 	}
+	cfg.Listen.Consortium = n.sharedListeners()
 	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections
 	cfg.Validation.Timeout = c.options.Consortium.Timeout
 	if c.options.Unbound.Config != "" {

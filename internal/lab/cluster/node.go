@@ -18,8 +18,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 )
 
-// stopGrace is how long a clean stop may take.
-const stopGrace = 20 * time.Second
+// stopGrace is how long a clean stop may take, with the orders that it finishes first.
+const stopGrace = time.Minute
 
 // A Node is an operator, a worker or a mirror, through all the lives of its process. It
 // is safe for concurrent use.

@@ -34,6 +34,7 @@ const (
 	adminPort
 	accountPort
 	workersPort
+	sharedPort
 )
 
 const (
@@ -87,8 +88,8 @@ func (e endpoint) host() string {
 }
 
 // A place is an operator's listeners, or a worker's. Only a cluster with TLS uses https, and
-// only one with a Placement uses account.
-type place struct{ public, peer, admin, https, account, workers endpoint }
+// only one with a Placement uses account, and only one with a name uses shared.
+type place struct{ public, peer, admin, https, account, workers, shared endpoint }
 
 // ListenHost returns where a server on the given host binds: to every address,
 // unless the host is itself a loopback address.
@@ -109,7 +110,7 @@ func (c *Cluster) placeOperators() error {
 		at := &c.places[i]
 		if p := c.options.Placement; p != nil {
 			*at = fixedPlace(p.Operators[i], p.Port+portsPerNode*(i+1))
-		} else if err := c.reserveAll(&at.public, &at.peer, &at.admin, &at.https, &at.workers); err != nil {
+		} else if err := c.reserveAll(&at.public, &at.peer, &at.admin, &at.https, &at.workers, &at.shared); err != nil {
 			return err
 		}
 	}
@@ -119,7 +120,7 @@ func (c *Cluster) placeOperators() error {
 func fixedPlace(host string, base int) place {
 	return place{
 		public: fixed(host, base+publicPort), peer: fixed(host, base+peerPort), workers: fixed(host, base+workersPort),
-		admin: fixed("127.0.0.1", base+adminPort), account: fixed(host, base+accountPort),
+		admin: fixed("127.0.0.1", base+adminPort), account: fixed(host, base+accountPort), shared: fixed(host, base+sharedPort),
 	}
 }
 
@@ -127,7 +128,7 @@ func fixedPlace(host string, base int) place {
 func (c *Cluster) placeWorker(i int) (at place, err error) {
 	p := c.options.Placement
 	if p == nil {
-		err = c.reserveAll(&at.public, &at.admin)
+		err = c.reserveAll(&at.public, &at.admin, &at.shared)
 		return at, err
 	}
 	host := p.Operators[i/c.options.Consortium.Workers]

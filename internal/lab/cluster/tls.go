@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/balance"
-	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
@@ -47,7 +46,7 @@ func (c *Cluster) serveTLS() error {
 		proxy.ErrorLog, proxy.Transport = silence(), workers.Before(http.DefaultTransport)
 		c.serve(ln, proxy)
 	}
-	return nil
+	return c.serveName(certificate)
 }
 
 func silence() *log.Logger { return slog.NewLogLogger(slog.DiscardHandler, slog.LevelError) }
@@ -93,7 +92,7 @@ func (c *Cluster) issueTLS(seed string) (tls.Certificate, error) {
 	if err := errors.Join(err, serverErr); err != nil {
 		return tls.Certificate{}, err
 	}
-	root, leaf := tlsTemplates(c.options.Placement)
+	root, leaf := tlsTemplates(c.options.Placement, c.options.Name)
 	rootDER, err := x509.CreateCertificate(rand.Reader, root, root, rootKey.Public(), rootKey)
 	leafDER, leafErr := x509.CreateCertificate(rand.Reader, leaf, root, serverKey.Public(), rootKey)
 	if err := errors.Join(err, leafErr); err != nil {
@@ -103,8 +102,8 @@ func (c *Cluster) issueTLS(seed string) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{leafDER}, PrivateKey: serverKey}, ReplaceFile(c.TLSRoot, encodePEM("CERTIFICATE", rootDER))
 }
 
-// tlsTemplates describes a root, and a certificate for the loopback address and the hosts of any placement.
-func tlsTemplates(p *Placement) (root, leaf *x509.Certificate) {
+// tlsTemplates describes a root, and a certificate for the loopback address, the name and the hosts of any placement.
+func tlsTemplates(p *Placement, name string) (root, leaf *x509.Certificate) {
 	from, until := time.Now().Add(-time.Hour), time.Now().AddDate(1, 0, 0)
 	root = &x509.Certificate{
 		Subject: pkix.Name{CommonName: "lantern-lab test root"}, NotBefore: from, NotAfter: until,
@@ -113,7 +112,7 @@ func tlsTemplates(p *Placement) (root, leaf *x509.Certificate) {
 	}
 	leaf = &x509.Certificate{
 		Subject: pkix.Name{CommonName: "localhost"}, NotBefore: from, NotAfter: until,
-		DNSNames: []string{"localhost", nameservice.Name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		DNSNames: slices.Compact([]string{"localhost", cmp.Or(name, "localhost")}), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	p = cmp.Or(p, new(Placement))

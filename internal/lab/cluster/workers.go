@@ -24,6 +24,7 @@ type workerConfig struct {
 	Credential string `toml:"credential"`
 	Listen     struct {
 		Public         string         `toml:"public,omitempty"`
+		Consortium     []string       `toml:"consortium,omitempty"`
 		Admin          string         `toml:"admin"`
 		TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	} `toml:"listen"`
@@ -144,6 +145,7 @@ func (c *Cluster) configureWorker(n *Node) (err error) {
 	if cfg.Listen.Admin = n.at.admin.listen; n.serves() {
 		cfg.Listen.Public, cfg.Listen.TrustedProxies, cfg.TLS = n.at.public.listen, o.Proxies, c.tls
 	}
+	cfg.Listen.Consortium = n.sharedListeners()
 	v := &cfg.Validation
 	v.Resolver, v.AllowRanges, v.HTTPPort, v.HTTPSPort = sites.Resolver, sites.AllowRanges, sites.HTTPPort, sites.HTTPSPort
 	v.MaxConnections = o.Consortium.MaxConnections

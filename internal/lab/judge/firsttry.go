@@ -14,6 +14,8 @@ import (
 // FirstRuns is what became of the first run of each good owner's client, where owners have only the consortium's URL.
 type FirstRuns struct {
 	Succeeded int `json:"succeeded"`
+	// Others counts the good owners whose clients know every door, and are left out.
+	Others int `json:"others,omitempty"`
 	// Missed has the runs that failed with nothing to excuse them, and Examples one for each cause.
 	Missed   Causes            `json:"missed,omitempty"`
 	Examples map[string]string `json:"examples,omitempty"`
@@ -74,6 +76,7 @@ func (f *FirstRuns) Miss(cause string, count int, example string) {
 
 func (f *FirstRuns) merge(other FirstRuns) {
 	f.Succeeded += other.Succeeded
+	f.Others += other.Others
 	for cause, count := range other.Missed {
 		f.Miss(cause, count, other.Examples[cause])
 	}
@@ -97,6 +100,7 @@ func NameEvent(s *scenario.Scenario, event int) string {
 // FirstTryReport is the part of a report that comes from FirstRuns.
 type FirstTryReport struct {
 	FirstTry     float64 `json:"first_try"`
+	WithOneURL   int     `json:"with_one_url"` // good owners
 	LostWithDoor int     `json:"lost_with_door"`
 	// Missed counts the good owners who neither succeeded in one run nor are excused. MissedBy adds up to it.
 	Missed         int               `json:"missed"`
@@ -105,21 +109,21 @@ type FirstTryReport struct {
 	StruckDoors    []*StruckDoor     `json:"struck_doors,omitempty"`
 }
 
-// measureFirstTry starts from all good owners, so one of whom nothing was heard has missed.
+// measureFirstTry starts from all good owners with one URL, so one of whom nothing was heard has missed.
 func (r *Report) measureFirstTry(s *scenario.Scenario, runs FirstRuns) {
 	if !s.Load.OneName {
 		return
 	}
-	t := &FirstTryReport{MissedExamples: runs.Examples, StruckDoors: runs.Doors}
+	t := &FirstTryReport{WithOneURL: r.Good - runs.Others, MissedExamples: runs.Examples, StruckDoors: runs.Doors}
 	t.MissedBy.merge(runs.Missed)
 	for _, door := range runs.Doors {
 		excused := min(door.Lost.total(), door.Allowed)
 		t.LostWithDoor += excused
 		t.MissedBy.Add(fmt.Sprintf("%s: over %v of its door's orders", NameEvent(s, door.Event), scenario.Excused), door.Lost.total()-excused)
 	}
-	t.Missed = r.Good - t.LostWithDoor - runs.Succeeded
+	t.Missed = t.WithOneURL - t.LostWithDoor - runs.Succeeded
 	t.MissedBy.Add("never sent", t.Missed-t.MissedBy.total())
-	t.FirstTry = ratio(float64(runs.Succeeded), float64(r.Good-t.LostWithDoor))
+	t.FirstTry = ratio(float64(runs.Succeeded), float64(t.WithOneURL-t.LostWithDoor))
 	r.FirstTryReport = t
 }
 
@@ -134,7 +138,7 @@ func (r *Report) checkFirstTry(b scenario.Bounds, v *Violations) {
 		return
 	}
 	const rounding = 1e-6 // of an owner
-	allowed := int(math.Floor((1-b.FirstTry)*float64(r.Good-r.LostWithDoor) + rounding))
+	allowed := int(math.Floor((1-b.FirstTry)*float64(r.WithOneURL-r.LostWithDoor) + rounding))
 	speed := Speed{"first_try", r.FirstTry, b.FirstTry, r.Missed <= allowed && r.FirstTry > 0}
 	r.Speed = append(r.Speed, speed)
 	switch {

@@ -51,6 +51,7 @@ func TestFirstTryCannotFlatter(t *testing.T) {
 		"all succeed": {all, all, 0, 0},
 		"a later run's certificate mends nothing":   {all, FirstRuns{Succeeded: 9000, Missed: Causes{"503": 1000}}, 0, 1000},
 		"an owner of whom nothing was heard":        {all, FirstRuns{Succeeded: 9999}, 0, 1},
+		"owners who know every door":                {all, FirstRuns{Succeeded: 9000, Others: 999}, 0, 1},
 		"within what the door may cost":             {all, struck(9900, 0, 100, 100), 100, 0},
 		"beyond it":                                 {all, struck(9800, 0, 100, 200), 100, 100},
 		"what was allowed and not lost":             {struck(9990, 0, 100, 10), FirstRuns{Succeeded: 9950, Missed: Causes{"503": 50}}, 10, 50},
@@ -58,7 +59,7 @@ func TestFirstTryCannotFlatter(t *testing.T) {
 		"processes share what one fault is allowed": {struck(9990, 0, 100, 10), struck(9850, 0, 100, 150), 160, 0},
 	} {
 		r, _ := firstTry(t, "", c.first, c.second)
-		want := 1 - float64(c.missed)/float64(20000-c.excused)
+		want := 1 - float64(c.missed)/float64(20000-c.second.Others-c.excused)
 		if r.LostWithDoor != c.excused || r.Missed != c.missed || r.MissedBy.total() != c.missed || max(r.FirstTry-want, want-r.FirstTry) > 1e-12 {
 			t.Errorf("%s: got %+v", name, r.FirstTryReport)
 		}

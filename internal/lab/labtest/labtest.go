@@ -17,6 +17,7 @@ type Options struct {
 	Scenario string // the text of a scenario file
 	// These are as in [cluster.Options].
 	TLS, Hooks bool
+	Name       string
 	Elapsed    time.Duration
 	Configure  func(operator int, c *config.Config)
 }
@@ -30,7 +31,7 @@ func Start(t testing.TB, o Options) *rig.Rig {
 		t.Fatal(err)
 	}
 	r, err := rig.Start(t.Context(), s, rig.Options{
-		Options:  cluster.Options{Dir: t.TempDir(), TLS: o.TLS, Hooks: o.Hooks, Elapsed: o.Elapsed, Configure: o.Configure},
+		Options:  cluster.Options{Dir: t.TempDir(), TLS: o.TLS, Name: o.Name, Hooks: o.Hooks, Elapsed: o.Elapsed, Configure: o.Configure},
 		Progress: t.Output(),
 	})
 	if err != nil {

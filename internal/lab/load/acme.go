@@ -48,14 +48,14 @@ type orderer struct {
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, &l.Scenario.Consortium), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
-	if l.internet != nil {
+	if l.hasOneURL(&e.Site) {
 		o.habits = o.withOneName(e.Client)
 	}
 	o.Calls, o.HeldBack = &e.calls, o.heldBack
 	defer o.enter("")
 	defer o.awaitTurn()()
 	ctx = acmeclient.With(ctx, o.Manner)
-	if l.internet != nil {
+	if o.byName {
 		var end func()
 		ctx, end = o.openSession(ctx)
 		defer end()
@@ -85,7 +85,7 @@ func (o *orderer) finish(ctx context.Context) {
 	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 	der, err := o.collect(ctx, o.door, overdue)
 	if err == nil && !l.roster.has(o.door) && !o.verifies(ctx, &t, der) {
-		if der, err = nil, errFalseCertificate; l.internet == nil {
+		if der, err = nil, errFalseCertificate; !o.byName {
 			o.countGood(func() { l.counts.Moved++ })
 			der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
 		}
@@ -259,7 +259,7 @@ func (o *orderer) race(ctx context.Context) bool {
 // validate makes an order and has its challenges tried.
 func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	key := o.Population.Account(&o.Site).Key
-	if o.internet != nil {
+	if o.byName {
 		o.home = 0
 		o.account, err = o.accountByName(ctx, key)
 	} else {
@@ -273,7 +273,7 @@ func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	o.enter(stepOrder)
 	o.began = time.Now()
 	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
-		if o.internet != nil {
+		if o.byName {
 			o.home = int(o.reached.Load())
 			o.door = o.home
 			o.noteTaken()

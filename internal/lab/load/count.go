@@ -119,6 +119,9 @@ func (l *Load) offered(e *errand) {
 		if !c.Good {
 			return
 		}
+		if l.internet != nil && !l.hasOneURL(&e.Site) {
+			l.counts.FirstRuns.Others++
+		}
 		*l.counts.GoodOffered.At(e.Serial.Batch())++
 		for _, waits := range l.waits(&e.Site) {
 			waits.Began++

@@ -26,7 +26,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 			return err
 		}
 		failed, back := door, time.Now()
-		if o.internet != nil {
+		if o.byName {
 			failed = int(o.reached.Load())
 		}
 		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
@@ -36,7 +36,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 		}
 		var wait time.Duration
 		switch {
-		case o.changesDoor(door, err), o.internet == nil && slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
+		case o.changesDoor(door, err), !o.byName && slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
 			if away == nil {
 				away = make(map[int]time.Time)
 			}
@@ -65,7 +65,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 // scenario has taken out, so its owner then moves it by hand, and that is counted.
 // An owner who has only the consortium's URL knows of no other door.
 func (o *orderer) changesDoor(door int, err error) bool {
-	if o.noteFailure(err); o.patient || o.internet != nil {
+	if o.noteFailure(err); o.patient || o.byName {
 		return o.patient
 	}
 	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, err, o.unanswered) })

@@ -17,7 +17,7 @@ const aftermath = 30 * time.Second
 
 // noteTaken counts a good owner's first order towards what each sudden fault of its door may cost.
 func (o *orderer) noteTaken() {
-	if o.internet == nil || o.firstRunOver {
+	if !o.byName || o.firstRunOver {
 		return
 	}
 	for i, e := range o.Scenario.Events {
@@ -31,7 +31,7 @@ func (o *orderer) noteTaken() {
 // endFirstRun counts the end of a good owner's first run: with a certificate that verifies, or with
 // an error. Whatever its client does afterwards changes nothing.
 func (o *orderer) endFirstRun(err error) {
-	if o.internet == nil || o.firstRunOver {
+	if !o.byName || o.firstRunOver {
 		return
 	}
 	o.firstRunOver = true
@@ -77,7 +77,7 @@ func (o *orderer) suddenFault(doors []int) (event, door int, ok bool) {
 // isStranded reports whether the client of a finalized order has exited at a door that is out, from which
 // its owner would have moved it, if it had known another.
 func (o *orderer) isStranded(err error) bool {
-	return o.internet != nil && (!o.roster.has(o.door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
+	return o.byName && (!o.roster.has(o.door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
 		struck := slices.Contains(e.Operators, o.door) || slices.Contains(e.Operators, int(o.reached.Load()))
 		return struck && explains(e, err, o.unanswered) && spanOf(e, o.policy, o.Scenario.Load.First).overlaps(o.finalized.Add(-callTimeout), time.Now())
 	}))

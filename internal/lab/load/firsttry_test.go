@@ -11,14 +11,15 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// newOneNameLoad returns a load that begins now, with one event. Any URLs replace the first operators'.
-func newOneNameLoad(t *testing.T, event string, urls ...string) *Load {
+// newOneNameLoad returns a load that begins now, with one event.
+func newOneNameLoad(t *testing.T, event string, servers ...nameservice.Server) *Load {
 	s, err := scenario.Parse([]byte(`consortium.period = "1h"
 		load = { sizes = [1], one_name = true, acme = 1, clients = { lego = 1 } }
 		event = [{ ` + event + ` }]`))
@@ -26,14 +27,12 @@ func newOneNameLoad(t *testing.T, event string, urls ...string) *Load {
 		t.Fatal(err)
 	}
 	p, _ := policytest.New(policy.Policy{Instant: true, Period: time.Hour, Start: time.Now().Truncate(time.Second)}, 7)
-	for i, url := range urls {
-		p.Operators[i].URL = url
-	}
+	p.SharedURL = "http://" + nameservice.Name
 	sites, err := population.New(s, p)
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := New(Options{Scenario: s, Population: sites})
+	l, err := New(Options{Scenario: s, Population: sites, Servers: servers})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,7 +46,8 @@ type habits struct {
 	obedient bool
 
 	// The rest is for owners who have only the consortium's URL.
-	reach reach
+	byName bool
+	reach  reach
 	// resident clients are servers, which keep their directory and connections from one order to the next.
 	resident bool
 	// repeatsPolls clients go on after any error while their order is processing, for as long as they would wait.
@@ -91,7 +92,7 @@ func defaultHabits(c scenario.Client) habits {
 	case scenario.Caddy:
 		return habits{
 			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute, maxProcessing: 5 * time.Minute,
-			Manner: acmeclient.Manner{Retries: 2}, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
+			Manner: acmeclient.Manner{Agent: "Caddy/2.6.2 CertMagic acmez (linux; amd64)", Retries: 2}, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
 		}
 	}
 	return habits{tidy: true, poll: 20 * time.Millisecond, patient: true}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type internet struct {
 	directory string // that URL
 	name      *nameservice.Service
 	doors     map[string]int // by address
-	// dark has the times at which a door's machine has no power. On loopback it would refuse
+	// dark has the times at which an address's machine has no power. On loopback it would refuse
 	// connections, and reset the open ones, which tells a client far more than it would learn.
-	dark map[int][]span
+	dark map[string][]span
 }
 
 // A span lasts to the end of the run if to is zero.
@@ -41,32 +40,31 @@ func spanOf(e scenario.Event, p *policy.Policy, first uint64) span {
 	return s
 }
 
-func newInternet(s *scenario.Scenario, p *policy.Policy) (*internet, error) {
-	n := &internet{doors: make(map[string]int), dark: make(map[int][]span)}
-	var addresses []string
-	for _, operator := range p.Operators {
-		at, err := url.Parse(operator.URL)
-		if err != nil {
-			return nil, err
-		}
-		addresses, n.doors[at.Host] = append(addresses, at.Host), operator.Number
-		n.directory = at.Scheme + "://" + nameservice.Name + acme.PathConsortium
+func newInternet(s *scenario.Scenario, p *policy.Policy, servers []nameservice.Server) *internet {
+	n := &internet{
+		directory: p.SharedURL + acme.PathConsortium, name: nameservice.New(servers),
+		doors: make(map[string]int), dark: make(map[string][]span),
 	}
-	n.name = nameservice.New(addresses)
-	for _, e := range s.Events {
-		for _, door := range e.Operators {
-			if e.Action == scenario.PowerCut {
-				n.dark[door] = append(n.dark[door], spanOf(e, p, s.Load.First))
+	for _, server := range servers {
+		var dark []span
+		for _, e := range s.Events {
+			if e.Action == scenario.PowerCut && slices.Contains(e.Operators, server.Operator) && (!server.Worker || e.WithWorkers) {
+				dark = append(dark, spanOf(e, p, s.Load.First))
+			}
+		}
+		for _, address := range []string{server.Public, server.Shared} {
+			if address != "" {
+				n.doors[address], n.dark[address] = server.Operator, dark
 			}
 		}
 	}
-	return n, nil
+	return n
 }
 
 // isDark reports whether nothing at all comes back from an address just now. n may be nil.
 func (n *internet) isDark(address string) bool {
 	now := time.Now()
-	return n != nil && slices.ContainsFunc(n.dark[n.doors[address]], func(s span) bool { return s.overlaps(now, now) })
+	return n != nil && slices.ContainsFunc(n.dark[address], func(s span) bool { return s.overlaps(now, now) })
 }
 
 // awaitPower waits while an address is dark, and returns an error if ctx ends first.
@@ -124,9 +122,9 @@ func (n *internet) noteReached(ctx context.Context, address string) {
 	}
 }
 
-// isHealthy is the name's health check, as docs/operators/acme-server.md describes it.
+// isHealthy is the name's health check, as deploy/gdnsd/config makes it.
 func (l *Load) isHealthy(ctx context.Context, address string) bool {
-	r, err := http.NewRequestWithContext(ctx, http.MethodGet, l.internet.directory, nil)
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, l.policy.SharedURL+acme.PathHealth, nil)
 	if err != nil || l.internet.awaitPower(ctx, address) != nil {
 		return false
 	}

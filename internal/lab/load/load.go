@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/balance"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/record"
@@ -34,9 +35,10 @@ type Options struct {
 	Sites      sites.Control
 	Shard      population.Shard
 	Record     *record.Writer
-	Doors      map[string][]string // as for balance.New
-	Admins     map[string]string   // likewise
-	Transport  http.RoundTripper   // if it is set, stands in for the network
+	Doors      map[string][]string  // as for balance.New
+	Admins     map[string]string    // likewise
+	Servers    []nameservice.Server // required if owners have only the consortium's URL
+	Transport  http.RoundTripper    // if it is set, stands in for the network
 	// Verified, if it is set, is told of each certificate.
 	Verified func(*population.Site, []byte)
 }
@@ -88,12 +90,10 @@ func New(o Options) (*Load, error) {
 	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(ownersPool(1-o.Scenario.Load.ACME), l.heldUp), Observe: l.noteCall})
 	l.flooding = l.newHTTPClient(floodPool, noOwner)
 	l.stock = &stock{policy: p, http: l.newHTTPClient(ownersPool(o.Scenario.Load.ACME), l.heldUp)}
-	var err error
 	if o.Scenario.Load.OneName {
-		if l.internet, err = newInternet(o.Scenario, p); err != nil {
-			return nil, err
-		}
+		l.internet = newInternet(o.Scenario, p, o.Servers)
 	}
+	var err error
 	l.roster, err = newRoster(p, o.Scenario.Lying(), &http.Client{Transport: l.newProxy(auditPool, noOwner)})
 	return l, err
 }

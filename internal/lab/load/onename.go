@@ -33,7 +33,7 @@ type sessionKey struct {
 // withOneName returns the habits of a client that has only the consortium's URL, and shares nothing with other owners.
 func (h habits) withOneName(c scenario.Client) habits {
 	h.reach = reach{connect: 30 * time.Second, sharesConnect: true, answer: 30 * time.Second}
-	h.Timeout = longestCall
+	h.byName, h.Timeout = true, longestCall
 	switch c {
 	case scenario.Certbot:
 		h.reach, h.NonceTries = reach{connect: certbotsRead, answer: certbotsRead}, 2
@@ -46,6 +46,11 @@ func (h habits) withOneName(c scenario.Client) habits {
 		h.NonceTries, h.resident = 10, true
 	}
 	return h
+}
+
+// hasOneURL reports whether an owner knows only the consortium's URL. Native clients and the lab's own have the policy.
+func (l *Load) hasOneURL(site *population.Site) bool {
+	return l.internet != nil && site.ACME && !defaultHabits(site.Client).patient
 }
 
 // openSession starts the owner's client, unless that is a server which is running already.

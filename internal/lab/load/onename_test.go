@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
+	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
@@ -24,6 +26,7 @@ type sevenDoors struct {
 func newSevenDoors(t *testing.T) *sevenDoors {
 	d := new(sevenDoors)
 	var urls []string
+	var servers []nameservice.Server
 	for i := range 7 {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Replay-Nonce", "nonce")
@@ -35,8 +38,10 @@ func newSevenDoors(t *testing.T) *sevenDoors {
 		}))
 		t.Cleanup(server.Close)
 		d.servers, urls = append(d.servers, server), append(urls, server.URL)
+		address := server.Listener.Addr().String()
+		servers = append(servers, nameservice.Server{Operator: i + 1, Public: address, Shared: address})
 	}
-	d.Load = newOneNameLoad(t, `action = "restart", operators = [1], at = "50m"`, urls...)
+	d.Load = newOneNameLoad(t, `action = "restart", operators = [1], at = "50m"`, servers...)
 	return d
 }
 
@@ -54,7 +59,7 @@ func (d *sevenDoors) run(t *testing.T, client scenario.Client) (door int, accoun
 }
 
 func (d *sevenDoors) cutPower(door int) {
-	d.internet.dark[door] = []span{{from: time.Now()}}
+	d.internet.dark[d.servers[door-1].Listener.Addr().String()] = []span{{from: time.Now()}}
 	d.servers[door-1].Close()
 }
 
@@ -107,6 +112,35 @@ func TestAMachineWithNoPowerIsSilent(t *testing.T) {
 	began := time.Now()
 	if _, err := post(ctx, client, d.internet.directory); err != nil || door != 4 || time.Since(began) < patience {
 		t.Errorf("a new connection, with door 3 first, reached door %d after %v: %v", door, time.Since(began), err)
+	}
+}
+
+func TestWorkersLosePowerOnlyWithTheirCoreIfTheEventSaysSo(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		l := newOneNameLoad(t, fmt.Sprint(`action = "power-cut", operators = [1], with_workers = `, together),
+			nameservice.Server{Operator: 1, Public: "core"},
+			nameservice.Server{Operator: 1, Worker: true, Public: "worker", Shared: "its name"},
+			nameservice.Server{Operator: 2, Public: "another", Shared: "another's name"})
+		for address, want := range map[string]bool{"core": true, "worker": together, "its name": together, "another": false, "another's name": false} {
+			if l.internet.isDark(address) != want {
+				t.Errorf("with_workers = %v: %s is dark: %v", together, address, !want)
+			}
+		}
+	}
+}
+
+func TestOnlyOwnersWhoKnowEveryDoorAreLeftOutOfFirstTry(t *testing.T) {
+	l := newOneNameLoad(t, `action = "restart", operators = [1]`)
+	for _, c := range []struct {
+		acme   bool
+		client scenario.Client
+		others int
+	}{{true, scenario.Certbot, 0}, {true, scenario.Provider, 0}, {true, scenario.Prompt, 1}, {false, scenario.Certbot, 2}} {
+		site := l.Population.Site(population.NewSerial(0, 0))
+		site.ACME, site.Client = c.acme, c.client
+		if l.offered(l.begin(site)); l.counts.FirstRuns.Others != c.others {
+			t.Errorf("%+v: %d are left out so far", c, l.counts.FirstRuns.Others)
+		}
 	}
 }
 

@@ -13,17 +13,28 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
-// Name is the consortium's host name.
+// Name is the consortium's host name in a scenario.
 const Name = "consortium.lantern.test"
 
+// A Server is an operator's process that serves clients: its core, or a worker.
+type Server struct {
+	Operator int
+	Worker   bool
+	Public   string // the address of its public listener
+	Shared   string // that of its listener for the name, if it has one
+}
+
+// These are as in deploy/gdnsd.
 const (
 	// TTL is how long a resolver keeps an answer.
 	TTL = 5 * time.Second
 
-	checkEvery   = 2 * time.Second
-	checkTimeout = time.Second
-	// inARow is how many checks must agree, to take an address out or to put it back.
-	inARow = 2
+	checkEvery   = 3 * time.Second
+	checkTimeout = 2 * time.Second
+	// One failed check takes an address out, and passesToReturn in a row put it back.
+	passesToReturn = 2
+	// leastHealthy is the share of the addresses below which all are listed.
+	leastHealthy = 0.4
 )
 
 // A Service answers for the name. It is safe for concurrent use.
@@ -35,8 +46,14 @@ type Service struct {
 	turn    int
 }
 
-// New returns a service for the given addresses. All count as healthy until Watch finds otherwise.
-func New(addresses []string) *Service {
+// New returns a service for the servers that listen for the name. All count as healthy until Watch finds otherwise.
+func New(servers []Server) *Service {
+	var addresses []string
+	for _, s := range servers {
+		if s.Shared != "" {
+			addresses = append(addresses, s.Shared)
+		}
+	}
 	return &Service{addresses: addresses, changes: make([][]time.Time, len(addresses))}
 }
 
@@ -54,7 +71,7 @@ func (s *Service) Watch(ctx context.Context, healthy func(ctx context.Context, a
 					against = 0
 				}
 				cancel()
-				if against == inARow {
+				if listed && against > 0 || against == passesToReturn {
 					listed, against = !listed, 0
 					s.mu.Lock()
 					s.changes[i] = append(s.changes[i], time.Now())
@@ -66,7 +83,7 @@ func (s *Service) Watch(ctx context.Context, healthy func(ctx context.Context, a
 }
 
 // Lookup returns the addresses in the order in which a client tries them. The answer comes from
-// a cache, and is of any age up to the TTL. If no address was healthy then, it has them all.
+// a cache, and is of any age up to the TTL. If too few addresses were healthy then, it has them all.
 func (s *Service) Lookup() []string {
 	cached := time.Now().Add(-rand.N(TTL))
 	s.mu.Lock()
@@ -77,7 +94,7 @@ func (s *Service) Lookup() []string {
 			listed = append(listed, s.addresses[i])
 		}
 	}
-	if listed == nil {
+	if float64(len(listed)) < leastHealthy*float64(len(s.addresses)) {
 		listed = s.addresses
 	}
 	s.turn++

@@ -70,7 +70,7 @@ func (r *Rig) drive(ctx context.Context, o trial.Options) (*judge.Report, error)
 
 // begin completes a trial's options, and plays this machine's events until stop.
 func (r *Rig) begin(ctx context.Context, o *trial.Options) (stop func()) {
-	o.Scenario, o.Population, o.Mirrors = r.Scenario, r.population, r.MirrorURLs()
+	o.Scenario, o.Population, o.Mirrors, o.Servers = r.Scenario, r.population, r.MirrorURLs(), r.Servers()
 	o.Record, o.Progress, o.Keys, o.Doors, o.Admins = r.options.Record, r.options.Progress, r.Keys, r.Doors(), r.Admins()
 
 	var playing sync.WaitGroup

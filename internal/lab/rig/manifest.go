@@ -27,10 +27,11 @@ func (r *Rig) WriteManifest() (string, error) {
 		Lantern   string `json:"lantern"`
 		Sites     string `json:"sites"`
 		TLSRoot   string `json:"tls_root,omitempty"`
+		ACME      string `json:"acme_directory,omitempty"`
 		Operators []node `json:"operators"`
 		Workers   []node `json:"workers,omitempty"`
 		Mirrors   []node `json:"mirrors"`
-	}{1, r.PolicyPath, r.Lantern, r.Sites.URL(), r.TLSRoot, describe(r.Operators), describe(r.Workers), describe(r.Mirrors)}, "", "  ")
+	}{1, r.PolicyPath, r.Lantern, r.Sites.URL(), r.TLSRoot, r.Directory(), describe(r.Operators), describe(r.Workers), describe(r.Mirrors)}, "", "  ")
 	if err != nil {
 		return "", err
 	}

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -77,11 +77,14 @@ func (r *Rig) serveAuthority() error {
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
 	o.Providers = population.Providers(s)
+	if s.Load.OneName {
+		o.Name = nameservice.Name
+	}
 	if o.Elapsed == 0 {
 		o.Elapsed, _ = s.Load.Span(0, s.Consortium.Period.Duration)
 	}
 	// A stock client exits at a connection that is refused.
-	o.KeepSockets = slices.ContainsFunc(scenario.Clients(), func(c scenario.Client) bool { return c != scenario.Prompt && s.Load.Clients[c] > 0 })
+	o.KeepSockets = s.Load.HasStockClients()
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
 			if !f.Routine() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/load"
+	"github.com/lantern-trust/lantern/internal/lab/nameservice"
 	"github.com/lantern-trust/lantern/internal/lab/observe"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
@@ -29,10 +30,11 @@ type Options struct {
 	Population *population.Population
 	Sites      sites.Control
 	Mirrors    []string
-	Doors      map[string][]string // as in load.Options
-	Admins     map[string]string   // likewise
-	Transport  http.RoundTripper   // likewise
-	Keys       []*keys.Keys        // of the founding operators, for their revocations
+	Doors      map[string][]string  // as in load.Options
+	Admins     map[string]string    // likewise
+	Servers    []nameservice.Server // likewise
+	Transport  http.RoundTripper    // likewise
+	Keys       []*keys.Keys         // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
 	Guests     bool      // as in observe.Options
@@ -53,7 +55,7 @@ func (o Options) newLoad() (*load.Load, error) {
 	subjects := o.Population.SubjectKeys()
 	return load.New(load.Options{
 		Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record, Doors: o.Doors, Admins: o.Admins,
-		Transport: o.Transport,
+		Servers: o.Servers, Transport: o.Transport,
 	})
 }
 
