@@ -18,6 +18,9 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 	if errors.Is(err, account.ErrDeactivated) && len(c.message.Unverified()) > 0 && s.limits.seek(r) == nil {
 		// A client that tries again takes this refusal for success.
 		if logged, _ := s.Accounts.Ended(c.account.Thumbprint); logged != nil {
+			if s.encores.of(s.idOf(c)).acted { // The very call, whose answer was lost.
+				return s.showAccount(c, http.StatusOK, nil), s.confirmEnd(c, logged)
+			}
 			err = cmp.Or(s.confirmEnd(c, logged), err)
 		}
 	}
@@ -39,9 +42,9 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 	case in.Status == statusDeactivated:
 		err = s.deactivate(c)
 	case in.Contact != nil:
-		return c.showAccount(http.StatusOK, in.Contact), s.setContacts(c, present, in.Contact)
+		return s.showAccount(c, http.StatusOK, in.Contact), s.setContacts(c, present, in.Contact)
 	}
-	return c.showAccount(http.StatusOK, present.Contacts.URLs), err
+	return s.showAccount(c, http.StatusOK, present.Contacts.URLs), err
 }
 
 func (s *Server) deactivate(c *call) error {
@@ -51,6 +54,7 @@ func (s *Server) deactivate(c *call) error {
 	} else if e.IsChange() {
 		return malformed("a key change must be sent to %s", c.base+pathKeyChange)
 	}
+	s.noteActed(c)
 	if err := s.end(c, e); err != nil {
 		return err
 	}
@@ -98,11 +102,9 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 		return response{}, err
 	}
 	if logged := c.repeatedChange(); logged != nil { // Its signer is a former key, which may see no contacts.
-		return c.showAccount(http.StatusOK, nil), s.confirmEnd(c, logged)
+		return s.showAccount(c, http.StatusOK, nil), s.confirmEnd(c, logged)
 	}
-	if c.replayed {
-		return response{}, badNonce()
-	} else if err != nil {
+	if err != nil {
 		return response{}, err
 	}
 	e, err := ending.Read(c.account.Key, c.signed)
@@ -131,7 +133,7 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 		err = cmp.Or(s.checkNewKey(c, e), err)
 	}
 	present, _ := s.contactsOf(c, false) // They are a courtesy here.
-	return c.showAccount(http.StatusOK, present.Contacts.URLs), err
+	return s.showAccount(c, http.StatusOK, present.Contacts.URLs), err
 }
 
 // repeatedChange returns the account's last change if the call asks for that again, as a client does whose first answer was lost.

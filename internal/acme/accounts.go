@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -28,13 +29,13 @@ type accountObject struct {
 	Binding json.RawMessage `json:"externalAccountBinding,omitempty"`
 }
 
-func (c *call) showAccount(status int, contacts []string) response {
-	url := c.base + pathAccount + c.account.ID
-	object := &accountObject{Status: statusValid, Contact: contacts, Orders: url + "/orders/0"}
+func (s *Server) showAccount(c *call, status int, contacts []string) response {
+	path := pathAccount + c.account.ID
+	object := &accountObject{Status: statusValid, Contact: contacts, Orders: s.home(c) + path + "/orders/0"}
 	if c.account.Closed {
 		object.Status = statusDeactivated
 	}
-	return response{status: status, location: url, body: object}
+	return response{status: status, location: c.base + path, body: object}
 }
 
 // propose returns once a quorum has a change, and this operator has what they know of its key.
@@ -118,12 +119,18 @@ func (s *Server) newAccount(c *call) (response, error) {
 	if err := s.admitSigner(c); err != nil {
 		return response{}, err
 	}
+	id := s.idOf(c)
+	leave, err := s.takeTurn(c, string(id[:]))
+	defer leave()
+	if err != nil {
+		return response{}, err
+	}
 	if c.account, err = s.lookUp(c, account.ByKey, thumbprint); err != nil {
 		return response{}, err
 	}
-	s.encores.resume(c)
+	c.tour = s.encores.of(id)
 	var in registration
-	decodeErr, status := c.decode(&in), http.StatusOK
+	decodeErr := c.decode(&in)
 	if decodeErr == nil {
 		c.customer, decodeErr = s.customerIn(c, in.ExternalAccountBinding)
 	}
@@ -136,10 +143,9 @@ func (s *Server) newAccount(c *call) (response, error) {
 	case in.OnlyReturnExisting:
 		err = s.askPeers(c, thumbprint)
 	default:
-		status, err = s.register(c, thumbprint, &in)
-	}
-	if c.created = status == http.StatusCreated || c.created; c.created {
-		status = http.StatusCreated
+		if err = s.register(c, thumbprint, &in); c.tour != (tour{}) {
+			s.encores.note(id, c.tour, c.arrived)
+		}
 	}
 	if err != nil {
 		return response{}, err
@@ -152,7 +158,10 @@ func (s *Server) newAccount(c *call) (response, error) {
 		return response{}, err
 	}
 	r, err := s.contactsOf(c, len(c.account.Changes) > 0)
-	out := c.showAccount(status, r.Contacts.URLs)
+	out := s.showAccount(c, http.StatusOK, r.Contacts.URLs)
+	if c.acted || bytes.Equal(r.Contacts.Signed, c.signed) { // Its first try may have been at another door.
+		out.status = http.StatusCreated
+	}
 	if err == nil && c.customer != nil {
 		out.body.(*accountObject).Binding = in.ExternalAccountBinding
 		err = s.limits.bindings.bind(c.account.ID, c.customer.binding())
@@ -166,33 +175,33 @@ type registration struct {
 	ExternalAccountBinding                   json.RawMessage
 }
 
-// register returns the status of the answer.
-func (s *Server) register(c *call, thumbprint string, in *registration) (int, error) {
+func (s *Server) register(c *call, thumbprint string, in *registration) error {
 	var (
 		contacts account.Contacts
 		err      error
 	)
 	if len(in.Contact) > 0 {
 		if contacts, err = c.signedContacts(c.message.Key, in.Contact); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if err := s.checkRegistration(c, in, contacts); err != nil {
-		return 0, err
+		return err
 	}
 	if len(in.Contact) > 0 { // They must not be added to an account that another front door has confirmed.
 		if err := s.ask(c, thumbprint); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	a, err := s.lookUpSigner(c, account.ByKey, thumbprint)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if a.Exists() {
-		return http.StatusOK, s.confirmRecord(c, thumbprint)
+		return s.confirmRecord(c, thumbprint)
 	}
-	return http.StatusCreated, s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, contacts) })
+	c.acted = true
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, contacts) })
 }
 
 func (s *Server) checkRegistration(c *call, in *registration, contacts account.Contacts) error {
@@ -202,17 +211,23 @@ func (s *Server) checkRegistration(c *call, in *registration, contacts account.C
 	if err := s.awaitCurrent(c); err != nil {
 		return err
 	}
+	if c.unfit { // Its customer has paid for that once.
+		c.customer = nil
+	}
 	if !c.counted {
 		if err := s.count(c, limit.NewAccounts, 1); err != nil {
 			return err
 		}
 	}
-	c.counted = true
-	if err := s.checkKey(c, c.message.Key); err != nil || c.charged {
+	err := s.checkKey(c, c.message.Key)
+	p, refused := errors.AsType[*problem](err)
+	c.unfit = refused && p.Status == http.StatusBadRequest
+	if c.counted = !c.unfit; err != nil || c.charged {
 		return err
 	}
-	c.charged = true
-	return s.charge(c, sizeOf(c.message.Key, contacts))
+	err = s.charge(c, sizeOf(c.message.Key, contacts))
+	c.charged = err == nil
+	return err
 }
 
 // checkKey refuses a key that is not fit to be an account's. No other operator looks at it, so [Server.awaitCurrent] must come first.

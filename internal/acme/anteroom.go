@@ -5,9 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync"
 
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
@@ -21,17 +19,13 @@ type Anteroom struct {
 	door   *Server // It has no accounts and no orders.
 	orders *orderstore.Earlier
 	// open is the first batch that was not published at the start. Unless the disk is an old copy, no order made since it opened has ended.
-	open   uint64
-	nonces func() (*nonce.Source, error)
+	open uint64
 }
 
-// NewAnteroom reads no file. Of the options it needs Policy, Self, Config, Dir, Disk, Log and Now.
+// NewAnteroom reads no file. Of the options it needs Policy, Self, Config, Dir, Log and Now.
 func NewAnteroom(o Options) *Anteroom {
 	door := &Server{Options: o, metrics: newMetrics()}
-	return &Anteroom{door: door, orders: runner.EarlierOrders(o.Dir), open: door.published(), nonces: sync.OnceValues(func() (_ *nonce.Source, err error) {
-		door.nonces, err = nonce.Resume(o.Disk, noncePath(o.Dir))
-		return door.nonces, err
-	})}
+	return &Anteroom{door: door, orders: runner.EarlierOrders(o.Dir), open: door.published()}
 }
 
 // Close makes it answer no more.
@@ -41,9 +35,6 @@ func (a *Anteroom) Close() { a.orders.Close() }
 func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 	id, polls := strings.CutPrefix(r.URL.Path, pathOrder)
 	if !polls && r.URL.Path != pathNewNonce || !a.orders.Exist() {
-		return false
-	}
-	if _, err := a.nonces(); err != nil {
 		return false
 	}
 	var (
@@ -62,7 +53,7 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 		return false
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("Link", link(a.door.base()+PathDirectory, "index"))
+	w.Header().Set("Link", link(a.door.index(r), "index"))
 	a.door.answer(w, r.URL.Path, true, out, refusal)
 	return true
 }
@@ -85,7 +76,7 @@ func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 	if payload, err := m.Verify(o.Account); err != nil || len(payload) > 0 {
 		return response{}, order.ErrUnsure
 	}
-	if !s.redeem(r, m) {
+	if !s.isFresh(m.Nonce) {
 		return response{}, badNonce()
 	}
 	p := s.newest()

@@ -220,8 +220,5 @@ func (s *Server) asOwner(r *http.Request) (*call, error) {
 	if err == nil && c.account.ID != r.PathValue("account") {
 		return nil, unauthorized("the URL is another account's")
 	}
-	if err == nil && s.isGuest(r, c.message) && !s.redeemGuest(c) {
-		return nil, badNonce()
-	}
 	return c, err
 }

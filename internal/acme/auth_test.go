@@ -2,9 +2,7 @@ package acme
 
 import (
 	"crypto"
-	"encoding/base64"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"path"
 	"strings"
@@ -147,19 +145,6 @@ func TestSourcePaysForAccountsThatItsDoorMustPassOn(t *testing.T) {
 			_, err = w.client(1).Register(w.ctx, key)
 		}
 		w.refused(err, http.StatusTooManyRequests, typeRateLimited, "bytes")
-	})
-}
-
-func TestNonceIsSpentByARefusedHeader(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		door, encode := w.client(1), base64.RawURLEncoding.EncodeToString
-		nonce := must(door.Send(w.ctx, http.MethodHead, door.Directory.NewNonce, nil)).Header.Get("Replay-Nonce")
-		send := func(algorithm string) error {
-			header := fmt.Appendf(nil, `{"alg":%q,"kid":"any","nonce":%q,"url":%q}`, algorithm, nonce, door.Directory.NewOrder)
-			return errorOf(door.Send(w.ctx, http.MethodPost, door.Directory.NewOrder, fmt.Appendf(nil, `{"protected":%q,"payload":""}`, encode(header))))
-		}
-		w.refused(send("none"), 400, typeBadSignatureAlgorithm)
-		w.refused(send("ES256"), 400, typeBadNonce)
 	})
 }
 

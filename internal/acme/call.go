@@ -22,9 +22,11 @@ type call struct {
 	*http.Request
 	signed  []byte // the body
 	message *jws.Message
-	// base is this front door's URL as the client signed it. Links lead back there, since after a
+	// base is the URL as the client signed it, without its path. Links lead back there, since after a
 	// move the other one may not answer yet.
 	base string
+	// shared says that any door takes the call, so one that has seen it may repeat it at all the others.
+	shared bool
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
 	arrived  time.Time
@@ -39,8 +41,6 @@ type call struct {
 	// names are those of the order in the path. subject is the key in a CSR that is good for them.
 	names   []string
 	subject []byte
-	// replayed says that its nonce is not good. Only a key change gets that far, since the log may show it to be a repeat.
-	replayed bool
 	// misplaced says that it would change an order of another door's, where its client may do better.
 	misplaced bool
 }
@@ -61,26 +61,23 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", limit)
 	}
 	m, err := jws.ParseUpTo(body, limit)
-	fresh := m != nil && s.redeem(r, m) // a nonce is spent once it has appeared
 	if err != nil {
 		return nil, badSignature(err)
 	}
-	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
+	path := r.URL.RequestURI()
+	base, ok := strings.CutSuffix(m.URL, path)
+	reach := s.reachOf(base, r)
+	if !ok || base == "" || reach == notHere {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
 	}
-	if !fresh && r.Pattern != pathKeyChange {
+	if !s.isFresh(m.Nonce) {
 		return nil, badNonce()
 	}
-	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r), arrived: time.Now(), replayed: !fresh}
+	c := &call{Request: r, signed: body, message: m, base: base, shared: reach == anyDoor, deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
 		return nil, s.encore(c, err)
 	}
 	return c, nil
-}
-
-// badNonce begins with the words that acme.sh must find, to try again.
-func badNonce() *problem {
-	return badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 }
 
 func isJOSE(contentType string) bool {

@@ -64,8 +64,8 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	base := c.base // A held poll must not refer to its call.
-	show := func(o *order.Order) response { return response{body: s.showAuthz(base, o, id.Name)} }
+	base, accountBase := c.base, s.accountBase(c) // A held poll must not refer to its call.
+	show := func(o *order.Order) response { return response{body: s.showAuthz(base, accountBase, o, id.Name)} }
 	if len(c.payload) == 0 && o.Authzs[id.Name].State != order.Processing {
 		return show(o), nil
 	}
@@ -115,9 +115,9 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	base := c.base
+	base, accountBase := c.base, s.accountBase(c)
 	return s.awaitOutcome(c, id, deadline, func(o *order.Order) response {
-		return response{body: s.showChallenge(base, o, id.Name, methods[i]), up: base + pathAuthz + id.String()}
+		return response{body: s.showChallenge(base, accountBase, o, id.Name, methods[i]), up: base + pathAuthz + id.String()}
 	})
 }
 

@@ -277,7 +277,7 @@ func TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute(t *testing.T) {
 			finalize := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
 			w.catchUpFor(encoreTime + time.Millisecond)
 			w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
-			w.refused(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)), 400, typeBadNonce)
+			w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
 
 			catchUp := w.fallBehind()
 			w.refused(errorOf(w.client(1).Register(w.ctx, newKey())), 503, typeServerInternal, "behind")

@@ -24,6 +24,9 @@ func (s *Server) customerIn(c *call, binding json.RawMessage) (*Override, error)
 	customer, known := s.limits.rates.Load().customers[header.KeyID]
 	payload, err := signed.Verify(customer.macKey())
 	if !known || err != nil {
+		if c.shared { // It may be another operator's, who may even have the same name for its customer.
+			return nil, nil
+		}
 		return nil, unauthorized("this operator has no external account %.64q with that key; check both, or leave out the binding (EAB), which only raises limits", header.KeyID)
 	}
 	if key, _ := jws.ParseKey(payload); !bytes.Equal(key, c.message.Key) || header.ExtraHeaders["url"] != c.message.URL || header.Nonce != "" {

@@ -67,22 +67,6 @@ func basesOf(o *policy.Operator) (bases [2]string) {
 	return [2]string{strings.TrimRight(cmp.Or(o.ACMEURL, o.URL), "/"), strings.TrimRight(o.URL, "/")}
 }
 
-// ByName reports whether a request came by a name that the consortium's operators share, or once did.
-func ByName(p *policy.Policy, r *http.Request) bool {
-	for shared := range p.SharedURLs() {
-		if strings.EqualFold(hostOf(shared), hostOf(r.Host)) {
-			return true
-		}
-	}
-	return false
-}
-
-// hostOf returns the host of a base URL or a Host header, with its port unless that is a default one.
-func hostOf(url string) string {
-	host, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(url, "https://"), "http://"), "/")
-	return strings.TrimSuffix(strings.TrimSuffix(host, ":443"), ":80")
-}
-
 // healthyBase returns the URL of the front door at which a new order is best made.
 func (s *Server) healthyBase() string {
 	p, service := s.newest(), s.Issuer.Service()
@@ -100,25 +84,6 @@ func otherBase(p *policy.Policy, self int, healthy policy.Set) string {
 	return basesOf(p.Operator(numbers[rand.N(len(numbers))]))[0]
 }
 
-// isOwnURL reports whether a URL is that of a path at this front door. When the door
-// moves, its new URL counts at once, and the old one while its orders are kept.
-func (s *Server) isOwnURL(url, path string) bool {
-	base, ok := strings.CutSuffix(url, path)
-	if !ok || base == "" {
-		return false
-	}
-	isBase := func(url string) bool { return strings.TrimRight(url, "/") == base }
-	for p := range s.newest().History() {
-		if listed := basesOf(p.Latest(s.Self)); slices.Contains(listed[:], base) {
-			return true
-		}
-		if p.First() <= s.Orders.OldestKept() {
-			break
-		}
-	}
-	return isBase(s.Config.URL) || slices.ContainsFunc(s.URLs, isBase)
-}
-
 func (s *Server) identities() []string {
 	if listed := s.newest().At(s.published()).CAAIdentities; len(listed) > 0 {
 		return listed
@@ -134,9 +99,19 @@ func offered(identities []string) []string { return identities[:min(len(identiti
 func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
 	if r.Pattern == PathConsortium {
-		base = s.healthyBase()
+		if healthy := s.healthyBase(); healthy != base || needsOneDoor(r.UserAgent()) {
+			base = healthy
+		} else {
+			base = cmp.Or(s.sharedBase(), base)
+		}
 	}
 	return response{body: directoryAt(base, s.Config, s.identities())}, s.checkPostAsGet(r)
+}
+
+// needsOneDoor reports whether a client connects anew for a nonce before every call, so that under the
+// consortium's name any hung door would stop its order. These read the directory at each run.
+func needsOneDoor(agent string) bool {
+	return strings.HasPrefix(agent, "dehydrated/") || strings.HasPrefix(agent, "acme-tiny")
 }
 
 // Elsewhere returns the consortium's directory, to be sent as JSON, at an operator that has no Server yet.

@@ -1,10 +1,8 @@
 package acme
 
 import (
-	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -89,34 +87,5 @@ func TestAnAmendmentReplacesTheSettingThatItOutdates(t *testing.T) {
 		if w.publish(); !strings.HasPrefix(w.owner().URL, moved) {
 			t.Error("the directory has the old URL")
 		}
-	})
-}
-
-func TestAnAccountsURLTakesAnotherDoorsNonceOnce(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		time.Sleep(5 * time.Second)
-		sign := func(a *acmeclient.Account, url string) func() error {
-			signed := must(w.at(2, a).Sign(w.ctx, url, nil))
-			return func() error { return errorOf(a.Send(w.ctx, http.MethodPost, url, signed)) }
-		}
-		flooder, forger := w.owner(), &acmeclient.Account{Client: a.Client, Key: newKey(), URL: a.URL}
-		for range 20 {
-			_, _ = sign(flooder, flooder.URL)(), sign(forger, a.URL)()
-		}
-		w.refused(sign(a, a.Directory.NewOrder)(), 400, typeBadNonce)
-		used, kept := sign(a, a.URL), sign(a, a.URL)
-		w.ok(used())
-		w.refused(used(), 400, typeBadNonce)
-		w.stop(1)
-		w.start(1)
-		w.refused(used(), 400, typeBadNonce)
-
-		time.Sleep(5 * time.Second)
-		used = sign(a, a.URL)
-		w.ok(used())
-		time.Sleep(5 * time.Minute)
-		w.refused(used(), 400, typeBadNonce)
-		w.refused(kept(), 400, typeBadNonce)
 	})
 }

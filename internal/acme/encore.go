@@ -3,7 +3,6 @@ package acme
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 // certbot, lego and dehydrated exit at a 503, and most clients give a call 30 s. But the first two follow redirects, lego for two
@@ -26,40 +24,49 @@ const encoreTime = 90 * time.Second
 // A tour is what a call's tries have done so far.
 type tour struct {
 	began time.Time
-	// A registration is counted and charged once. It gets 201 if any try created its account, or certbot would exit.
-	counted, charged, created bool
+	// A registration is counted and charged once, unless its key is unfit.
+	counted, charged, unfit bool
+	// acted says that a try has set out to create or close an account, or to revoke. A repeat that finds that done has succeeded, or certbot would exit.
+	acted bool
 }
 
-// encores has the tours, by the hash of the call. It is safe for concurrent use.
+// isOver keeps the tour of a registration that was counted and failed for as long as a stranger could repeat that, at a customer's cost.
+func (t tour) isOver() bool {
+	if (t.counted || t.unfit) && !t.acted {
+		return time.Since(t.began) > 2*nonceLife
+	}
+	return time.Since(t.began) > 2*encoreTime
+}
+
+// encores has the tours. It is safe for concurrent use.
 type encores struct {
 	mu    sync.Mutex
-	tours map[[sha256.Size]byte]tour
+	tours map[callID]tour
 	swept time.Time
 }
 
-func (e *encores) allows(c *call) bool {
-	id := sha256.Sum256(c.signed)
+// note keeps a call's tour for its next try, and returns when the first came.
+func (e *encores) note(id callID, t tour, arrived time.Time) (began time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.tours == nil {
-		e.tours = map[[sha256.Size]byte]tour{}
+		e.tours = map[callID]tour{}
 	}
 	if time.Since(e.swept) > encoreTime {
 		e.swept = time.Now()
-		maps.DeleteFunc(e.tours, func(_ [sha256.Size]byte, t tour) bool { return time.Since(t.began) > 2*encoreTime })
+		maps.DeleteFunc(e.tours, func(_ callID, t tour) bool { return t.isOver() })
 	}
-	t := cmp.Or(c.tour, e.tours[id])
-	t.began = cmp.Or(t.began, c.arrived)
+	t = cmp.Or(t, e.tours[id])
+	t.began = cmp.Or(t.began, arrived)
 	e.tours[id] = t
-	return time.Since(t.began) < encoreTime
+	return t.began
 }
 
-// resume gives a call the tour of its earlier tries.
-func (e *encores) resume(c *call) {
-	id := sha256.Sum256(c.signed)
+// of returns the tour of a call's earlier tries.
+func (e *encores) of(id callID) tour {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	c.tour = e.tours[id]
+	return e.tours[id]
 }
 
 // again has the body of a call that is to be served once more.
@@ -80,7 +87,7 @@ func (h handler) untilAnswered(r *http.Request) (response, error) {
 	}
 }
 
-// repeatable is for signed calls that it does no harm to serve twice.
+// repeatable is for signed calls whose clients may be sent round again.
 func (s *Server) repeatable(h func(*call) (response, error)) handler {
 	return func(r *http.Request) (out response, err error) {
 		c, err := s.read(r)
@@ -100,12 +107,11 @@ func (s *Server) encore(c *call, err error) error {
 		return err
 	}
 	var (
-		follows   = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
-		stays     = strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
-		own, _, _ = jws.SplitNonce(c.message.Nonce)
+		follows = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
+		stays   = strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
 	)
 	switch {
-	case !follows && !stays, !s.encores.allows(c), !s.nonces.Restore(own):
+	case !follows && !stays, time.Since(s.encores.note(s.idOf(c), c.tour, c.arrived)) >= encoreTime:
 		return err
 	case stays:
 		return again(c.signed)

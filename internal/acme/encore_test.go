@@ -107,17 +107,18 @@ func TestACallIsNotRepeatedForEver(t *testing.T) {
 		w.refuse(1 << 30)
 		finalize := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
 		w.unsealed(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
-		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)), 400, typeBadNonce)
+		began := time.Now()
+		if w.unsealed(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize))); time.Since(began) > holdPoll+overtime {
+			w.t.Errorf("its repeat went round again, for %v", time.Since(began))
+		}
 	})
 }
 
 // promptWorker relays each call at once, and vouches for none.
 type promptWorker struct{}
 
-func (promptWorker) Vouches([]byte) bool           { return false }
-func (promptWorker) Spend(redeem func() bool) bool { return redeem() }
-func (promptWorker) Repeats() bool                 { return false }
-func (promptWorker) Began() time.Time              { return time.Now() }
+func (promptWorker) Vouches([]byte) bool { return false }
+func (promptWorker) Began() time.Time    { return time.Now() }
 
 func TestKnownBugDehydratedIsLostBehindAWorkerAfterHalfAMinute(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {

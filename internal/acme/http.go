@@ -16,7 +16,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 const (
@@ -76,8 +75,8 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathCertificate+"{order}"+pathStandalone, s.inOrder(s.standalone), post)
 	route(pathCertificate+"{order}"+pathCompact, s.inOrder(s.compact), post)
 
-	route(Prefix, func(*http.Request) (response, error) {
-		return response{}, notFound("there is no such resource; the directory is at %s", s.base()+PathDirectory)
+	route(Prefix, func(r *http.Request) (response, error) {
+		return response{}, notFound("there is no such resource; the directory is at %s", s.index(r))
 	}, get, head, post)
 	return mux
 }
@@ -88,7 +87,7 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 		header := w.Header()
 		header.Set("Cache-Control", "no-store")
 		if r.Pattern != PathDirectory {
-			header.Set("Link", link(s.base()+PathDirectory, "index"))
+			header.Set("Link", link(s.index(r), "index"))
 		}
 		if r.Header.Get("Origin") != "" && allowBrowsers(w, r) {
 			return
@@ -122,7 +121,7 @@ func (s *Server) answer(w http.ResponseWriter, pattern string, withNonce bool, o
 	resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
 	s.metrics.responses.WithLabelValues(resource, result).Inc()
 	if withNonce {
-		w.Header().Set("Replay-Nonce", jws.LabelNonce(s.nonces.Issue(), s.Self, s.Now()))
+		w.Header().Set("Replay-Nonce", s.issueNonce())
 	}
 	out.write(w)
 }

@@ -118,16 +118,17 @@ func (l *limits) found(r *http.Request) { l.table.Refund(l.bySource(limit.Seeks,
 
 // newOrder charges for an order. It also refuses one that has failed too often,
 // or that could not be finalized. Each name counts scarcity times against its source.
-func (l *limits) newOrder(r *http.Request, account string, names []string, scarcity int) (refund func(), _ error) {
-	ahead := l.byDomain(account, names)
+func (l *limits) newOrder(c *call, names []string, scarcity int) (refund func(), _ error) {
+	account := c.account.ID
+	ahead := append(l.byDomain(account, names), l.byFinalized(account, names))
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
 	}
 	var charges []limit.Charge
 	if own, special := l.overrideOf(account); special {
-		charges = append(charges, l.charge(limit.NamesByAccount, own.holder(), own.PerHour, len(names)))
+		charges = append(charges, l.charge(limit.NamesByAccount, c.payer(own.holder()), own.PerHour, len(names)))
 	} else {
-		charges = append(charges, l.charge(limit.NamesByAccount, "account "+account, 0, len(names)), l.bySource(limit.NamesBySource, r, scarcity*len(names)))
+		charges = append(charges, l.charge(limit.NamesByAccount, c.payer("account "+account), 0, len(names)), l.bySource(limit.NamesBySource, c.Request, scarcity*len(names)))
 	}
 	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
 	if i, wait := l.table.Check(all...); wait > 0 {
@@ -140,10 +141,27 @@ func (l *limits) newOrder(r *http.Request, account string, names []string, scarc
 	return l.borrow(charges...)
 }
 
-// finalize charges the registered domains. Only here has the account shown that
-// it controls the names, so nobody can use up a stranger's allowance.
+// payer returns who is charged for a call of an account or a customer. A door that repeats at the others what it
+// has been sent must not use up the signer's allowance there, so such a call counts only with those from the same source.
+func (c *call) payer(holder string) string {
+	if c.shared {
+		return holder + " from " + sourceOf(c.Request)
+	}
+	return holder
+}
+
+// finalize charges the registered domains, and the account for all its sources together. Only here has the
+// account shown that it controls the names and wants this order, so nobody can use up a stranger's allowance.
 func (l *limits) finalize(account string, names []string) (refund func(), _ error) {
-	return l.borrow(l.byDomain(account, names)...)
+	return l.borrow(append(l.byDomain(account, names), l.byFinalized(account, names))...)
+}
+
+func (l *limits) byFinalized(account string, names []string) limit.Charge {
+	own, special := l.overrideOf(account)
+	if !special {
+		own = Override{Account: account}
+	}
+	return l.charge(limit.NamesByAccount, own.holder()+" and finalized", own.PerHour, len(names))
 }
 
 // failed counts a failed challenge.

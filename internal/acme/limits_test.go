@@ -26,9 +26,7 @@ var bighost = Override{Customer: "bighost", Key: strings.Repeat("k", 44), PerHou
 
 // bind registers a's key with a binding that is for another, or for that one.
 func (w *world) bind(a, payload *acmeclient.Account, customer Override, url string) error {
-	options := new(jose.SignerOptions).WithHeader("kid", customer.Customer).WithHeader("url", cmp.Or(url, a.Directory.NewAccount))
-	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: customer.macKey()}, options))
-	binding := must(signer.Sign(must(json.Marshal(jose.JSONWebKey{Key: payload.Key.Public()})))).FullSerialize()
+	binding := bindingOf(payload, customer, cmp.Or(url, a.Directory.NewAccount))
 	byKey := &acmeclient.Account{Client: a.Client, Key: a.Key}
 	resp, err := byKey.Post(w.ctx, a.Directory.NewAccount, map[string]any{"externalAccountBinding": json.RawMessage(binding)}, nil)
 	if err == nil {
@@ -37,6 +35,12 @@ func (w *world) bind(a, payload *acmeclient.Account, customer Override, url stri
 		}
 	}
 	return err
+}
+
+func bindingOf(a *acmeclient.Account, customer Override, url string) string {
+	options := new(jose.SignerOptions).WithHeader("kid", customer.Customer).WithHeader("url", url)
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: customer.macKey()}, options))
+	return must(signer.Sign(must(json.Marshal(jose.JSONWebKey{Key: a.Key.Public()})))).FullSerialize()
 }
 
 func TestACustomersAccountsShareItsLimit(t *testing.T) {

@@ -49,7 +49,7 @@ type authzObject struct {
 	Challenges []challengeObject `json:"challenges"`
 }
 
-func (s *Server) showAuthz(base string, o *order.Order, name int) *authzObject {
+func (s *Server) showAuthz(base, accountBase string, o *order.Order, name int) *authzObject {
 	domain, wildcard := strings.CutPrefix(o.Names[name], "*.")
 	object := &authzObject{Status: s.authzStatus(o, name), Expires: timestamp(o.Expiry(s.newest())), Identifier: identifier{"dns", domain}, Wildcard: wildcard}
 	authz, shown := &o.Authzs[name], methodsFor(o.Names[name], s.persistIssuers())
@@ -57,7 +57,7 @@ func (s *Server) showAuthz(base string, o *order.Order, name int) *authzObject {
 		shown = []request.Method{authz.Method}
 	}
 	for _, method := range shown {
-		object.Challenges = append(object.Challenges, s.showChallenge(base, o, name, method))
+		object.Challenges = append(object.Challenges, s.showChallenge(base, accountBase, o, name, method))
 	}
 	return object
 }
@@ -76,14 +76,14 @@ type challengeObject struct {
 	Error     any    `json:"error,omitempty"`
 }
 
-func (s *Server) showChallenge(base string, o *order.Order, name int, method request.Method) challengeObject {
+func (s *Server) showChallenge(base, accountBase string, o *order.Order, name int, method request.Method) challengeObject {
 	object := challengeObject{
 		Type: method.String(), Token: request.Token(o.ID, o.Names[name]), Status: statusPending,
 		URL: base + pathChallenge + order.AuthzID{Order: o.ID, Name: name}.String() + "/" + method.String(),
 	}
 	if method == request.DNSPersist01 {
 		issuers := append([]string{}, s.persistIssuers()...) // An amendment may have left none.
-		object.Issuers, object.DraftIssuers, object.Account = issuers, issuers, base+pathAccount+o.Owner
+		object.Issuers, object.DraftIssuers, object.Account = issuers, issuers, accountBase+pathAccount+o.Owner
 	}
 	switch authz := &o.Authzs[name]; {
 	case authz.Method != method && !authz.IsRecalled(): // The client has not answered this one.

@@ -2,7 +2,6 @@ package acme
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"net/http"
@@ -49,12 +48,24 @@ func (s *Server) newOrder(c *call) (response, error) {
 	if no := s.Rules.Refusal(names, c.account.ID, c.account.Thumbprint); !no.Yes() {
 		return response{}, badRequest(typeRejectedIdentifier, "cannot certify %q: %s", names[no.Name], no.Detail)
 	}
-	if wishes.Replaces != "" { // The store shows an order only once it is on disk.
-		leave, entered := s.gates.enter(c.Context(), c.deadline.Add(overtime), c.account.ID+wishes.Replaces, alone)
-		defer leave()
-		if !entered {
-			return response{}, tryLater(time.Second, "another order that replaces that certificate is being made")
-		}
+	id := s.idOf(c)
+	random, turn := order.Random(id[:]), string(id[:])
+	if wishes.Replaces != "" {
+		turn = c.account.ID + wishes.Replaces
+	}
+	leave, err := s.takeTurn(c, turn) // The store shows an order only once it is on disk.
+	defer leave()
+	if err != nil {
+		return response{}, err
+	}
+	made, err := s.Orders.Made(c.account.Key, names, wishes, random)
+	if err == nil {
+		made, err = s.Orders.Show(c.Context(), c.deadline, made, false)
+	}
+	if err == nil {
+		return s.showNewOrder(c, made), nil
+	} else if !errors.Is(err, order.ErrUnknown) {
+		return response{}, err
 	}
 	same, err := s.checkReplaces(c, names, wishes)
 	if err != nil {
@@ -67,14 +78,12 @@ func (s *Server) newOrder(c *call) (response, error) {
 		return s.showNewOrder(c, same), nil
 	}
 	var (
-		random   order.Random
 		o        *order.Order
 		scarcity int
 		paid     bill
 	)
-	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, wishes, random), m.Scarcity() })
-	if err := paid.add(s.limits.newOrder(c.Request, c.account.ID, names, scarcity)); err != nil {
+	if err := paid.add(s.limits.newOrder(c, names, scarcity)); err != nil {
 		return response{}, err
 	}
 	if err := paid.add(s.payForOrder(c, names)); err != nil {
@@ -89,7 +98,7 @@ func (s *Server) newOrder(c *call) (response, error) {
 
 func (s *Server) showNewOrder(c *call, o *order.Order) response {
 	s.underWay.expect(o.ID, nextCall)
-	out := s.showOrder(c.Context(), c.base, o)
+	out := s.showOrder(c.Context(), s.home(c), o)
 	out.status = http.StatusCreated
 	return c.paced(out)
 }

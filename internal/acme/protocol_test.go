@@ -32,10 +32,9 @@ func TestTransportRules(t *testing.T) {
 
 		signed := must(a.Sign(w.ctx, a.URL, nil))
 		w.refused(send(http.MethodPost, a.Directory.NewOrder, signed), 401, typeUnauthorized, `"url"`)
-		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce, "JWS has an invalid anti-replay nonce")
-		signed = must(a.Sign(w.ctx, a.URL, nil))
 		w.ok(send(http.MethodPost, a.URL, signed))
-		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce)
+		time.Sleep(nonceLife + time.Second)
+		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce, "JWS has an invalid anti-replay nonce")
 		w.refused(send(http.MethodGet, a.URL, nil), 405, typeMalformed)
 		w.refused(send(http.MethodGet, doorURL(1)+Prefix+"other", nil), 404, typeMalformed, PathDirectory)
 		w.refused(send(http.MethodPost, a.URL, bytes.Repeat([]byte(" "), jws.MaxSize+1)), 413, typeMalformed)

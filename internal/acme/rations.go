@@ -57,7 +57,7 @@ func (s *Server) pay(c *call, claim ration.Claim) (refund func(), _ error) {
 	claim.Payer = sourceOf(c.Request)
 	claim.Known = s.Orders.Line.Standing(line.Owner{Source: claim.Payer, Account: c.account.ID}) == line.Passed
 	if own, special := s.limits.overrideOf(c.account.ID); special {
-		claim.Payer, perHour = own.holder(), own.PerHour
+		claim.Payer, perHour = c.payer(own.holder()), own.PerHour
 	}
 	claim.Weight = float64(perHour) / float64(limit.NamesBySource.Most)
 	refund, err := s.Issuer.Charge(claim)

@@ -14,11 +14,6 @@ import (
 type Relay interface {
 	// Vouches reports whether the worker says that the call is signed by a key.
 	Vouches(key []byte) bool
-	// Spend calls redeem, which must not block, and notes if the call has so redeemed its nonce.
-	Spend(redeem func() bool) bool
-	// Repeats reports whether the call is, byte for byte, one that redeemed its nonce and
-	// whose answer was lost on its way. It may wait to find out.
-	Repeats() bool
 	// Began returns when the client began to wait, which for a repeat is before the first try.
 	Began() time.Time
 }
@@ -34,37 +29,6 @@ func WithRelay(ctx context.Context, r Relay) context.Context {
 func RelayOf(ctx context.Context) Relay {
 	relay, _ := ctx.Value(relayKey{}).(Relay)
 	return relay
-}
-
-// redeem reports whether a call's nonce lets it be served. A guest's is redeemed once its signer is known.
-func (s *Server) redeem(r *http.Request, m *jws.Message) bool {
-	own, _, _ := jws.SplitNonce(m.Nonce)
-	// Calls that were saved at a stop are good only with that stop's nonces, which no copy of the disk has.
-	return s.isGuest(r, m) || spend(r, func() bool { return s.nonces.Redeem(own) }) || s.nonces.Knows(own) && repeats(r)
-}
-
-// isGuest reports whether a call on an account's URL has another door's nonce. A client keeps that
-// URL, and takes its nonces from whichever door the consortium's name leads to.
-func (s *Server) isGuest(r *http.Request, m *jws.Message) bool {
-	_, door, _ := jws.SplitNonce(m.Nonce)
-	return door != 0 && door != s.Self && strings.HasPrefix(r.Pattern, pathAccount) && strings.HasPrefix(m.URL, s.base()+pathAccount)
-}
-
-// redeemGuest is redeem for a guest that its account has signed.
-func (s *Server) redeemGuest(c *call) bool {
-	return spend(c.Request, func() bool { return s.guests.Redeem(c.account.ID, c.message.Nonce, s.Now()) }) || repeats(c.Request)
-}
-
-func spend(r *http.Request, redeem func() bool) bool {
-	if relay := RelayOf(r.Context()); relay != nil {
-		return relay.Spend(redeem)
-	}
-	return redeem()
-}
-
-func repeats(r *http.Request) bool {
-	relay := RelayOf(r.Context())
-	return relay != nil && relay.Repeats()
 }
 
 // leastHold is what a call has, however late it comes.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -15,10 +14,9 @@ import (
 // A worker passes calls on to the world's operators, and says of each what it is set to.
 type worker struct {
 	*world
-	vouches, repeats bool
-	asked            [][]byte // the keys
-	spent            int
-	lost             time.Duration // by each call, on its way
+	vouches bool
+	asked   [][]byte      // the keys
+	lost    time.Duration // by each call, on its way
 }
 
 func (k *worker) Vouches(key []byte) bool {
@@ -26,15 +24,6 @@ func (k *worker) Vouches(key []byte) bool {
 	return k.vouches
 }
 func (k *worker) Began() time.Time { return time.Now().Add(-k.lost) }
-func (k *worker) Repeats() bool    { return k.repeats }
-
-func (k *worker) Spend(redeem func() bool) bool {
-	fresh := redeem()
-	if fresh {
-		k.spent++
-	}
-	return fresh
-}
 
 func (k *worker) RoundTrip(r *http.Request) (*http.Response, error) {
 	return k.world.RoundTrip(r.WithContext(WithRelay(r.Context(), k)))
@@ -99,31 +88,6 @@ func TestAWorkerIsAskedAboutTheAccountsPresentKey(t *testing.T) {
 		if len(k.asked) != 2 || !bytes.Equal(k.asked[0], spki(heir)) || !bytes.Equal(k.asked[1], spki(heir)) {
 			t.Errorf("the worker was asked about %x", k.asked)
 		}
-	})
-}
-
-func TestASpentNonceServesOnlyACallWhoseAnswerWasLost(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		k := &worker{world: w}
-		a := k.as(w.owner())
-		o := w.ready(a, "a.test")
-		signed := must(a.Sign(w.ctx, o.URL, nil))
-		send := func() error { return errorOf(a.Send(w.ctx, http.MethodPost, o.URL, signed)) }
-		k.spent = 0
-		w.ok(send())
-		w.refused(send(), 400, typeBadNonce)
-		k.repeats = true
-		w.ok(send())
-		if k.spent != 1 {
-			t.Errorf("the worker was told %d times that the nonce was redeemed", k.spent)
-		}
-		w.stop(1)
-		w.start(1)
-		w.ok(send())
-		w.stop(1)
-		w.ok(os.Remove(noncePath(w.dirs[1])))
-		w.start(1)
-		w.refused(send(), 400, typeBadNonce)
 	})
 }
 

@@ -144,7 +144,7 @@ func (s *Server) checkReplaces(c *call, names []string, wishes order.Wishes) (sa
 	case status == statusPending && slices.Equal(earlier.Names, names) && earlier.Wishes() == wishes:
 		return earlier, nil
 	}
-	return nil, newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
+	return nil, newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", s.home(c)+pathOrder+earlier.ID.String())
 }
 
 // replacedBy returns what an order replaces, if anything. Other operators than its front door have that from its terms.

@@ -19,6 +19,6 @@ func TestAKeyChangeThatTookEffectGets200FromTheNextCore(t *testing.T) {
 		if again := must(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, signed)); strings.Contains(string(again.Body), "mailto") {
 			t.Errorf("whoever replays it reads %s", again.Body)
 		}
-		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, spent)), 400, typeBadNonce)
+		w.refused(errorOf(a.Send(w.ctx, http.MethodPost, a.Directory.KeyChange, spent)), 409, typeMalformed)
 	})
 }

@@ -61,6 +61,9 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	}
 	for {
 		err := s.submitRevocation(c, signer, cert, keys)
+		if p, ok := errors.AsType[*problem](err); ok && p.Type == errorNamespace+typeAlreadyRevoked && s.encores.of(s.idOf(c)).acted {
+			return response{}, nil
+		}
 		if refusal, ok := errors.AsType[*api.Problem](err); ok {
 			return response{}, notFound("%s", refusal.Detail)
 		}
@@ -142,6 +145,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
+	s.noteActed(c)
 	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
 	if rejected, ok := errors.AsType[*api.RejectedError](err); ok {
 		return s.whyNotRevoked(rejected.Status)

@@ -8,11 +8,11 @@ package acme
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"math"
 	"net/http"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -89,15 +88,13 @@ type Options struct {
 	CAAIdentities []string
 	// URLs are those that the operators have agreed on outside the policy. This door may have moved from any.
 	URLs []string
-	// Dir is an existing folder, where nonces are kept across a restart.
+	// Dir is an existing folder, where the bindings of customers are kept.
 	Dir  string
 	Disk disk.Disk // may be nil
 	// Checked, which may be nil, returns what a checking worker gets from [VerifyFinalize], or nil.
 	Checked func(body, key []byte, names []string) (subject []byte)
 	// Proven, which may be nil, hears of requests that are known to pass [order.VerifyProof].
 	Proven func(*request.Request)
-	// Anteroom, which may be nil, has answered until now. Its nonces stay good.
-	Anteroom *Anteroom
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders
@@ -115,8 +112,7 @@ type Server struct {
 	http.Handler
 	issuers map[mtc.Draft][]byte // in PEM
 
-	nonces *nonce.Source
-	guests *nonce.Guests
+	runKey [32]byte // for each callID
 	limits *limits
 	// Polls wait in the room for a close, and in the lobby for any slice or signature.
 	room, lobby waitingRoom
@@ -133,22 +129,16 @@ type Server struct {
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
 func NewServer(o Options) (*Server, error) {
-	if o.Anteroom == nil {
-		o.Anteroom = NewAnteroom(o)
-	}
-	nonces, err := o.Anteroom.nonces()
-	if err != nil {
-		return nil, err
-	}
 	bound, err := openBindings(o.Disk, o.Dir, o.Logger)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		Options: o, nonces: nonces, guests: nonce.NewGuests(o.Now()), limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
+		Options: o, limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
 		issuers: issuerCertificates(o.Policy), backlog: newBacklog(),
 		held: semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}
+	rand.Read(s.runKey[:])
 	s.SetLimits(o.Config)
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
@@ -157,17 +147,12 @@ func NewServer(o Options) (*Server, error) {
 	return s, nil
 }
 
-func noncePath(dir string) string { return filepath.Join(dir, "nonces") }
-
 // Run gives the core the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
 	var resuming sync.WaitGroup
 	resuming.Go(func() { s.resumeSubmissions(ctx) })
 	s.releasePolls(ctx)
 	resuming.Wait()
-	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
-		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
-	}
 }
 
 // current is the gate for an answer that reads the log, and does not prove itself.

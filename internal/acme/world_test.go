@@ -29,7 +29,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -133,9 +132,6 @@ func under(t *testing.T, template policy.Policy, config Config, test func(*world
 		defer func() {
 			for n := range w.operators {
 				w.stop(n)
-			}
-			for _, dir := range w.dirs {
-				_, _ = nonce.Resume(nil, noncePath(dir)) // only to remove its token
 			}
 			time.Sleep(time.Hour) // for the sites' timers
 		}()

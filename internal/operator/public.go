@@ -38,7 +38,7 @@ func (o *Operator) publicHandler() http.Handler {
 			mux.Handle(pattern, door)
 		}
 	}
-	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk, Log: o.store, Now: o.parts.Now})
+	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Log: o.store, Now: o.parts.Now})
 	mux.HandleFunc("GET "+acme.PathHealth, o.serveNamesHealth)
 	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	page := statuspage.New(statuspage.Options{
@@ -153,10 +153,6 @@ func (o *Operator) servePublic(ctx context.Context) error {
 	g.Go(func() error { return o.listenPublic(ctx) })
 	if o.hub != nil {
 		clients := serving.Accept(o.hub, o.public, serve.PublicMemory(o.config.Listen.MemoryMiB), o.monitor)
-		calls := filepath.Join(o.dir.ACME, "calls")
-		if err := clients.Resume(o.parts.Disk, calls); err != nil {
-			o.log.Warn("cannot read the last run's ACME calls; a repeat of one will get badNonce", "error", err)
-		}
 		// The hub outlives ctx, to carry the last answers.
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
@@ -165,9 +161,6 @@ func (o *Operator) servePublic(ctx context.Context) error {
 		}
 		clients.Stop(linger)
 		unlink()
-		if err := clients.Save(o.parts.Disk, calls); err != nil {
-			o.log.Warn("cannot keep the latest ACME calls; a repeat of one will get badNonce", "error", err)
-		}
 	}
 	return g.Wait()
 }

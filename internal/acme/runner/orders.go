@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Orders runs an [order.Machine]. It is safe for concurrent use.
@@ -41,6 +42,8 @@ type Orders struct {
 	thisRun    uint64 // see [order.Machine.Run]
 	knows      atomic.Bool
 	writing    atomic.Pointer[time.Time] // since when, if the loop is
+	// earlierWindow saves [Orders.Made] a read of the log.
+	earlierWindow atomic.Pointer[window.Signed]
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
 	clients calls

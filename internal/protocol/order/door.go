@@ -25,8 +25,7 @@ var (
 
 // Draft returns a new order that is not yet placed.
 func (m *Machine) Draft(owner *account.Account, names []string, wishes Wishes, random Random) *Order {
-	terms := Terms{Account: owner.Key, Names: names}
-	terms.Batch, terms.Salt = m.newSalt(random, wishes)
+	terms := NewTerms(m.Log.Latest(), m.Self, owner.Key, names, wishes, random)
 	return &Order{
 		ID: terms.Hash(m.Policy), Terms: terms, Results: make([]Result, len(names)),
 		Run: m.Run(), Owner: owner.ID, Replaces: wishes.Replaces, Authzs: make([]Authz, len(names)),

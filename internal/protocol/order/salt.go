@@ -6,6 +6,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // An order's salt is
@@ -24,7 +25,7 @@ import (
 // Each has one try, and any other operator could spend it before the response is
 // up. The first release's orders name no front door.
 
-// Random is the part of a salt that makes an order differ from every other.
+// Random is the part of a salt that makes an order differ from every other. A call that is repeated brings the same.
 type Random [16]byte
 
 var (
@@ -40,21 +41,24 @@ type anchor struct {
 	hash mtc.Hash
 }
 
-// newSalt returns the batch and the salt of a new order. Neither depends on this
-// operator's clock. The salt names the window before the newest, which every
-// working operator has by now.
-func (m *Machine) newSalt(random Random, wishes Wishes) (batch uint64, salt wire.Writer) {
-	var at anchor
-	if newest := m.Log.Latest(); newest != nil {
+// NewTerms returns the terms of an order that a door makes while a window, or none, is the newest. They do not depend
+// on its clock. The salt names the window before the newest, which every working operator has by now.
+func NewTerms(newest *window.Signed, door int, key []byte, names []string, wishes Wishes, random Random) Terms {
+	var (
+		batch uint64
+		at    anchor
+		salt  wire.Writer
+	)
+	if newest != nil {
 		at, batch = anchor{newest.Number, newest.Previous}, newest.Number+1
 	}
 	salt.U64(at.n)
 	salt.Hash(at.hash)
 	salt.Raw(random[:])
-	salt.U8(m.Self)
+	salt.U8(door)
 	salt.Bool(wishes.Compact)
 	salt.Raw([]byte(wishes.Replaces))
-	return batch, salt
+	return Terms{Batch: batch, Account: key, Salt: salt, Names: names}
 }
 
 // doorAt is where a salt has the front door.

@@ -110,11 +110,11 @@ func (c *clerk) serve(j job) {
 	}
 	c.values, c.body.Buffer = [...]string{j.ContentType, j.Origin, j.Agent}, *bytes.NewBuffer(j.Body)
 	r := http.Request{
-		Method: j.Method, URL: j.target, RequestURI: j.Target, RemoteAddr: j.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Method: j.Method, Host: j.Host, URL: j.target, RequestURI: j.Target, RemoteAddr: j.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: c.header, Body: &c.body, ContentLength: int64(len(j.Body)),
 	}
 	c.request = *r.WithContext(acme.WithRelay(j.letter.Context(j.ctx), j.visit))
-	if parked := j.letter.Serve(j.visit, &c.request, &c.answer); parked || c.answer.Cap() > maxKept {
+	if parked := j.letter.Serve(j.shift.handler, &c.request, &c.answer); parked || c.answer.Cap() > maxKept {
 		c.handlerState = nil
 	}
 }

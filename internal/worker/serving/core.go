@@ -31,7 +31,6 @@ type Clients struct {
 	monitor *serve.Monitor
 	running context.Context
 	stop    context.CancelFunc
-	spent   spent
 	clerks  clerks
 
 	mu       sync.Mutex
@@ -47,11 +46,10 @@ type account struct {
 }
 
 // Accept has the hub's serving workers pass their clients' calls on to handler. Those
-// that are at work share memory, in bytes, equally, but for the part that has the traces of calls.
+// that are at work share memory, in bytes, equally.
 func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monitor) *Clients {
 	c := &Clients{
-		hub: h, handler: handler, memory: memory - memory/tracesPart, monitor: monitor,
-		spent:    spent{visits: map[digest]*visit{}, traces: traces{room: memory / tracesPart, byCall: map[digest]*trace{}}},
+		hub: h, handler: handler, memory: memory, monitor: monitor,
 		accounts: map[string]*account{}, shifts: map[*shift]bool{}, presence: new(presence),
 	}
 	c.running, c.stop = context.WithCancel(context.Background())

@@ -50,15 +50,15 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	}
 	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
-		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"), Stamp: stamp(^rand.Int64()),
-		Agent: r.UserAgent()[:min(len(r.UserAgent()), maxAgent)],
+		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
+		Agent: r.UserAgent()[:min(len(r.UserAgent()), maxAgent)], Host: r.Host[:min(len(r.Host), maxHost)],
 	}}
 	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
 	if received, ok := receivedAt(r); ok {
-		e.returnable, e.call.Stamp = e.began.Add(handBackTime), stamp(received.UnixMilli())
+		e.returnable = e.began.Add(handBackTime)
 		e.began = e.began.Add(-min(max(time.Since(received), 0), Patience))
 	}
 	serve.Keep(r, e.call.size()+len(r.RequestURI))

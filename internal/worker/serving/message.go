@@ -7,6 +7,7 @@
 package serving
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"net/url"
 	"strings"
@@ -68,22 +69,16 @@ type call struct {
 	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
-	Stamp    stamp  `cbor:"10,keyasint,omitempty"`
 	Agent    string `cbor:"11,keyasint,omitempty"` // the start of its User-Agent
+	Host     string `cbor:"12,keyasint,omitempty"` // likewise
 }
 
-const maxAgent = 128
+const maxAgent, maxHost = 128, 260
 
-// A stamp is the same in all tries of a call, and another in a replay. It is the balancer's
-// [HeaderReceived], or else a negative number that the worker draws. Zero is none.
-type stamp int64
-
-func (s stamp) byBalancer() bool { return s > 0 }
-
-func (s stamp) matches(other stamp) bool { return s != 0 && s == other }
+type digest [sha256.Size]byte
 
 func (c *call) size() int {
-	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Agent) + len(c.Body)
+	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Agent) + len(c.Host) + len(c.Body)
 }
 
 // A task goes from the core to the worker. One field is set, beside the call's ID.
@@ -107,17 +102,6 @@ type answer struct {
 	Status int      `cbor:"1,keyasint,omitempty"`
 	Header []string `cbor:"2,keyasint,omitempty"` // names and values in turn
 	Body   []byte   `cbor:"3,keyasint,omitempty"`
-}
-
-func (a *answer) size() int {
-	if a == nil {
-		return 0
-	}
-	size := len(a.Body)
-	for _, text := range a.Header {
-		size += len(text)
-	}
-	return size
 }
 
 func (a *answer) write(w http.ResponseWriter) {

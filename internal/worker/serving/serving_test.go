@@ -261,7 +261,6 @@ func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 	const calls = 20_000
 	var parked atomic.Int64
 	r := newRig(t, 1<<30, func(w http.ResponseWriter, r *http.Request) {
-		acme.RelayOf(r.Context()).Spend(func() bool { return true })
 		until, cancel := context.WithTimeout(t.Context(), time.Minute)
 		t.Cleanup(cancel)
 		parker(until, &parked)(w, r)

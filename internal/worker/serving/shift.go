@@ -6,19 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
-// vouchTime is how long a worker has to check a signature, before the core does.
-const vouchTime = 5 * time.Second
+const (
+	// vouchTime is how long a worker has to check a signature, before the core does.
+	vouchTime = 5 * time.Second
+	// repeatTime is how long a worker or a balancer may take to send a lost call again.
+	repeatTime = 30 * time.Second
+	// lostCost is the memory of a lost call that has been answered.
+	lostCost = 1 << 10
+)
 
 // A shift is the core's end of one link.
 type shift struct {
@@ -45,18 +49,8 @@ type visit struct {
 	cancel context.CancelFunc
 	signer digest    // as the worker said with the call
 	signed chan bool // the shift's lock guards it; nil until the worker is asked
-	began  time.Time // it changes only before the visit is among the spent
-
-	digest  digest
-	stamp   stamp
-	awaited atomic.Bool   // by a call with the same digest
-	over    chan struct{} // closed by the worker's word, or by the end of its link
-	lost    bool          // it was the end of the link; set before over is closed
-	repeats bool          // it has taken an earlier try's place
-
-	// These are for a call that acts once.
-	settled chan struct{} // closed at its answer
-	kept    *answer       // for a repeat, if it was a success; set before settled is closed
+	began  time.Time
+	over   chan struct{} // closed by the worker's word, or by the end of its link
 
 	// The shift's lock guards these. The letter is closed when the first two are set.
 	answered, forgotten, abandoned bool
@@ -122,14 +116,11 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if c.size() > maxCall(target.Path) {
 		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
 	}
-	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, stamp: c.Stamp, over: make(chan struct{})}
+	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, NoRoom: true})
 		return nil
-	}
-	if v.digest = digestOf(target.Path, c.Body); acme.ActsOnce(target.Path) {
-		v.settled = make(chan struct{})
 	}
 	v.ctx, v.cancel = context.WithCancel(context.Background()) // a shared parent would be one lock for all calls
 	s.mu.Lock()
@@ -148,14 +139,13 @@ func (s *shift) endCalls() {
 	}
 }
 
-// abandon lets the calls of a link that has broken be repeated, for a while.
+// abandon lets the calls of a link that has broken go on for a while, so that their clients keep their places until the calls are sent again.
 func (s *shift) abandon() {
 	s.mu.Lock()
 	visits := s.visits
 	s.visits = nil
 	s.mu.Unlock()
 	for _, v := range visits {
-		v.lost = true
 		close(v.over)
 		v.settle(&v.abandoned)
 	}
@@ -180,10 +170,9 @@ func (v *visit) settle(flag *bool) {
 	free, remains := v.answered && v.forgotten, v.answered && v.abandoned
 	v.shift.mu.Unlock()
 	if remains {
-		v.letter.Shrink(lostCost + v.kept.size())
+		v.letter.Shrink(lostCost)
 	}
 	if free {
-		v.shift.spent.retire(v)
 		v.letter.Close()
 	}
 }
@@ -206,14 +195,7 @@ func (v *visit) Answer(a *serve.Answer) {
 			}
 		}
 	}
-	if v.kept != nil { // by the visit that it repeats
-		out = v.kept
-	} else if v.settled != nil && out.Status/100 == 2 {
-		v.kept = &answer{Status: out.Status, Header: slices.Clone(out.Header), Body: slices.Clone(out.Body)}
-	}
-	if v.shift.link.Send(&task{ID: v.id, Answer: out}); v.settled != nil {
-		close(v.settled)
-	}
+	v.shift.link.Send(&task{ID: v.id, Answer: out})
 	v.settle(&v.answered)
 }
 

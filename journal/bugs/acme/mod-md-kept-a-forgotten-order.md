@@ -9,6 +9,6 @@
 
 **What failed.** `unauthorized` for the authorization too: mod_md kept the order.
 
-**Still open.** If the door is lost for good, mod_md dials only its address, so no operator sees the call. Order URLs under the consortium's name would need every door to serve every open order: see [one URL](../../decisions/limits-and-customers.md#one-url).
+**A door that is lost for good.** mod_md dials only its address, so no operator saw the call. That is fixed as far as it can be: once an amendment has removed the operator, [a survivor takes over its host name](../../decisions/one-name.md). `TestASurvivorAnswersForTheOrdersOfARemovedOperatorAndNoSooner` shows it. Until then mod_md still waits.
 
 **Cost.** A client that matched the old type sees another, with the same status.

@@ -4,7 +4,7 @@
 
 **Cause.** The consortium's directory has one door's own URLs, and these two keep a directory. Traefik drops an account that has no email, or whose URL has another host than its directory.
 
-**Fixed.** The recipe has an email. With an operator's own URL, three starts now make one account, and made three.
+**A first step.** The recipe has an email. With an operator's own URL, three starts now make one account, and made three.
 
 **What failed.** These two clients were given `newNonce`, `newOrder` and, for Traefik, `newAccount` under the name that they had asked for. A door that could not take orders redirected those calls.
 The real Traefik and Caddy then outlived their operator, with one account. A second model-run test found that it broke commoner cases:
@@ -15,6 +15,8 @@ The real Traefik and Caddy then outlived their operator, with one account. A sec
 | A door of `3e43c57d`, in an upgrade | 401 |
 | Each door in turn, with no fault | 68 `badNonce` for 20 sites, since a client has one store of nonces. All were issued |
 
-More redirects might mend the first row, but not the others. It also rested on `Host`, which a proxy can rewrite. It was undone, and `TestKnownBugAKeptDirectoryDiesWithItsDoor` shows the bug.
+More redirects might mend the first row, but not the others. It also rested on `Host`, which a proxy can rewrite. It was undone.
+
+**Fixed** by [the consortium's name](../../decisions/one-name.md). The name is in the policy, so nothing rests on `Host`, and any door takes any nonce. `TestAKeptDirectoryOutlivesItsDoor` shows it.
 
 **Cost.** None.

@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// Operators order an account's contacts by the dates in their nonces, so a nonce's label is a format.
+// Any door takes a nonce by its date, and operators order an account's contacts by that, so a nonce's label is a format.
 const (
 	// labelSize is six bytes in base64, so that a labelled nonce decodes as a whole.
 	labelSize = 8
-	// ownSize is that of the rest, which only its front door can read.
+	// ownSize is that of the rest, which makes it unique.
 	ownSize = 22
 )
 
