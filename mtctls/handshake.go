@@ -1,9 +1,11 @@
 package mtctls
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,7 +30,10 @@ func (u *Updater) Verify(ctx context.Context, der []byte, name string) error {
 }
 
 func (u *Updater) verifyAt(ctx context.Context, der []byte, name string, now time.Time) error {
-	check := func() error { return u.verifier.Verify(der, name, now) }
+	check := func() error {
+		stale := u.checkAge(now) // first, so that no older view than this judges the certificate
+		return cmp.Or(u.verifier.Verify(der, name, now), stale)
+	}
 	if err := check(); !verify.NeedsView(err) {
 		return err
 	}
@@ -48,6 +53,21 @@ func (u *Updater) verifyAt(ctx context.Context, der []byte, name string, now tim
 		return errors.Join(refusal, err)
 	}
 	return nil // Run reports a view that cannot be saved.
+}
+
+// Stale reports whether the view is older than [Options.MaxAge] allows.
+func (u *Updater) Stale() bool { return u.checkAge(u.options.Now()) != nil }
+
+func (u *Updater) checkAge(now time.Time) error {
+	var lacked uint64
+	if view := u.verifier.View(); len(view) > 0 {
+		lacked = view[0].Number + 1
+	}
+	if age := now.Sub(u.policy.Close(lacked)); u.options.MaxAge > 0 && age > u.options.MaxAge {
+		return fmt.Errorf("%w: the view lacks batch %d, which closed %v ago, and MaxAge is %v",
+			verify.ErrWindowTooOld, lacked, age.Round(time.Second), u.options.MaxAge)
+	}
+	return nil
 }
 
 // TLSConfig is the verifier's TLSConfig, except that a handshake which meets a

@@ -23,7 +23,7 @@ import (
 const site = "site.test"
 
 // issue makes a batch of one certificate, which operators 1 to 5 validated.
-func issue(t *testing.T, ca *policytest.CA, name string) tls.Certificate {
+func issue(t testing.TB, ca *policytest.CA, name string) tls.Certificate {
 	t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	check(t, err)

@@ -39,6 +39,9 @@ type Options struct {
 	// not a rollback. Processes may share it: they take turns by a file beside
 	// it, whose name adds ".lock".
 	StateFile string
+	// MaxAge, if set, is how long the view may lack a batch that has closed, with its revocations.
+	// After that no certificate is accepted until a source answers. The error wraps [verify.ErrWindowTooOld].
+	MaxAge time.Duration
 	// HTTP makes the calls; nil means a client that follows no redirect. It must
 	// not itself depend on the Updater's verifier.
 	HTTP *http.Client
@@ -66,6 +69,9 @@ type Updater struct {
 func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 	if options.Now == nil {
 		options.Now = time.Now
+	}
+	if options.MaxAge < 0 {
+		return nil, fmt.Errorf("MaxAge is negative: %v", options.MaxAge)
 	}
 	client := *cmp.Or(options.HTTP, logclient.NewHTTPClient())
 	hints := &clockHints{next: client.Transport, now: options.Now, ahead: make(map[string]time.Duration)}

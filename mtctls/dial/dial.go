@@ -1,5 +1,6 @@
 // Package dial makes TLS connections that any server with a Lantern certificate
-// of draft 5 will answer, nginx and HAProxy included.
+// of draft 5 will answer, nginx and HAProxy included. A [Dialer] trusts the system's
+// roots too, and is what most programs want. The functions trust only Lantern.
 //
 // A ClientHello from crypto/tls lists the algorithms that it takes in
 // certificates, and OpenSSL ends the handshake sooner than send one whose
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
@@ -67,16 +69,16 @@ func Func(dial DialFunc, config *tls.Config, anchors func() []byte) DialFunc {
 // Client runs a client's handshake on conn, which it leaves open if that fails.
 //
 // The config must come from an updater's or a verifier's TLSConfig, and have a
-// ServerName. Its NextProtos, MinVersion, MaxVersion and KeyLogWriter are used.
-// One that asks for client certificates, or sets the algorithms, is refused.
+// ServerName. Its NextProtos, MinVersion, MaxVersion, KeyLogWriter and client certificates
+// are used. One that asks for an encrypted hello, or sets the algorithms, is refused.
 // Sessions are not resumed. If anchors is not nil, it gives the body of the
 // trust_anchors extension, from which a server chooses its certificate.
 func Client(ctx context.Context, conn net.Conn, config *tls.Config, anchors func() []byte) (net.Conn, error) {
 	switch {
 	case config == nil || config.VerifyConnection == nil || !config.InsecureSkipVerify:
 		return nil, errors.New("dial: the config must come from an updater's or a verifier's TLSConfig")
-	case len(config.Certificates) > 0 || config.GetClientCertificate != nil || config.EncryptedClientHelloConfigList != nil:
-		return nil, errors.New("dial: client certificates and encrypted hellos are not supported")
+	case config.EncryptedClientHelloConfigList != nil:
+		return nil, errors.New("dial: encrypted hellos are not supported")
 	case config.CipherSuites != nil || config.CurvePreferences != nil:
 		return nil, errors.New("dial: cipher suites and curves cannot be chosen")
 	}
@@ -85,11 +87,9 @@ func Client(ctx context.Context, conn net.Conn, config *tls.Config, anchors func
 		// The server must still prove that it has the certificate's key.
 		InsecureSkipVerify:    true,
 		VerifyPeerCertificate: config.VerifyPeerCertificate,
-		VerifyConnection: func(s utls.ConnectionState) error {
-			return config.VerifyConnection(tls.ConnectionState{
-				Version: s.Version, CipherSuite: s.CipherSuite, NegotiatedProtocol: s.NegotiatedProtocol,
-				ServerName: s.ServerName, PeerCertificates: s.PeerCertificates,
-			})
+		VerifyConnection:      func(s utls.ConnectionState) error { return config.VerifyConnection(standard(s)) },
+		GetClientCertificate: func(r *utls.CertificateRequestInfo) (*utls.Certificate, error) {
+			return clientCertificate(config, r)
 		},
 	}, utls.HelloCustom)
 	if err := secure.ApplyPreset(hello(config, anchors)); err != nil {
@@ -98,7 +98,44 @@ func Client(ctx context.Context, conn net.Conn, config *tls.Config, anchors func
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	return secure, nil
+	return secureConn{secure}, nil
+}
+
+// A secureConn tells its state as a [tls.Conn] does.
+type secureConn struct{ *utls.UConn }
+
+func (c secureConn) ConnectionState() tls.ConnectionState { return standard(c.UConn.ConnectionState()) }
+
+func standard(s utls.ConnectionState) tls.ConnectionState {
+	return tls.ConnectionState{
+		Version: s.Version, HandshakeComplete: s.HandshakeComplete, CipherSuite: s.CipherSuite, NegotiatedProtocol: s.NegotiatedProtocol,
+		ServerName: s.ServerName, PeerCertificates: s.PeerCertificates,
+	}
+}
+
+// clientCertificate chooses as crypto/tls does. An empty certificate sends none.
+func clientCertificate(config *tls.Config, r *utls.CertificateRequestInfo) (*utls.Certificate, error) {
+	request := &tls.CertificateRequestInfo{AcceptableCAs: r.AcceptableCAs, Version: r.Version, SignatureSchemes: convert[tls.SignatureScheme](r.SignatureSchemes)}
+	chosen := new(tls.Certificate)
+	if config.GetClientCertificate != nil {
+		var err error
+		if chosen, err = config.GetClientCertificate(request); err != nil {
+			return nil, err
+		}
+	} else if i := slices.IndexFunc(config.Certificates, func(c tls.Certificate) bool { return request.SupportsCertificate(&c) == nil }); i >= 0 {
+		chosen = &config.Certificates[i]
+	}
+	return &utls.Certificate{
+		Certificate: chosen.Certificate, PrivateKey: chosen.PrivateKey,
+		SupportedSignatureAlgorithms: convert[utls.SignatureScheme](chosen.SupportedSignatureAlgorithms),
+	}, nil
+}
+
+func convert[To, From ~uint16](from []From) (to []To) {
+	for _, v := range from {
+		to = append(to, To(v))
+	}
+	return to
 }
 
 // hello offers what crypto/tls does by default, less the ciphers without AEAD.
@@ -118,7 +155,7 @@ func hello(config *tls.Config, anchors func() []byte) *utls.ClientHelloSpec {
 		&utls.SupportedPointsExtension{SupportedPoints: []byte{0}},
 		&utls.KeyShareExtension{KeyShares: []utls.KeyShare{{Group: utls.X25519MLKEM768}, {Group: utls.X25519}}},
 		&utls.SignatureAlgorithmsExtension{SupportedSignatureAlgorithms: []utls.SignatureScheme{
-			utls.ECDSAWithP256AndSHA256, utls.ECDSAWithP384AndSHA384, utls.Ed25519,
+			utls.ECDSAWithP256AndSHA256, utls.ECDSAWithP384AndSHA384, utls.ECDSAWithP521AndSHA512, utls.Ed25519,
 			utls.PSSWithSHA256, utls.PSSWithSHA384, utls.PSSWithSHA512,
 			utls.PKCS1WithSHA256, utls.PKCS1WithSHA384, utls.PKCS1WithSHA512,
 		}},

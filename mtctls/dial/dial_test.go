@@ -64,9 +64,9 @@ func TestConfigThatCannotBeHonouredIsRefused(t *testing.T) {
 	}
 	for name, config := range map[string]*tls.Config{
 		"none": nil, "no verifier": {ServerName: "a.test"},
-		"client certificate": accept(&tls.Config{Certificates: make([]tls.Certificate, 1)}),
-		"curves":             accept(&tls.Config{CurvePreferences: []tls.CurveID{tls.X25519MLKEM768}}),
-		"no version":         accept(&tls.Config{MaxVersion: tls.VersionTLS11}),
+		"encrypted hello": accept(&tls.Config{EncryptedClientHelloConfigList: []byte{0}}),
+		"curves":          accept(&tls.Config{CurvePreferences: []tls.CurveID{tls.X25519MLKEM768}}),
+		"no version":      accept(&tls.Config{MaxVersion: tls.VersionTLS11}),
 	} {
 		if conn, err := dial.Transport(config, nil).DialTLSContext(t.Context(), "tcp", site.Listener.Addr().String()); err == nil {
 			conn.Close()
