@@ -159,7 +159,8 @@ func (s *Server) newAccount(c *call) (response, error) {
 	}
 	r, err := s.contactsOf(c, len(c.account.Changes) > 0)
 	out := s.showAccount(c, http.StatusOK, r.Contacts.URLs)
-	if c.acted || bytes.Equal(r.Contacts.Signed, c.signed) { // Its first try may have been at another door.
+	// Its first try may have been at another door, and a change to the key may have overtaken it.
+	if c.account.ID == thumbprint && (c.acted || bytes.Equal(r.Contacts.Signed, c.signed)) {
 		out.status = http.StatusCreated
 	}
 	if err == nil && c.customer != nil {

@@ -9,8 +9,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // An Anteroom answers the polls of acknowledged orders until an upgrade's slices begin. No [Server] can run
@@ -58,7 +60,7 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-// poll fails with a *problem, unless only a Server can tell. As there, an order's own key does for an account that cannot be had.
+// poll fails with a *problem, unless only a Server can tell. No log has the endings yet, so it goes by those on the disk.
 func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 	s, id := a.door, mtc.Hash{}
 	body, err := readBody(r.Body, jws.MaxSize)
@@ -74,6 +76,10 @@ func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 		return response{}, order.ErrUnsure
 	}
 	if payload, err := m.Verify(o.Account); err != nil || len(payload) > 0 {
+		return response{}, order.ErrUnsure
+	}
+	signer, _ := request.Thumbprint(o.Account) // It has just verified a signature.
+	if ended, err := accountstore.HasEnded(s.Dir, signer); ended || err != nil {
 		return response{}, order.ErrUnsure
 	}
 	if !s.isFresh(m.Nonce) {

@@ -22,7 +22,7 @@ func (s *Server) contactsOf(c *call, ask bool) (account.Record, error) {
 			return account.Record{}, err
 		}
 		r, _ := s.record(c, thumbprint) // The last line meets any error again.
-		ask = !r.Contacts.IsUpdate
+		ask = !r.Contacts.Update(c.account.ID)
 	}
 	return whenReadable(c, func() (account.Record, error) { return account.ContactsOf(s.Accounts, &c.account) })
 }

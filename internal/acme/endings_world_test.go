@@ -20,6 +20,8 @@ type endings struct {
 	list   []*ending.Ending
 	paused atomic.Bool // No slice takes any.
 	short  atomic.Bool
+	// unsignedFor, unless it is zero, is a door that lacks the slices from now on. It passes for current, since no quorum has signed them.
+	unsignedFor atomic.Int64
 }
 
 // A logCopy stands in for one life of an operator's table of endings. It follows the world's only while that operator has its quorum.
@@ -56,10 +58,19 @@ func (l *logCopy) current(context.Context) error {
 	}
 	l.w.endings.mu.Lock()
 	defer l.w.endings.mu.Unlock()
-	l.table.Add(l.w.endings.list[l.count:]...)
-	l.count = len(l.w.endings.list)
+	if l.w.endings.unsignedFor.Load() != int64(l.door) {
+		l.table.Add(l.w.endings.list[l.count:]...)
+		l.count = len(l.w.endings.list)
+	}
 	l.copied.Store(true)
 	return nil
+}
+
+func (l *logCopy) signed(ctx context.Context) error {
+	if l.w.endings.unsignedFor.Load() != 0 {
+		return errors.New("a slice is being signed")
+	}
+	return l.current(ctx)
 }
 
 // end has a slice take an ending, once a quorum of the real runners vouch for it.

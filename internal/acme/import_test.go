@@ -144,6 +144,20 @@ func TestADoorThatMissedAnOldEndingObeysNoFormerKey(t *testing.T) {
 	})
 }
 
+func TestTheImportIsNotDoneBeforeItsLastSliceIsSigned(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		begin := w.upgradeAccounts()
+		w.restartFrom(7, t.TempDir())
+		w.endings.unsignedFor.Store(7)
+		begin()
+		thief := &acmeclient.Account{Client: w.client(7), Key: oldKey("changed", 0).Signer(), URL: doorURL(7) + pathAccount + oldID("changed")}
+		w.refused(errorOf(thief.NewOrder(w.ctx, "a.test")), http.StatusServiceUnavailable, typeServerInternal, "last release")
+		w.endings.unsignedFor.Store(0)
+		time.Sleep(time.Minute)
+		w.checkOldAccounts(7)
+	})
+}
+
 // A stock client exits at a 503, and a door is at its busiest when it has just come back.
 func TestADoorWithNoRoomWaitsForItsPeersWordOnAKey(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {

@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // mayHaveEnded stands for the refusal of an operator at which an order may have ended.
@@ -111,19 +112,28 @@ func TestAnOrderEndsByItsStampOnlyIfThreePeersBesideItsDoorHaveThat(t *testing.T
 	}
 }
 
-func TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost(t *testing.T) {
+// No disk has the order, so nothing can give it a certificate. docs/design/threat-model.md states that limit.
+func TestAnOrderWithNoEntryIsGoneForGoodOnceAllDisksAreLost(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()
-		o, _ := w.finalizedWithout(a, 5)
+		o, r := w.finalizedWithout(a, 5)
 		for n := range w.policy.Members().All() {
 			w.restartFrom(n, t.TempDir())
 			time.Sleep(time.Minute)
 		}
-		_, err := w.pollAt(1, a, o)
-		if err != nil {
-			w.refused(err, 404, typeUnauthorized, "lost with a disk")
+		w.refuse(0)
+		w.sitesShow(0, request.Verdict{}, 0)
+		for range w.policy.Lifetime {
+			for n := range w.policy.Members().All() {
+				w.refused(errorOf(w.pollAt(n, a, o)), 404, typeUnauthorized, "has no entry in the log and was lost with a disk")
+			}
+			w.refused(a.Finalize(w.ctx, o, newKey()), 404, typeUnauthorized)
+			w.nextBatch()
 		}
-		knownbug.Shows(w.t, err)
+		if status := w.statusOf(r.ID(w.policy)); status != nil {
+			t.Errorf("it has got an entry: %+v", status)
+		}
+		must(a.Collect(w.ctx, w.finalized(a, "a.test")))
 	})
 }
 
@@ -213,5 +223,39 @@ func TestARebuiltDoorDoesNotTakeInvalidBack(t *testing.T) {
 		}
 		w.nextBatch()
 		w.wantEverywhere(statusInvalid, a, o)
+	})
+}
+
+// Operators 4 to 7 have the stamp, and the rest only the key. Operator 7 loses its disk while one of the other three is away.
+func TestARebuiltPeerDoesNotTakeInvalidBack(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		r := must(w.operator(1).Orders.Store.Order(idOf(o))).Request(spki(key), must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(key, "a.test")))))
+		for n := 4; n <= 7; n++ {
+			w.verdictOf(n, r)
+		}
+		stamped := must(w.operator(7).Orders.Store.Order(idOf(o)))
+		for n := 2; n <= 3; n++ {
+			w.ok(w.operator(n).Orders.Do(w.ctx, stamped.ID, func(m *order.Machine) error {
+				return m.Adopt(order.Found{Order: stamped.ID, Terms: stamped.Terms, Binding: order.Binding{KeyHash: stamped.KeyHash}})
+			}))
+		}
+		w.nextBatch()
+		w.nextBatch()
+		if status := must(w.pollAt(7, a, o)); status != statusInvalid {
+			t.Fatalf("its two batches are over, and it is %s", status)
+		}
+		w.stop(6)
+		w.restartFrom(7, t.TempDir())
+		time.Sleep(time.Minute)
+		if status := must(w.pollAt(7, a, o)); status != mayHaveEnded {
+			t.Errorf("it was invalid, and is %s", status)
+		}
+		w.start(6)
+		time.Sleep(time.Minute)
+		if status := must(w.pollAt(7, a, o)); status != statusInvalid {
+			t.Errorf("three peers have its stamp again, and it is %s", status)
+		}
 	})
 }

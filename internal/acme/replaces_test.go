@@ -101,3 +101,30 @@ func TestARenewalThatHasFailedIsNotOfferedAgain(t *testing.T) {
 		}
 	})
 }
+
+// No other door can tell whether the client has had the first order's certificate. docs/design/threat-model.md states that departure.
+func TestAClientWhoseDoorDiedRenewsAtAnotherAtItsFirstTry(t *testing.T) {
+	for steps, stage := range []string{statusPending, statusReady, statusValid} {
+		t.Run(stage, func(t *testing.T) {
+			inInstantWorld(t, func(w *world) {
+				a := w.owner()
+				renew := w.renewing(a)
+				first := must(renew("", "a.test"))
+				if steps > 0 {
+					w.ok(a.Validate(w.ctx, first, request.DNS01))
+				}
+				if steps > 1 {
+					w.ok(a.Finalize(w.ctx, first, newKey()))
+				}
+				w.stop(1)
+				a.Client = w.client(2)
+				second := must(renew("", "a.test"))
+				w.ok(a.Validate(w.ctx, second, request.DNS01))
+				w.ok(a.Finalize(w.ctx, second, newKey()))
+				if must(a.Collect(w.ctx, second)); second.Replaces == "" || second.Replaces != first.Replaces {
+					t.Errorf("it replaces %q, and the first order %q", second.Replaces, first.Replaces)
+				}
+			})
+		})
+	}
+}

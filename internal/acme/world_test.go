@@ -176,7 +176,7 @@ func (w *world) start(n int) {
 	}
 	log := &logCopy{w: w, door: n}
 	run := must(runner.Open(runner.Options{
-		Endings: log, End: log.end, Current: log.current,
+		Endings: log, End: log.end, Current: log.current, Signed: log.signed,
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Keys: keys, Held: w.held,
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&core{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },

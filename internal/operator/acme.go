@@ -26,7 +26,7 @@ func (o *Operator) openACME() (err error) {
 		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
 		Validator: watched{wrap[runner.Validator](o.parts.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk,
 		Held: o.upgrade, Logged: o.Logged, Entered: o.entered, HasEntry: o.hasEntry, Doubted: func() policy.Set { return o.view().Doubted },
-		Endings: o.Endings(), End: o.End, Current: o.confirmSlices,
+		Endings: o.Endings(), End: o.End, Current: o.confirmSlices, Signed: o.Current,
 		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:  o.parts.Now, Logger: o.log,
 	})

@@ -106,16 +106,16 @@ func TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin(t *testing.T)
 	knownbug.Shows(t, err)
 }
 
-func TestKnownBugAnEndedKeyReadsItsOrderUntilSlicesBegin(t *testing.T) {
+func TestAnEndedKeyReadsNoOrderBeforeSlicesBegin(t *testing.T) {
 	dir, poll := inPause(t)
 	spki, _ := acmeclient.SPKI(ed25519.NewKeyFromSeed(make([]byte, 32)))
 	id, _ := request.Thumbprint(spki)
-	accounts, err := accountstore.Open(nil, filepath.Dir(dir))
-	logtest.Must(t, err)
-	logtest.Must(t, errors.Join(accounts.Commit([]account.Record{{ID: id, Key: spki, Old: &account.Old{Closed: true}}}, nil), accounts.Close()))
-	var failure error
-	if _, err := poll("finalized", true); err == nil {
-		failure = errors.New("it has read the order's names")
+	for _, old := range []*account.Old{nil, {Closed: true}, {Ends: []account.OldEnd{{Signed: []byte("a change")}}}} {
+		accounts, err := accountstore.Open(nil, filepath.Dir(dir))
+		logtest.Must(t, err)
+		logtest.Must(t, errors.Join(accounts.Commit([]account.Record{{ID: id, Key: spki, Old: old}}, nil), accounts.Close()))
+		if status, err := poll("finalized", true); (err == nil) != (old == nil) {
+			t.Errorf("with the ending %+v it says %q, %v", old, status, err)
+		}
 	}
-	knownbug.Shows(t, failure)
 }

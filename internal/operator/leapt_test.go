@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
@@ -79,7 +78,7 @@ func TestARebuiltOperatorCallsNoRevocationFromBeforeTheUpgradeExpired(t *testing
 }
 
 // No opening comes before the first batch, to show that it began under earlier rules.
-func TestKnownBugARevocationFromAnUpgradeInTheFirstBatchIsExpired(t *testing.T) {
+func TestARevocationFromAnUpgradeInTheFirstBatchIsNotCalledExpired(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	s := originstest.New(t, p)
 	s.Rules = seal.Rules0
@@ -87,11 +86,12 @@ func TestKnownBugARevocationFromAnUpgradeInTheFirstBatchIsExpired(t *testing.T) 
 	s.Grant(r)
 	s.Rules = seal.CurrentRules
 	closeUpTo(s, 8)
+	if status, err := answering(t, s).status(t.Context(), r.ID(p)); err != nil || status.State != api.Revoked {
+		t.Errorf("an operator that has kept its disk says %+v, %v", status, err)
+	}
 	s.Leap()
 	s.Backfill(0)
-	_, err := answering(t, s).status(t.Context(), r.ID(p))
-	if !errors.Is(err, api.ErrExpired) {
-		err = nil
+	if _, err := answering(t, s).status(t.Context(), r.ID(p)); !errors.As(err, new(*api.RetryError)) {
+		t.Errorf("a rebuilt operator says: %v", err)
 	}
-	knownbug.Shows(t, err)
 }

@@ -50,10 +50,12 @@ Clients recorded every answer. After each 200 for an ending, the old key was tri
 | Three amendments in a row | Each replaced an operator while keys changed. The three newcomers and two founders then served every account |
 | Disks, workers and bursts | Two full disks, and three short ones. A full batch. Calls through workers. certbot and dehydrated changed contacts and deactivated. 400 changes at once at one door took 6.5 s |
 
-## Open
+## Leads, since settled
 
-- A lying door can date a nonce far ahead, keep the signed contacts, and release them when that date comes. They then replace the owner's later ones. They are contacts that the owner once signed.
-- A key that registers while a change to it is under way gets 201, perhaps with the other account's URL. If it then updates its contacts, they become that account's. Both need the holder of both keys.
-- A peer calls its import done 2 s after it has *stored* its last ending. If that slice is still unsigned then, a door can lack it.
+| Lead | Now |
+|---|---|
+| A lying door can date a nonce far ahead, keep the signed contacts, and release them when that date comes | [A stated limit](../bugs/acme/a-door-holds-back-contacts.md) |
+| A key that registers while a change to it is under way gets 201, perhaps with the other account's URL. If it then updates its contacts, they become that account's | [Fixed](../bugs/acme/a-registration-met-a-key-change.md) |
+| A peer calls its import done 2 s after it has *stored* its last ending. If that slice is still unsigned then, a door can lack it | Fixed: the 2 s begin once it is signed. A door obeyed a former key in `TestTheImportIsNotDoneBeforeItsLastSliceIsSigned` |
 
 Not tried on real processes: a spent share, an amendment during the import, a stock client's key change, and liars that forge endings. The first and the last have tests or the simulator.

@@ -134,7 +134,7 @@ func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	}
 	// A liar may withhold its no, and a fault may keep one from the door.
 	unsure := c.policy.MembersAt(c.policy.OpenBatch(l.Time)) &^ c.faultless(s.sent, l.Time)
-	if g.blames&^c.liars == 0 || !c.someHonest(g.blames|unsure) {
+	if g.blames&^c.liars == 0 || (g.blames|unsure).Len() <= c.spare(s.sent, l.Time) {
 		s.lapsedAt |= format.SetOf(l.Operator)
 		if !s.mayHaveLapsed(l.Time, c.policy.Close(s.id.FirstBatch()+1)) {
 			c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
@@ -145,9 +145,13 @@ func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	}
 }
 
-// someHonest reports whether a set has more operators than may be faulty.
-func (c *checker) someHonest(set format.Set) bool {
-	return set.Len() > len(c.policy.Operators)-c.policy.Quorum
+// spare returns the fewest members that a quorum could do without between two times. An empty seat makes that one less.
+func (c *checker) spare(from, to time.Time) int {
+	members := len(c.policy.Operators)
+	for batch := c.policy.OpenBatch(from); batch <= c.policy.OpenBatch(to); batch++ {
+		members = min(members, c.policy.MembersAt(batch).Len())
+	}
+	return members - c.policy.Quorum
 }
 
 // checkOutcome tests P4, and that what the owner was told is what the log has.

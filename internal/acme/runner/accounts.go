@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 var (
@@ -37,6 +38,7 @@ type Accounts struct {
 	silent     atomic.Uint64 // a policy.Set
 	leaseStart atomic.Pointer[time.Time]
 	leaseEnd   atomic.Pointer[time.Time]
+	startedIn  atomic.Pointer[uint64]
 	unimported atomic.Int64
 	ownImport  atomic.Bool               // it is done, and every lease has the outcome
 	importedAt atomic.Pointer[time.Time] // when a quorum had said the same
@@ -140,6 +142,14 @@ func (a *Accounts) propose(propose func(*account.Machine) (account.Ticket, error
 func (a *Accounts) tick() {
 	a.machine.Tick(time.Since(a.began))
 	a.machine.Clock = a.Now()
+}
+
+// follow tells the machine where the log stands. It needs mu.
+func (a *Accounts) follow() {
+	next, latest := order.NextBatch(a.Log), a.Log.Latest()
+	a.machine.Follow(latest.Newest(a.Policy), next)
+	a.machine.Overdue = !a.Now().Before(a.Policy.Close(next))
+	a.machine.LoneCopies = latest != nil && latest.FormatOf(latest.First()) == window.Format1
 }
 
 func (a *Accounts) receive(from int, messages []account.Message) {
@@ -257,7 +267,7 @@ func (a *Accounts) run(ctx context.Context) {
 func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	a.mu.Lock()
 	a.machine, a.began = account.New(account.Config{Policy: a.Policy, Self: a.Self, Life: rand.Uint64(), Storage: store, Keys: a}), time.Now()
-	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
+	a.follow()
 	a.store.Store(store)
 	a.mu.Unlock()
 
@@ -299,9 +309,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
 	a.mu.Lock()
 	a.tick()
-	next := order.NextBatch(a.Log)
-	a.machine.Follow(a.Log.Latest().Newest(a.Policy), next)
-	a.machine.Overdue = !a.Now().Before(a.Policy.Close(next))
+	a.follow()
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
 	a.machine.Importing = !a.ownImport.Load()

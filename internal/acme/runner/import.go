@@ -46,6 +46,8 @@ func (a *Accounts) importOld(ctx context.Context, store *accountstore.Store) {
 		}
 	}
 	if hadAny {
+		for a.Signed(ctx) != nil && pace.For(ctx, importPause) { // No lease covers a slice that is only stored.
+		}
 		pace.For(ctx, account.LeaseTime) // as before any ending is confirmed
 	}
 	a.ownImport.Store(ctx.Err() == nil)

@@ -3,10 +3,12 @@ package runner
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
 
@@ -27,6 +29,7 @@ func (a *Accounts) renewLease(ctx context.Context) {
 		pause := renewEvery / 10
 		if a.Current(round) == nil {
 			if !a.IsCurrent() {
+				a.startedIn.CompareAndSwap(nil, new(order.NextBatch(a.Log)))
 				a.leaseStart.Store(new(time.Now()))
 			}
 			a.leaseEnd.Store(new(asked.Add(account.LeaseTime)))
@@ -45,6 +48,14 @@ func (a *Accounts) IsCurrentFor(moment time.Time) bool {
 
 // IsCurrent implements [account.Keeper].
 func (a *Accounts) IsCurrent() bool { return a.IsCurrentFor(time.Now()) }
+
+// StartedIn is that of [order.View]: the first batch that was unpublished when this operator first had its lease.
+func (a *Accounts) StartedIn() uint64 {
+	if batch := a.startedIn.Load(); batch != nil {
+		return *batch
+	}
+	return math.MaxUint64
+}
 
 // InTouchSince returns when this operator last got its quorum back, which is now if it has none. It waits for no lock.
 func (a *Accounts) InTouchSince() time.Time {

@@ -83,6 +83,8 @@ type Options struct {
 	End     func(context.Context, *ending.Ending) error
 	// Current returns nil once the log here has every slice that was signed before the call.
 	Current func(context.Context) error
+	// Signed returns nil once a quorum has signed every slice that the log here had before the call.
+	Signed func(context.Context) error
 	// Held may be nil.
 	Held Held
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.

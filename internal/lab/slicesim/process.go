@@ -63,6 +63,7 @@ type life struct {
 	summary   slicer.Summary // after the last step
 	wal       *wal.Log
 	inherited uint64 // the log's size when its recovery ended
+	startedIn uint64 // and its open batch
 	born      time.Duration
 	lacking   uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
 	native    *native.Machine
@@ -243,7 +244,7 @@ func (l *life) step() {
 	ready := l.core.Advance()
 	recovering := l.summary.Recovering
 	if l.summary = l.core.Summary(); recovering && l.summary.Head != nil {
-		l.inherited = l.summary.Head.Size
+		l.inherited, l.startedIn = l.summary.Head.Size, l.summary.Batch
 	}
 	r.notePolicy(l.summary.Policy)
 	if l.honest() {

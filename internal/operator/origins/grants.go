@@ -164,16 +164,17 @@ func (o *Origins) grantIn(batch uint64, id request.ID) (Found, error) {
 }
 
 // MayLackGrants reports whether a closed batch was copied, and had slices under [seal.Rules0], whose grants no chain has.
-func (o *Origins) MayLackGrants(batch uint64) (bool, error) {
+// Nothing shows under which rules the first batch with slices began.
+func (o *Origins) MayLackGrants(batch, firstWithSlices uint64) (bool, error) {
 	mark, err := read(o.requests, kindCopied.at(batch))
 	if mark == nil && err == nil {
 		mark, err = read(o.requests, kindEnd.at(batch)) // An earlier release left only this.
 	}
-	if mark == nil || err != nil {
-		return false, err
+	if mark == nil || err != nil || batch == firstWithSlices {
+		return mark != nil, err
 	}
 	// The batch of the upgrade closed under later rules than it began with.
-	for _, closed := range []uint64{batch, max(batch, 1) - 1} {
+	for _, closed := range []uint64{batch, batch - 1} {
 		if o.standing().lacks(closed, closed) {
 			return false, ErrGap
 		}

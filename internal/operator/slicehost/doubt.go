@@ -15,7 +15,7 @@ func (r Reading) DoubtOfExpiry(id request.ID) error {
 		if r.latest.RevocationsOf(batch) == (mtc.Hash{}) {
 			continue
 		}
-		switch lacks, err := r.origins.MayLackGrants(batch); {
+		switch lacks, err := r.origins.MayLackGrants(batch, r.latest.Boundary3); {
 		case err != nil:
 			return indexError{err}
 		case lacks:

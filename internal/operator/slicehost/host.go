@@ -125,7 +125,7 @@ func Open(c Config) (*Host, error) {
 		c.Equip(&h.tools)
 	}
 	summary := h.summarize()
-	h.view.Store(&View{Summary: summary, At: time.Now(), restored: summary.Applied})
+	h.view.Store(&View{Summary: summary, At: time.Now(), restored: summary.Applied, given: new(atomic.Uint64)})
 	return h, nil
 }
 

@@ -181,8 +181,8 @@ func (r Reading) included(id request.ID, entries []origins.Entry) (*api.Status, 
 	case s.Certificate != nil:
 	case r.view.Closed() != nil: // It may have given the certificate before, on the word of peers that it now lacks.
 		return nil, r.view.Closed()
-	case s.MissingSigners == 0 && entries[0].Index < r.view.inherited: // Or on their word to an earlier life.
-		return nil, &api.RetryError{Reason: "this operator has restarted, and too few others have since said that they store the entry's signatures", After: time.Second}
+	case s.MissingSigners == 0 && r.view.mayHaveGiven(entries[0].Index): // Or of peers that have since left or lost their disks.
+		return nil, &api.RetryError{Reason: "too few other operators now say that they store the entry's signatures", After: time.Second}
 	case r.view.Forgetful && entries[0].Index < r.view.inherited && slices.ContainsFunc(entries, r.mayBeSignedElsewhere): // Or with signatures that it has lost.
 		return nil, &api.RetryError{Reason: "this operator has restarted, and is fetching the entry's signatures", After: time.Second}
 	case s.MissingSigners == 0:
@@ -266,6 +266,9 @@ func (r Reading) prove(s *api.Status, e origins.Entry, key []byte) (err error) {
 		s.Certificate, err = r.compact(e, key)
 	case spread:
 		s.Certificate, err = standalone(p, inclusion, entry, key)
+	}
+	if s.Certificate != nil {
+		r.view.noteGiven(e.Index)
 	}
 	if s.Certificate != nil || complete {
 		missing = 0

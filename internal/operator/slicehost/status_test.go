@@ -333,3 +333,64 @@ func TestARebuiltDoorDoesNotCallACompleteEntryShort(t *testing.T) {
 		o.atEachStep.Store(nil)
 	})
 }
+
+// Only an old head has the signature of operator 5. Peers that are rebuilt announce a new head before they have fetched that.
+func TestACertificateIsNotTakenBackWhilePeersAreRebuilt(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(6)
+		o.stop(7)
+		r, door := o.requests(1)[0], o.node(1)
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		o.atEachStep.Store(new(func(number int) {
+			if number != 1 {
+				return
+			}
+			if s, err := door.status(r.ID(o.policy)); err == nil && s.Certificate == nil {
+				t.Errorf("it has given the certificate, and now says: %s", s.Detail)
+			}
+		}))
+		o.stop(5)
+		o.start(6)
+		o.start(7)
+		o.obtain(2, 1)
+		for _, number := range []int{4, 6, 7} {
+			o.stop(number)
+			o.dirs[number] = t.TempDir()
+		}
+		for _, number := range []int{4, 6, 7} {
+			o.start(number)
+		}
+		time.Sleep(time.Duration(o.policy.Lifetime+6) * period)
+		o.await("it gives the certificate again", func() bool {
+			s, err := door.status(r.ID(o.policy))
+			return err == nil && s.Certificate != nil
+		})
+		o.atEachStep.Store(nil)
+	})
+}
+
+// Only an old head has the signature of operator 5, and no operator fetches a head that is past the horizon.
+func TestADoorThatIsRebuiltPastTheHorizonGivesACertificateFromTheLog(t *testing.T) {
+	inCluster(t, func(t *testing.T, o *owner) {
+		o.stop(6)
+		o.stop(7)
+		r := o.requests(1)[0]
+		_, err := o.certify(1, o.up(), r)
+		logtest.Must(t, err)
+		o.start(6)
+		o.start(7)
+		o.stop(5)
+		time.Sleep(time.Duration(o.policy.Lifetime+6) * period)
+		o.stop(1)
+		o.dirs[1] = t.TempDir()
+		o.start(1)
+		o.await("it gives the certificate again", func() bool {
+			s, err := o.node(1).status(r.ID(o.policy))
+			if err == nil && s.Certificate == nil {
+				t.Fatalf("it has given the certificate, and now says: %s", s.Detail)
+			}
+			return err == nil
+		})
+	})
+}

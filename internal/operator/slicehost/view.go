@@ -2,13 +2,14 @@ package slicehost
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 )
 
-// A View is where the core stood after a step. It never changes.
+// A View is where the core stood after a step. Only its field given changes.
 type View struct {
 	slicer.Summary
 	At time.Time
@@ -18,6 +19,8 @@ type View struct {
 	restored uint64
 	// inherited is the log's size when this life's recovery ended. An earlier life may have given those entries' certificates.
 	inherited uint64
+	// given is one past the highest index whose certificate this life has given. All its views share it.
+	given *atomic.Uint64
 	// apartAt is since when less than a quorum has been up, or zero.
 	apartAt time.Time
 }
@@ -31,6 +34,19 @@ func (v *View) Signed() uint64 {
 		return last.Number
 	}
 	return 0
+}
+
+func (v *View) noteGiven(index uint64) {
+	for v.given != nil {
+		if given := v.given.Load(); index < given || v.given.CompareAndSwap(given, index+1) {
+			return
+		}
+	}
+}
+
+// mayHaveGiven reports whether this operator may have given an entry's certificate, in this life or an earlier one.
+func (v *View) mayHaveGiven(index uint64) bool {
+	return index < v.inherited || v.given != nil && index < v.given.Load()
 }
 
 // Waited returns for how long a seal has waited for its slice, or a slice for its signatures.
@@ -47,7 +63,7 @@ func (h *Host) Forgetful() bool { return h.View().Forgetful || h.store.LiveGaps(
 // look runs on the loop.
 func (h *Host) look() {
 	old, v := h.View(), &View{Summary: h.summarize(), At: time.Now()}
-	v.restored, v.inherited = old.restored, old.inherited
+	v.restored, v.inherited, v.given = old.restored, old.inherited, old.given
 	if old.Recovering && v.Head != nil {
 		v.inherited = v.Head.Size
 	}

@@ -46,8 +46,9 @@ func (c Commit) write(w *wire.Writer) {
 	w.Bytes(c.Signature)
 }
 
+const mostNumber = 1 << 62
+
 func readCommit(r *wire.Reader) Commit {
-	const mostNumber = 1 << 62
 	c := Commit{Door: r.U8(), Revision: r.U32(), Number: r.U64(), Signature: slices.Clone(r.Raw(r.Count(ed25519.SignatureSize)))}
 	if c.Number > mostNumber {
 		r.Fail("commit number %d is too high", c.Number)

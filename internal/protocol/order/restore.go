@@ -66,7 +66,7 @@ type numbering struct {
 	// stored is the highest that each operator is known to store, and confirmed that of a quorum.
 	stored    [policy.MaxOperator + 1]uint64
 	confirmed uint64
-	// first must be confirmed for the orders of earlier runs, unconfirmed has what must be for those
+	// first, this run's lowest, must be confirmed for the orders of earlier runs, unconfirmed has what must be for those
 	// that have ended since, and wanted is the highest of all those.
 	first, wanted uint64
 	unconfirmed   map[mtc.Hash]uint64
@@ -185,7 +185,7 @@ func (m *Machine) knowsMembers() bool {
 func (m *Machine) advance() {
 	n, signer := &m.numbering, m.signingPolicy()
 	next := Commit{Door: m.Self, Revision: signer.Revision(), Number: max(n.of(m.Self).Number+1, uint64(max(m.clock.UnixMicro(), 0)))}
-	if n.returned.Revision == next.Revision {
+	if n.returned.Revision == next.Revision && n.returned.Number < mostNumber/2 { // Only a thief of the key signs more, to leave no room above.
 		next.Number = max(next.Number, n.returned.Number+1)
 	}
 	var err error
@@ -194,6 +194,9 @@ func (m *Machine) advance() {
 		return
 	}
 	m.keepCommit(next)
+	if n.stored[m.Self] == 0 {
+		n.first = next.Number
+	}
 	n.stored[m.Self] = next.Number
 }
 
@@ -266,7 +269,7 @@ func (m *Machine) hearAnnounce(door int, a Announce) {
 }
 
 func (m *Machine) hearStored(peer int, s Stored) {
-	if n := &m.numbering; s.Number <= n.stored[m.Self] && s.Number > n.stored[peer] {
+	if n := &m.numbering; n.first <= s.Number && s.Number <= n.stored[m.Self] && s.Number > n.stored[peer] {
 		n.stored[peer] = s.Number
 		m.countStored()
 	}

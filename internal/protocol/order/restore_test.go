@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -391,4 +392,46 @@ func TestTheFirstStartOnAnEarlierReleasesDiskForgetsNothing(t *testing.T) {
 	r.want(id, order.StatusDeactivated)
 	r.start(1, earlier)
 	r.want(id, "forgotten")
+}
+
+// Four peers' word that they store a number of an earlier run is on its way when the door starts from an old disk.
+func TestWordOfAnEarlierRunsNumberConfirmsNothing(t *testing.T) {
+	r := newRing(t)
+	id := r.place()
+	_ = r.machines[1].Deactivate(id)
+	r.want(id, order.StatusDeactivated)
+	backup := r.backUp(1)
+	r.alter = func(_, _ int, m order.Message) order.Message {
+		if _, ok := m.(order.Announce); ok {
+			return nil
+		}
+		return m
+	}
+	r.place()
+	earlier := r.backUp(1).commits.Highest
+	r.start(1, backup)
+	r.want(id, "held")
+	for peer := 2; peer <= 5; peer++ {
+		r.machines[1].Receive(peer, order.Stored{Number: earlier[slices.IndexFunc(earlier, func(c order.Commit) bool { return c.Door == 1 })].Number})
+	}
+	r.want(id, "held")
+	r.alter = nil
+	r.want(id, order.StatusDeactivated)
+}
+
+func TestAThiefOfADoorsKeyCannotMakeItsDiskUnreadable(t *testing.T) {
+	r := newRing(t)
+	stolen := r.signed(1, 0, 0, 1<<62)
+	for peer := 2; peer <= 7; peer++ {
+		r.machines[peer].Receive(1, order.Announce{Commit: stolen})
+	}
+	r.settle()
+	r.start(1, r.backUp(1))
+	r.settle()
+	id := r.place()
+	_ = r.machines[1].Deactivate(id)
+	r.want(id, order.StatusDeactivated)
+	if r.disks[1].commits.Run == 0 {
+		t.Error("its stored numbers do not parse")
+	}
 }

@@ -44,8 +44,10 @@ type View struct {
 	// Knows is [Machine.Knows].
 	Knows bool
 	// Next is the first batch that is not published. It must be read before the log is.
-	Next   uint64
-	Logged Logged
+	Next uint64
+	// StartedIn is no earlier than the Next that it had when it last stopped.
+	StartedIn uint64
+	Logged    Logged
 	// Ended says that the time for which its owner may fetch its certificate is over.
 	Ended bool
 	// PeersShareStamp is what a [Machine.Survey] has found. It matters only if [Order.NeedsSurvey] says so.
@@ -75,10 +77,11 @@ func (o *Order) MayHaveEnded(v View) bool {
 	return o.Status(v) == StatusProcessing && (v.Logged == LoggedUnsure || v.Logged == LoggedEntered || o.mayHaveLostItsStamp(v) || o.hasMissedItsBatches(v))
 }
 
-// mayHaveLostItsStamp reports whether an order has expired with no entry, and its front door knows it only from others.
-// Before it lost its disk, that door may have ended the order by a stamp that no peer has.
+// mayHaveLostItsStamp reports whether an order has no entry, and this operator may have ended it by a stamp that it has
+// lost with its disk. That was in an earlier run, or else at the order's front door, where no peer need have the stamp.
 func (o *Order) mayHaveLostItsStamp(v View) bool {
-	return v.Logged == LoggedAbsent && o.door() == v.Self && !o.IsOwn() && !o.Stamped && o.Expired(v.Policy, v.Next)
+	mayHaveEnded := min(v.StartedIn, v.Next) > o.Batch+1 || o.door() == v.Self && o.Expired(v.Policy, v.Next)
+	return v.Logged == LoggedAbsent && !o.IsOwn() && !o.Stamped && mayHaveEnded
 }
 
 func (o *Order) statusBeforeFinalize(v View) Status {

@@ -126,8 +126,8 @@ func (s *Store) Record(id string) (account.Record, error) {
 	return r, err
 }
 
-func (s *Store) readRecord(tx *bbolt.Tx, id string) account.Record {
-	if value := s.get(tx, recordTable, []byte(id)); value != nil {
+func (f *file) readRecord(tx *bbolt.Tx, id string) account.Record {
+	if value := f.get(tx, recordTable, []byte(id)); value != nil {
 		return account.Unmarshal(value)
 	}
 	return account.Record{ID: id}

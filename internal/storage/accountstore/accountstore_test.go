@@ -185,6 +185,22 @@ func TestReleasedFileIsConverted(t *testing.T) {
 	}
 }
 
+func TestEndingsAreReadFromAFileThatIsNotConverted(t *testing.T) {
+	file := must(os.ReadFile("testdata/release/" + FileName))
+	s, dir := must(Open(nil, folderWith(t, file))), folderWith(t, file)
+	defer s.Close()
+	endings := must(s.OldEndings())
+	records, _, _ := s.Changes(account.Cursor{})
+	for _, r := range append(records, madeUp(0, 1)...) {
+		if ended := must(HasEnded(dir, r.ID)); ended != slices.Contains(endings, r.ID) {
+			t.Errorf("of %+v it says %t", r, ended)
+		}
+	}
+	if !slices.Equal(must(os.ReadFile(filepath.Join(dir, FileName))), file) {
+		t.Error("the file has changed")
+	}
+}
+
 func BenchmarkOpenAMillion(b *testing.B) {
 	dir := b.TempDir()
 	s := must(Open(nil, dir))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -152,4 +153,26 @@ func releasedRecord(id, value []byte) account.Record {
 		panic("an account does not match its key")
 	}
 	return r
+}
+
+// HasEnded reports whether the store in a folder, of any release, has an earlier release's ending of a key. It changes nothing.
+func HasEnded(dir, id string) (ended bool, _ error) {
+	f, err := openFile(filepath.Join(dir, FileName), true)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	err = f.view(func(tx *bbolt.Tx) error {
+		if accounts := tx.Bucket([]byte(releasedAccounts)); accounts == nil {
+			ended = f.readRecord(tx, id).Old.HasEnded()
+		} else if relayed, _ := tableIn(tx, releasedRelayed).Cursor().Seek([]byte(id)); bytes.HasPrefix(relayed, []byte(id)) {
+			ended = true
+		} else if value := accounts.Get([]byte(id)); value != nil {
+			ended = releasedRecord([]byte(id), value).Old.HasEnded()
+		}
+		return nil
+	})
+	return ended, err
 }

@@ -1,6 +1,6 @@
 # A rebuilt door took `invalid` back
 
-**Fixed, for an order that has expired.** `sim --revoke` failed on seed 53008611, and with `--amend` on 53018419 and 53018879: three of 20,000.
+**Fixed.** `sim --revoke` failed on seed 53008611, and with `--amend` on 53018419 and 53018879: three of 20,000.
 
 The order's key was listed, so every endorser refused it. An endorser keeps an order's key when it reads the parcel, but its stamp only with a yes.
 The order expired, and its door said `invalid`, by a stamp that only its own disk had. It then lost that disk, and got the key from its peers, with no stamp.
@@ -16,4 +16,16 @@ The simulator lacks the server's second search for a stamp (`lacksStamp`), so it
 | 503 at every operator that lacks the stamp | Tried first. It changes a documented answer at six operators which never gave another |
 | 503 at the order's door | Taken |
 
-**What is left, by reading.** Before an order expires, an operator says `invalid` only if three peers have its stamp. If it then loses its disk, and too few of those answer its search, it says `processing` until they do. No seed has shown that.
+## At any other operator
+
+An operator also says `invalid` if three peers have its stamp. When it then lost its disk, and one of those was down, it said `processing`: `TestARebuiltPeerDoesNotTakeInvalidBack`.
+
+**The fix.** It can have said `invalid` only after the batch that follows the order's own. Within one run it keeps the stamp by which it said so.
+So an operator with no stamp cannot tell only if its run began after that, and it then holds the poll. Those that stayed up answer as before.
+
+| Option | Fault |
+|---|---|
+| 503 unless four peers say that they have no stamp | One of the three can be a liar, and deny it |
+| 503 only after the peers have shown that the disk is old | They cannot show that to an operator that has made no order since its backup |
+
+The cost: after a plain restart, an order with no entry and no stamp at three peers gets 503 there for the rest of its `lifetime`, which is one batch by default.

@@ -17,4 +17,4 @@ A model-run test of that had two peers fail one name, and two another. The noes 
 - Under three peers that answer have a no for a name that the backup has as untried, as when the door was one of three that failed it, as a test showed. Believing two was tried, and let two liars fail any open order after a restart, as the last test above showed. The order is then truly open: five can still pass it.
 - The second replacement, if the backup lacks the first, as a test showed. The account's list of orders lacks that order too. No cure was coded. The log has the claim, but no index by it, so each renewal after a start would read some batches of records, or ask peers that keep a new index. Any other door takes such an order by design, and `replaces` lifts no limit.
 
-**Fixed** since, but for the second replacement, which is a [known issue](../../../docs/reference/known-issues.md#wrong-answers): [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.
+**Fixed** since, but for the second replacement, which [RFC 9773 allows](a-second-replacement-at-another-door.md): [a restored door knows that it is one](../../decisions/a-restored-door-knows.md). The mechanism above is gone, and `internal/acme/restored_test.go` has the tests that took the place of these.

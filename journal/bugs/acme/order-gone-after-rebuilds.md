@@ -29,10 +29,14 @@ The call is now held while the client can wait: `TestAFinalizeOutwaitsItsDoorsRe
 **The 404 has no fix at the poll.** Every disk is then the same as if the order had never been made, and an order's URL does not give its names or its account. Only copying every finalized order at each rebuild would keep it.
 
 **A trial of that copy.** In about 40 lines, an operator with an empty store asked its peers to name their finalized orders that have no entry, and sought each as a poll does.
-It works: in the story of `TestKnownBugAnOrderWithNoEntryIsUnknownOnceAllDisksAreLost`, the order was `invalid` after seven rebuilds. No index has such orders, so each peer reads all its orders: 0.35 s for 100,000, on a busy machine.
+It works: in the story of the test below, the order was `invalid` after seven rebuilds. No index has such orders, so each peer reads all its orders: 0.35 s for 100,000, on a busy machine.
 
 It was not kept. It asked once, missed an old disk, and let a liar have any number of scans and searches made. It needs a new message with pages, repeats and a budget, as the accounts' copy has.
 Meanwhile, the order was promised nothing, and either answer ends its client.
 
 **Looked at again.** That trial's code was not kept, and it was not written again. A push is no smaller: the reminders of deactivations carry 4 kB a second, so the 100,000 orders that an overload can leave without an entry would take over an hour a round, and need a new mark in the store.
 What was false in the 404 was its reason, which said that the order was too old or not finalized. It now names a lost disk too. The status remains.
+
+**The answer is true.** The order was never acknowledged, no disk has its terms, and so nothing can give it an entry. "There is no such order" is then a fact, and the reason names its cause.
+Every failed order gets the same 404 one batch after it expires, and so does an open one at a restored door. A copy at each rebuild would put that off by hours, and not if five disks go at once.
+`TestAnOrderWithNoEntryIsGoneForGoodOnceAllDisksAreLost` pins that all seven say so, that it gets no entry, and that the owner can order again.

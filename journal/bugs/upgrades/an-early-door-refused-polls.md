@@ -8,6 +8,9 @@
 
 **Test.** `TestAPollIsAnsweredBeforeSlicesBegin` failed, and the finder's script passes. Polls were also answered on the data of all four earlier releases, and two of them were then gone back to.
 
-**Cost.** An index of those orders in memory, from the first such poll until slices begin. As at a door that is cut off, the order's own key can read it after the account has replaced that key, and an old disk says `processing` of an order that has ended.
+**Cost.** An index of those orders in memory, from the first such poll until slices begin. An old disk says `processing` of an order that has ended.
 
 **Left.** An order from a batch that is published may have been called `valid`, and a changed account key cannot be looked up. Those polls still get 503 until slices begin, as certificates do: `TestKnownBugAnOrderOfAPublishedBatchIsRefusedUntilSlicesBegin`.
+
+**An ended key** could read its order here. Each such poll now looks the key up in the earlier release's accounts, read-only, and gets 503 if it has ended: `TestAnEndedKeyReadsNoOrderBeforeSlicesBegin`.
+An ending that this door missed, or that the others confirm after it has upgraded, is on no disk or link that it can read. Only 503 for every poll would cover that, which is the bug above.

@@ -24,7 +24,7 @@ func newOperator() operator {
 	p, _ := policytest.New(policy.Policy{Capacity: 1000}, 7)
 	store := new(ordertest.Accounts)
 	o := operator{account.New(account.Config{Policy: p, Self: 1, Life: 7, Storage: store, Keys: ordertest.NewKeeper()}), store}
-	o.Clock = today
+	o.Clock, o.LoneCopies = today, true // A peer can then have the most stored.
 	return o
 }
 

@@ -89,10 +89,20 @@ func (c *Contacts) Beats(other *Contacts) bool {
 	return cmp.Or(cmp.Compare(c.rank(), other.rank()), byDate, cmp.Compare(c.Revision, other.Revision), bytes.Compare(c.Signed, other.Signed)) > 0
 }
 
+// Update reports whether contacts are an update of an account. Their key may have signed them for an account of its own, before a change took it.
+func (c *Contacts) Update(account string) bool {
+	m, err := jws.Parse(c.Signed)
+	if err != nil {
+		return false
+	}
+	id, _ := ending.IDOf(m.URL)
+	return id == account
+}
+
 // ContactsOf returns the record that has an account's contacts: that of its newest key that has updated them, or else its first.
 func ContactsOf(records Records, a *Account) (Record, error) {
 	for _, change := range slices.Backward(a.Changes) {
-		if r, err := records.Record(change.NextThumbprint); err != nil || r.Contacts.IsUpdate {
+		if r, err := records.Record(change.NextThumbprint); err != nil || r.Contacts.Update(a.ID) {
 			return r, err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 )
@@ -81,14 +83,74 @@ func TestUnsignedContactsAreCopiedAndThreeCorrectThem(t *testing.T) {
 func TestThePresentKeysContactsBeatAFormerKeys(t *testing.T) {
 	keys, first, second := ordertest.NewKeeper(), ordertest.NewKey(1), ordertest.NewKey(2)
 	keys.Add(first.ChangeTo(first.Thumbprint, second))
-	a := must(account.ByID(keys, first.Thumbprint))
+	a, bySecond := must(account.ByID(keys, first.Thumbprint)), recordOf(second)
+	bySecond.Contacts = second.Contacts(ending.PathAccount+a.ID, today.Add(2*time.Second), "c")
 	for _, step := range []struct {
 		stored account.Record
 		want   string
-	}{{updated(first, 0, "a"), "a"}, {registered(second, 1, "b"), "a"}, {updated(second, 2, "c"), "c"}, {updated(first, 3, "thief"), "c"}} {
+	}{{updated(first, 0, "a"), "a"}, {registered(second, 1, "b"), "a"}, {updated(second, 1, "its own"), "a"}, {bySecond, "c"}, {updated(first, 3, "thief"), "c"}} {
 		keys.Commit(1, account.Ready{Records: []account.Record{step.stored}})
 		if got := must(account.ContactsOf(keys, &a)).Contacts.URLs; got[0] != step.want {
 			t.Errorf("after %v they are %v", step.stored.Contacts.URLs, got)
+		}
+	}
+}
+
+func TestTwoLiarsPlantNoContactsWhereThereIsNoRecord(t *testing.T) {
+	for revision := range uint64(2) {
+		o, k := newOperator(), ordertest.NewKey("owner")
+		o.LoneCopies = false
+		for _, liar := range []int{6, 7, 6, 7} {
+			o.offer(liar, unsigned(k, revision, "false"))
+		}
+		if o.offer(2, recordOf(k)); o.has(k).Key == nil || o.has(k).Contacts.URLs != nil {
+			t.Errorf("it has %+v", o.has(k))
+		}
+	}
+}
+
+// The liars come first, and the operator restarts between any two feeds.
+func TestARebuiltOperatorCopiesUnsignedContactsFromThreeFeeds(t *testing.T) {
+	for revision := range uint64(2) {
+		o, k := newOperator(), ordertest.NewKey("owner")
+		for i, peer := range []int{6, 7, 2, 3, 4} {
+			theirs := unsigned(k, revision, map[bool]string{true: "true", false: "false"}[peer < 6])
+			o.Machine = account.New(o.Config)
+			o.Receive(peer, account.Page{Pull: account.Pull{Life: o.Life}, Records: []account.Record{theirs}})
+			o.step()
+			stored := o.has(k)
+			stored = account.Unmarshal(stored.Marshal())
+			o.store.Commit(o.Life, account.Ready{Records: []account.Record{stored}})
+			if got := stored.Contacts.URLs; i < 4 && got != nil || i == 4 && !slices.Equal(got, []string{"true"}) {
+				t.Errorf("after %d feeds it has %v", i+1, got)
+			}
+		}
+	}
+}
+
+// Otherwise two keys that were stolen, and one that is stolen after their replacement, could set any old account's contacts.
+func TestOnlyKeysInForceVouchForUnsignedContacts(t *testing.T) {
+	o, k := newOperator(), ordertest.NewKey("owner")
+	o.LoneCopies = false
+	o.offer(6, unsigned(k, 1, "false"))
+	o.offer(7, unsigned(k, 1, "false"))
+	o.Follow(must(o.Policy.Amend(policytest.Amendment(o.Policy, policytest.Rotate(6), policytest.Rotate(7)), 10)), 12)
+	if o.offer(2, unsigned(k, 1, "false")); o.has(k).Contacts.URLs != nil {
+		t.Errorf("it has %v", o.has(k).Contacts.URLs)
+	}
+}
+
+// The door has dated the owner's nonce ahead, and kept the call. docs/design/threat-model.md states that limit.
+func TestALyingDoorCanHoldBackContactsThatTheOwnerHasSigned(t *testing.T) {
+	o, k := newOperator(), ordertest.NewKey("owner")
+	held := updated(k, 86400, "earlier")
+	o.offer(2, updated(k, 0, "later"))
+	for _, want := range []string{"later", "earlier", "latest"} {
+		if o.offer(7, held); o.has(k).Contacts.URLs[0] != want {
+			t.Errorf("they are %v, and not %s", o.has(k).Contacts.URLs, want)
+		}
+		if o.Clock = o.Clock.Add(24 * time.Hour); want == "earlier" {
+			o.offer(2, updated(k, 86401, "latest"))
 		}
 	}
 }

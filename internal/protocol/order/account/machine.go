@@ -88,6 +88,9 @@ type Machine struct {
 	Large bool
 	// Importing, likewise, says that some door may not find all of this operator's old endings in its log.
 	Importing bool
+	// LoneCopies, likewise, says that the consortium has lately run the first release, which kept an account at one front door.
+	// One peer's word is then all that can be had of its contacts.
+	LoneCopies bool
 
 	// Overdue, likewise, says that the first unpublished batch is past its close, so that the next may have opened elsewhere.
 	Overdue bool

@@ -2,10 +2,13 @@ package account
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -35,11 +38,12 @@ func (m *Machine) merge(from int, p purse, theirs Record) error {
 		return err
 	}
 	isNew, isNewer := r.Key == nil, theirs.Contacts.Signed != nil && theirs.Contacts.Beats(&r.Contacts) && !bytes.Equal(theirs.Contacts.Signed, r.Contacts.Signed)
+	claim, isClaim := m.claimIn(from, &r, &theirs.Contacts)
 	switch spent := m.isSpent(from, p); {
-	case !isNew && !isNewer:
+	case !isNew && !isNewer && (!isClaim || spent && p == answered):
 		return nil
 	case spent && p == answered && isNew: // A door can always afford a key that it has asked about.
-		theirs.Contacts, isNewer = Contacts{}, false
+		theirs.Contacts, isNewer, isClaim = Contacts{}, false, false
 	case spent, isNewer && from != m.Self && m.isSpent(from, forged):
 		return errOverBudget
 	}
@@ -49,8 +53,11 @@ func (m *Machine) merge(from int, p purse, theirs Record) error {
 		}
 		r.Key, r.Local = ending.Canonical(theirs.Key), theirs.Local && from == m.Self
 	}
-	if isNew && theirs.Contacts.Signed == nil { // An account of the first release may have no other copy.
+	if isNew && theirs.Contacts.Signed == nil && m.LoneCopies {
 		r.Contacts = Contacts{URLs: theirs.Contacts.URLs}
+	}
+	if isClaim {
+		m.countClaim(&r, claim, theirs.Contacts)
 	}
 	if isNewer {
 		if err := m.takeContacts(from, &r, theirs.Contacts.Signed); err != nil {
@@ -71,22 +78,27 @@ func (m *Machine) takeContacts(from int, r *Record, signed []byte) error {
 	case c.Date > m.Clock.Add(clockSlack).Unix():
 		return ErrDatedAhead
 	}
-	r.Contacts = c
+	r.Contacts, r.Claims = c, nil
 	return nil
 }
 
-// countUnsigned takes an earlier release's contacts once more peers have given them in one round than can lie.
-func (m *Machine) countUnsigned(from int, waiting *round, theirs Record) {
-	r, err := m.record(theirs.ID)
-	if err != nil || r.Key == nil || theirs.Contacts.Signed != nil || !theirs.Contacts.Beats(&r.Contacts) || !m.members.Has(from) {
-		return
+// claimIn returns a member's word on unsigned contacts, if that is news and they would replace a record's.
+func (m *Machine) claimIn(from int, r *Record, theirs *Contacts) (_ Claim, ok bool) {
+	fillsIn := r.Contacts.rank() == 0 && !slices.Equal(theirs.URLs, r.Contacts.URLs) && len(theirs.URLs) > 0
+	if theirs.Signed != nil || !theirs.Beats(&r.Contacts) && !fillsIn || !m.members.Has(from) {
+		return Claim{}, false
 	}
-	if waiting.unsigned == nil {
-		waiting.unsigned = map[string]int{}
-	}
-	given := string((&Record{Contacts: theirs.Contacts}).Marshal())
-	if waiting.unsigned[given]++; waiting.unsigned[given] > m.Policy.Faults() {
-		r.Contacts = theirs.Contacts
-		m.changed[r.ID] = r
+	var w wire.Writer
+	w.U64(m.inForceFrom) // A key that is retired may have been stolen.
+	theirs.write(&w)
+	claim := Claim{from, sha256.Sum256(w)}
+	return claim, !slices.Contains(r.Claims, claim)
+}
+
+// countClaim takes an earlier release's contacts once more peers have given them than can lie.
+func (m *Machine) countClaim(r *Record, claim Claim, theirs Contacts) {
+	r.Claims = append(slices.DeleteFunc(slices.Clone(r.Claims), func(c Claim) bool { return c.Peer == claim.Peer }), claim)
+	if len(slices.DeleteFunc(slices.Clone(r.Claims), func(c Claim) bool { return c.Hash != claim.Hash })) > m.Policy.Faults() {
+		r.Contacts, r.Claims = theirs, nil
 	}
 }

@@ -3,6 +3,7 @@ package account
 import (
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -18,6 +19,14 @@ type Record struct {
 	// offer any public key, and shows nothing by that.
 	Local bool
 	Old   *Old // nil for most
+	// Claims has each peer's last word on unsigned contacts that too few have given yet.
+	Claims []Claim
+}
+
+// A Claim is one peer's word that a key has some contacts.
+type Claim struct {
+	Peer int
+	Hash mtc.Hash
 }
 
 // Records finds records by thumbprint. For a key that it has never heard of, the
@@ -34,7 +43,16 @@ func (r *Record) Marshal() []byte {
 	w := make(wire.Writer, 0, 80+len(r.Key)+len(r.Contacts.Signed))
 	w.U8(storedLayout)
 	r.Write(&w)
-	if w.Bool(r.Local); r.Old != nil {
+	flags := len(r.Claims) << 1
+	if r.Local {
+		flags |= 1
+	}
+	w.U8(flags)
+	for _, c := range r.Claims {
+		w.U8(c.Peer)
+		w.Hash(c.Hash)
+	}
+	if r.Old != nil {
 		r.Old.write(&w)
 	}
 	return w
@@ -47,7 +65,11 @@ func Unmarshal(stored []byte) Record {
 	}
 	in := wire.NewReader(stored[1:])
 	r := ReadRecord(in)
-	if r.Local = in.Bool(); in.More() {
+	flags := in.U8()
+	for range flags >> 1 {
+		r.Claims = append(r.Claims, Claim{in.U8(), in.Hash()})
+	}
+	if r.Local = flags&1 != 0; in.More() {
 		r.Old = readOld(in)
 	}
 	return r

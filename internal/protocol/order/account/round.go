@@ -20,8 +20,6 @@ type round struct {
 	// lacking have answered without all of the record that is recalled, if one is.
 	recalled *Record
 	lacking  policy.Set
-	// unsigned counts the answers that have an earlier release's contacts, by their encoding.
-	unsigned map[string]int
 }
 
 func (m *Machine) begin(r Record) *round {
@@ -49,7 +47,6 @@ func (m *Machine) takeKept(from int, answer Kept) {
 	if r == nil || r.Record.ID != theirs.ID || r.kept.Has(from) || m.merge(from, answered, theirs) != nil {
 		return
 	}
-	m.countUnsigned(from, r, theirs)
 	if want := r.recalled; want != nil && (theirs.Key == nil || want.Contacts.Signed != nil && !bytes.Equal(want.Contacts.Signed, theirs.Contacts.Signed)) {
 		r.lacking = r.lacking.With(from)
 	}
