@@ -88,7 +88,6 @@ func (c *Clients) awaitAnswers(limit time.Duration) {
 }
 
 func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error {
-	l.Gather = gather
 	s := &shift{Clients: c, link: l, visits: map[uint64]*visit{}}
 	s.parking, s.endParking = context.WithCancel(c.running)
 	defer s.endParking()

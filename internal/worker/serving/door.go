@@ -124,7 +124,6 @@ func (d *Door) ReportExpiry(ctx context.Context, expiry func() time.Time) {
 func (d *Door) Work(ctx context.Context) error {
 	defer d.links.CloseIdleConnections()
 	l := link.Dial[task, report](ctx, d.links, linkPath)
-	l.Gather = gather
 	err := l.Run(ctx, func(t *task) error {
 		if t.Presence != nil {
 			d.presence.Store(t.Presence)

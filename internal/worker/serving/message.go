@@ -31,9 +31,6 @@ const (
 	headerRoom   = "Lantern-Room"
 )
 
-// gather is longer than for checks. A message costs as much as two calls, and a client is far away.
-const gather = 6 * time.Millisecond
-
 // maxBody is one byte more than an ACME call to a path may have, so that its handler can refuse it.
 func maxBody(path string) int { return acme.MaxBody(path) + 1 }
 
