@@ -14,8 +14,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/version"
 )
+
+// The scheduler's settings are the whole process's, so they are not left to the commands, which tests run side by side.
+func init() {
+	if len(os.Args) > 1 && (os.Args[1] == "operator" || os.Args[1] == "worker") {
+		pace.SlackenTimers()
+	}
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
