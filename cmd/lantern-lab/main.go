@@ -21,6 +21,7 @@ import (
 func init() {
 	if len(os.Args) > 1 && (os.Args[1] == "operator") {
 		pace.SlackenTimers()
+		go pace.FitProcs()
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 func init() {
 	if len(os.Args) > 1 && (os.Args[1] == "operator" || os.Args[1] == "worker") {
 		pace.SlackenTimers()
+		go pace.FitProcs()
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -140,7 +140,7 @@ func NewServer(o Options) (*Server, error) {
 	}
 	rand.Read(s.runKey[:])
 	s.SetLimits(o.Config)
-	round := callsPerCore * runtime.GOMAXPROCS(0)
+	round := callsPerCore * pace.Cores()
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
 	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
 	o.Orders.LimitReady(s.roomToFinalize)

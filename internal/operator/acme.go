@@ -2,13 +2,13 @@ package operator
 
 import (
 	"cmp"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -41,7 +41,7 @@ func (o *Operator) openACME() (err error) {
 	}
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk,
-		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
+		Rate: pollsPerCore * pace.Cores(), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
 		Checked: checked, Proven: o.noteProven, Now: o.parts.Now, Logger: o.log,
 	})
@@ -65,7 +65,7 @@ type screen struct{ *Operator }
 func (s screen) Prove(requests []*request.Request, ids []request.ID, cores *semaphore.Weighted) []error {
 	// The door leaves a core for signing if there is one to leave. Otherwise it must rest: Go hardly
 	// reads the network while a goroutine can run, so each message would wait for many lots of proofs.
-	if runtime.GOMAXPROCS(0) == 1 {
+	if pace.Cores() == 1 {
 		time.Sleep(time.Millisecond)
 	}
 	return s.prove(s.Newest(), requests, ids, cores)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/base/files"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -85,7 +85,7 @@ func shareSockets(wanted, allowed int) (visits, spares int) {
 	return visits, allowed - visits
 }
 
-func fullPace() int { return namesPerCore * runtime.GOMAXPROCS(0) }
+func fullPace() int { return namesPerCore * pace.Cores() }
 
 // Follow takes the settings under a new policy, which can change only those for CAA, and the references.
 func (p *Prober) Follow(s Settings) {
@@ -124,7 +124,7 @@ func (p *Prober) Take(s *Step, c Caller) {
 func (p *Prober) Room() Room {
 	failing, stuck := p.canary.failing.Load(), p.worker && p.stuck.is()
 	return Room{
-		Sockets: p.sockets, Ahead: aheadPerCore * runtime.GOMAXPROCS(0),
+		Sockets: p.sockets, Ahead: aheadPerCore * pace.Cores(),
 		Failing: failing || stuck, Unsure: failing && p.canary.unsure.Load() || !failing && stuck, Paced: p.resolver.Pace() < fullPace(),
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"strconv"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // CheckAddress reports why a setting is not a host and port.
@@ -40,7 +41,7 @@ func isEveryHost(host string) bool { return host == "" || net.ParseIP(host).IsUn
 // PublicMemory returns a public listener's budget in bytes, given its setting. The default
 // follows the cores, since each order that they can serve keeps a connection for some seconds.
 func PublicMemory(mib int) int64 {
-	return int64(cmp.Or(mib, min(max(96*runtime.GOMAXPROCS(0), 512), 1536))) << 20
+	return int64(cmp.Or(mib, min(max(96*pace.Cores(), 512), 1536))) << 20
 }
 
 // CheckMemory reports why a setting is neither a budget in MiB, nor zero for the default.

@@ -10,13 +10,13 @@ import (
 	"iter"
 	"math"
 	"net/http"
-	"runtime"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -75,7 +75,7 @@ func New(p *policy.Policy, rules Rules, line Line, issuer Issuer, now func() tim
 		issuer:   issuer,
 		now:      now,
 		// A burst must leave a core for endorsements and votes.
-		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		cores: semaphore.NewWeighted(int64(max(1, pace.Cores()-1))),
 	}
 	d.HandleFunc("POST "+api.PathRequests, d.serveSubmission)
 	d.HandleFunc("POST "+api.PathStatus, d.serveBulkStatus)

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +109,7 @@ func Open(c Config) (*Host, error) {
 	h := &Host{
 		config: c, store: c.Store, urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
 		calls: calls{ready: make(chan struct{}, 1)}, mended: make(chan struct{}),
-		cores:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		cores:    semaphore.NewWeighted(int64(max(1, pace.Cores()-1))),
 		verifier: newMemo(message.NewVerifier()),
 	}
 	for peer := range h.complaints {

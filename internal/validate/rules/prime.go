@@ -3,9 +3,10 @@ package rules
 import (
 	"errors"
 	"math/big"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 const (
@@ -38,7 +39,7 @@ type group struct {
 // NewPrimeTest returns a PrimeTest that remembers no key.
 func NewPrimeTest() *PrimeTest {
 	return &PrimeTest{
-		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), passed: memo{marks: make([][16]byte, 1<<18)}, gathering: make(map[int]*group),
+		cores: make(chan struct{}, max(1, pace.Cores()-1)), passed: memo{marks: make([][16]byte, 1<<18)}, gathering: make(map[int]*group),
 	}
 }
 

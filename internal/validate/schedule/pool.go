@@ -2,10 +2,11 @@ package schedule
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 const (
@@ -85,7 +86,7 @@ func startAll(turns []*Turn) {
 		}
 	}
 	var others sync.WaitGroup
-	for share := max(least, len(turns)/runtime.GOMAXPROCS(0)); len(turns) >= 2*share; turns = turns[:len(turns)-share] {
+	for share := max(least, len(turns)/pace.Cores()); len(turns) >= 2*share; turns = turns[:len(turns)-share] {
 		last := turns[len(turns)-share:]
 		others.Go(func() { start(last) })
 	}
