@@ -184,6 +184,6 @@ func (o *Operator) serveAdmin(ctx context.Context) error {
 	mux.Handle(api.PathHealth, o.public)
 	mux.Handle(acme.PathHealth, o.public)
 	l := o.config.Listen
-	admin.ServeAddresses(mux, l.Public, l.Peer, l.Admin, o.config.Workers.Listen)
+	admin.ServeAddresses(mux, append([]string{l.Public, l.Peer, l.Admin, o.config.Workers.Listen}, l.Consortium...)...)
 	return admin.Server(o.config.Listen.Admin, o.monitor).Run(ctx, mux)
 }

@@ -79,7 +79,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 		})
 	}
 	if c.Listen.Admin != "" {
-		admin.ServeAddresses(mux, c.Listen.Public, c.Listen.Admin)
+		admin.ServeAddresses(mux, append([]string{c.Listen.Public, c.Listen.Admin}, c.Listen.Consortium...)...)
 		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(watched, mux) })
 	}
 	return g.Wait()

@@ -143,6 +143,7 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},
 		{func(c *config.Config) { c.Data += "-unmounted" }, Fail, "lantern init"},
 		{func(c *config.Config) { c.Listen.Public = taken.Addr().String() }, Warn, "lantern.socket"},
+		{func(c *config.Config) { c.Listen.Consortium = []string{taken.Addr().String()} }, Fail, "change listen.consortium"},
 		{func(c *config.Config) { c.Listen.Peer = taken.Addr().String() }, Fail, "change listen.peer"},
 		{func(c *config.Config) { closeCore(t, c, credential.Check, credential.Serve) }, OK, "leaves sites to its workers"},
 		{func(c *config.Config) { closeCore(t, c, credential.Serve) }, Fail, "no worker may check"},

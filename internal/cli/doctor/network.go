@@ -25,6 +25,7 @@ func (e *exam) listeners(ctx context.Context) {
 	me, l := e.inForce.Operator(e.Number), e.config.Listen
 	health, err := e.healthAt(ctx, "http://"+l.Admin)
 	listeners := [][2]string{{"listen.public", l.Public}, {"listen.peer", l.Peer}, {"listen.admin", l.Admin}, {"workers.listen", e.config.Workers.Listen}}
+	listeners = append(listeners, consortiumListeners(l.Consortium)...)
 	if err != nil {
 		e.idlePorts("operator", listeners)
 	} else {

@@ -26,6 +26,13 @@ func (e *exam) idlePorts(who string, listeners [][2]string) {
 	}
 }
 
+func consortiumListeners(addresses []string) (listeners [][2]string) {
+	for _, address := range addresses {
+		listeners = append(listeners, [2]string{"listen.consortium", address})
+	}
+	return listeners
+}
+
 // changedPorts is idlePorts for one that runs, and will give up its own addresses before its next start.
 func (e *exam) changedPorts(ctx context.Context, who, adminAddress string, listeners [][2]string) {
 	hc := logclient.NewHTTPClient()

@@ -110,7 +110,7 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 func (e *exam) ownState(ctx context.Context, c *worker.Config, w api.Worker) {
 	const fix = "its log has the error: journalctl -u lantern-worker"
 	lacks := func(role credential.Role) bool { return !slices.Contains(w.Roles, string(role)) }
-	listeners := [][2]string{{"listen.public", c.Listen.Public}, {"listen.admin", c.Listen.Admin}}
+	listeners := append([][2]string{{"listen.public", c.Listen.Public}, {"listen.admin", c.Listen.Admin}}, consortiumListeners(c.Listen.Consortium)...)
 	if w.State != api.WorkerMissing && (c.Serves() || c.Listen.Admin != "") {
 		e.changedPorts(ctx, "worker", c.Listen.Admin, listeners)
 	}
