@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -15,6 +16,8 @@ type Service struct {
 	Aside string
 	// Instead are the doors at which a new order is better off, as far as it knows.
 	Instead policy.Set
+	// Staying ends once it has stepped aside, and knows of such a door.
+	Staying context.Context
 }
 
 // dnsDelay is how long the name's DNS takes to fail two checks, and to be forgotten by resolvers.

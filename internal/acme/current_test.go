@@ -21,10 +21,14 @@ import (
 func (w *world) Current(context.Context) error { return w.Closed() }
 
 func (c *core) Service() Service {
-	if c.Closed() != nil {
-		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door)}
+	staying := *cmp.Or(c.staying.Load(), new(context.Background()))
+	if c.door != 1 {
+		staying = context.Background()
 	}
-	return Service{}
+	if c.Closed() != nil || staying.Err() != nil {
+		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
+	}
+	return Service{Staying: staying}
 }
 
 // fallBehind has every core catch up, until the result is called.

@@ -99,13 +99,18 @@ func offered(identities []string) []string { return identities[:min(len(identiti
 func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
 	if r.Pattern == PathConsortium {
-		if healthy := s.healthyBase(); healthy != base || needsOneDoor(r.UserAgent()) {
-			base = healthy
-		} else {
-			base = cmp.Or(s.sharedBase(), base)
-		}
+		base = directoryBase(r.UserAgent(), s.sharedBase(), base, s.healthyBase())
 	}
 	return response{body: directoryAt(base, s.Config, s.identities())}, s.checkPostAsGet(r)
+}
+
+// directoryBase chooses between the consortium's name, which may be "", and the door that is best for a new order.
+// Some clients keep the directory for months, so those that can be moved later get the name from any door.
+func directoryBase(agent, shared, own, best string) string {
+	if shared != "" && !needsOneDoor(agent) && (best == own || followsRedirects(agent)) {
+		return shared
+	}
+	return best
 }
 
 // needsOneDoor reports whether a client connects anew for a nonce before every call, so that under the
@@ -115,8 +120,8 @@ func needsOneDoor(agent string) bool {
 }
 
 // Elsewhere returns the consortium's directory, to be sent as JSON, at an operator that has no Server yet.
-func Elsewhere(p *policy.Policy, self int, c Config) any {
-	return directoryAt(otherBase(p, self, 0), c, p.CAAIdentities)
+func Elsewhere(p *policy.Policy, self int, c Config, agent string) any {
+	return directoryAt(directoryBase(agent, p.SharedURL, "", otherBase(p, self, 0)), c, p.CAAIdentities)
 }
 
 func directoryAt(base string, c Config, identities []string) directory {

@@ -3,15 +3,17 @@ package acme
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
@@ -94,16 +96,45 @@ func (s *Server) repeatable(h func(*call) (response, error)) handler {
 		if err != nil {
 			return out, err
 		}
+		ctx, cancel := context.WithDeadline(r.Context(), c.lastMoment())
+		defer cancel()
+		c.Request = r.WithContext(ctx)
 		out, err = h(c)
+		for errors.Is(err, runner.ErrFailing) && s.awaitDisk(c) {
+			out, err = h(c)
+		}
+		c.Request = r
 		return out, s.encore(c, err)
 	}
 }
 
+// awaitDisk reports whether a call that the disk has refused is worth another try.
+func (s *Server) awaitDisk(c *call) bool {
+	for c.pause() {
+		if !s.Orders.DiskFails() {
+			return true
+		}
+	}
+	return false
+}
+
+// mayPass reports whether a call may well succeed if it comes again.
+func mayPass(err error) bool {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p.Status == http.StatusServiceUnavailable
+	}
+	causes := []error{order.ErrUnsure, runner.ErrFailing, runner.ErrOverloaded, context.Canceled, context.DeadlineExceeded}
+	return isPassing(err) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
 // encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may.
 func (s *Server) encore(c *call, err error) error {
-	p, _ := errors.AsType[*problem](err)
-	passing := p != nil && p.Status == http.StatusServiceUnavailable || isPassing(err) || errors.Is(err, order.ErrUnsure)
-	if !passing || c.misplaced || time.Until(c.deadline) > leastHold || c.Context().Err() != nil {
+	switch {
+	case !mayPass(err), c.misplaced:
+		return err
+	case errors.Is(c.Context().Err(), context.Canceled): // or its client has gone
+		return afterStop(c, err)
+	case time.Until(c.deadline) > leastHold:
 		return err
 	}
 	var (
@@ -116,7 +147,5 @@ func (s *Server) encore(c *call, err error) error {
 	case stays:
 		return again(c.signed)
 	}
-	p = newProblem(http.StatusTemporaryRedirect, typeServerInternal, "this operator is busy, catching up or cut off; send the call again")
-	p.location = serve.SameURL
-	return p
+	return redirect("this operator is busy, catching up, cut off or out of disk; send the call again")
 }

@@ -60,13 +60,13 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathNewNonce, s.newNonce, get, head, post)
 	route(pathRenewalInfo+"/{certificate}", s.renewalInfo, get, head)
 
-	route(pathNewAccount, s.repeatable(s.newAccount), post)
+	route(pathNewAccount, s.repeatable(s.movable(s.newAccount)), post)
 	route(pathAccount+"{account}", s.updateAccount, post)
 	route(pathAccount+"{account}/orders/{page}", s.listOrders, post)
 	route(pathKeyChange, s.changeKey, post)
 	route(pathRevoke, s.revoke, post)
 
-	route(pathNewOrder, s.repeatable(s.newOrder), post)
+	route(pathNewOrder, s.repeatable(s.movable(s.newOrder)), post)
 	route(pathOrder+"{order}", s.inOrder(s.pollOrder), post)
 	route(pathAuthz+"{order}/{name}", s.inOrder(s.authorization), post)
 	route(pathChallenge+"{order}/{name}/{type}", s.inOrder(s.challenge), post)
@@ -155,6 +155,8 @@ func (s *Server) asProblem(ctx context.Context, pattern string, err error) *prob
 		return tryLater(s.pause(), err.Error())
 	case isPassing(err), errors.Is(err, order.ErrUnsure), errors.Is(err, serve.ErrBusy):
 		return tryLater(time.Second, err.Error())
+	case errors.Is(err, context.DeadlineExceeded):
+		return tryLater(time.Second, "this operator could not answer in time")
 	case ctx.Err() != nil:
 		return tryLater(time.Second, "the operator is stopping")
 	}

@@ -40,8 +40,25 @@ func deadlineOf(r *http.Request) time.Time {
 	hold := holdPoll
 	if relay := RelayOf(r.Context()); relay != nil {
 		hold = max(hold-time.Since(relay.Began()), leastHold)
+	} else if began, ok := r.Context().Value(beganKey{}).(time.Time); ok {
+		hold = max(hold-time.Since(began), leastHold)
 	}
 	return time.Now().Add(hold)
+}
+
+type beganKey struct{}
+
+// HeldSince returns a request that has already waited for the server since a moment.
+func HeldSince(r *http.Request, began time.Time) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), beganKey{}, began))
+}
+
+// lastMoment ends all of a call's waits, whatever their own limits.
+func (c *call) lastMoment() time.Time {
+	if RelayOf(c.Context()) != nil { // see makeUpLostTime
+		return c.arrived.Add(holdPoll + overtime)
+	}
+	return c.deadline.Add(overtime)
 }
 
 // makeUpLostTime lets a call that came late wait for the operator as long as any other. Its

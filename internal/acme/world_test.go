@@ -64,10 +64,11 @@ type world struct {
 	ordersCut atomic.Uint64          // a policy.Set, between which and operator 1 no packet about orders arrives
 	lost      atomic.Pointer[string] // packets that have it do not arrive
 
-	unreadable                        atomic.Pointer[error] // if it is set, every status is that
-	unindexed                         atomic.Pointer[error] // and every look-up by order
-	unproved                          atomic.Pointer[error] // and every path in the log
-	full                              atomic.Bool           // every disk, for orders
+	unreadable                        atomic.Pointer[error]           // if it is set, every status is that
+	unindexed                         atomic.Pointer[error]           // and every look-up by order
+	unproved                          atomic.Pointer[error]           // and every path in the log
+	staying                           atomic.Pointer[context.Context] // door 1's, if it is set
+	full                              atomic.Bool                     // every disk, for orders
 	evidenceTime, sealTime, sliceTime atomic.Int64
 	// sealGap is the least time from one seal to the next.
 	sealGap  time.Duration

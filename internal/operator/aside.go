@@ -60,7 +60,8 @@ type asideRule struct {
 	started           bool
 	unfitAt, cutOffAt time.Time // since when, or zero
 	last              acme.Service
-	lastSeen          policy.Set // the peers that served when the door last heard a quorum
+	leave             context.CancelFunc // ends last.Staying
+	lastSeen          policy.Set         // the peers that served when the door last heard a quorum
 }
 
 func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stopping bool) acme.Service {
@@ -96,6 +97,12 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 		if cutOff { // The few that it hears may be the liars.
 			s.Instead = cmp.Or(r.lastSeen, serving)
 		}
+	}
+	if s.Staying = r.last.Staying; s.Staying == nil || s.Staying.Err() != nil {
+		s.Staying, r.leave = context.WithCancel(context.Background())
+	}
+	if s.Aside != "" && s.Instead != 0 {
+		r.leave()
 	}
 	r.last = s
 	return s
@@ -136,7 +143,7 @@ func sharedHosts(p *policy.Policy) (hosts []string) {
 }
 
 func (o *Operator) service() acme.Service {
-	return *cmp.Or(o.presence.service.Load(), &acme.Service{Aside: whyStarting})
+	return *cmp.Or(o.presence.service.Load(), &acme.Service{Aside: whyStarting, Staying: context.Background()})
 }
 
 func (o *Operator) shared() serve.Shared {

@@ -62,7 +62,7 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		for _, digit := range c.instead {
 			instead = instead.With(int(digit - '0'))
 		}
-		if got.Aside != c.aside || got.Instead != instead {
+		if got.Aside != c.aside || got.Instead != instead || (got.Staying.Err() != nil) != (c.aside != "") {
 			t.Errorf("%s: it says %q, and names %v", name, got.Aside, got.Instead)
 		}
 	}

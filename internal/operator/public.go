@@ -88,6 +88,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 			patience = ordinaryStart
 		}
 		if !o.hasStarted() {
+			r = acme.HeldSince(r, time.Now())
 			select {
 			case <-o.started:
 			case <-r.Context().Done():
@@ -104,7 +105,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		if anyWillDo {
 			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(acme.Elsewhere(o.Newest(), o.number, o.config.ACME)) // It fails only if the caller has gone.
+			_ = json.NewEncoder(w).Encode(acme.Elsewhere(o.Newest(), o.number, o.config.ACME, r.UserAgent())) // It fails only if the caller has gone.
 			return
 		}
 		problem := api.NewProblem(slicehost.ErrCatchingUp())

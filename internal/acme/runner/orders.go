@@ -157,7 +157,7 @@ func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) err
 	}
 	waiting, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
-	if err = stored.wait(waiting); err == nil || waiting.Err() == nil || ctx.Err() != nil {
+	if err = stored.wait(waiting); err == nil || waiting.Err() == nil || errors.Is(ctx.Err(), context.Canceled) {
 		return err
 	}
 	if since := s.writing.Load(); since != nil && time.Since(*since) >= hungAfter {

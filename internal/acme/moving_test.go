@@ -1,0 +1,128 @@
+package acme
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var caddy = acmeclient.Manner{Agent: "Caddy/2.6.2 CertMagic acmez (linux; amd64)"}
+
+// stepAside has door 1 do so after a time, and the name's DNS drop it some time later.
+func (d *sharedDNS) stepAside(after, dropped time.Duration) http.RoundTripper {
+	staying, leave := context.WithCancel(context.Background())
+	d.w.staying.Store(&staying)
+	if time.AfterFunc(after, leave); after == 0 {
+		leave()
+	}
+	began := time.Now()
+	return roundTripper(func(r *http.Request) (*http.Response, error) {
+		if time.Since(began) >= after+dropped {
+			d.door = 2
+		}
+		return d.RoundTrip(r)
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestADoorThatHasSteppedAsideKeepsNoClientAndGivesNoneToOneDoorForGood(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		through := &http.Client{Transport: dns.stepAside(0, dnsDelay)}
+		for _, agent := range []string{"uacme/1.7", "dehydrated/0.7.0"} {
+			c := must(acmeclient.Dial(acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent}), through, sharedName+PathConsortium))
+			if url := c.Directory.NewOrder; strings.HasPrefix(url, sharedName) || strings.HasPrefix(url, doorURL(1)) {
+				t.Errorf("%s, which follows no redirect, is to order at %s", agent, url)
+			}
+		}
+		ctx := acmeclient.With(w.ctx, caddy)
+		a := must(must(acmeclient.Dial(ctx, through, sharedName+PathConsortium)).Register(ctx, newKey()))
+		if o := must(a.NewOrder(ctx, "a.test")); a.Directory.NewOrder != sharedName+pathNewOrder || !strings.HasPrefix(o.URL, doorURL(2)) {
+			t.Errorf("Caddy orders at %s, and gets %s", a.Directory.NewOrder, o.URL)
+		}
+	})
+}
+
+func TestAnOrderThatADoorHoldsMovesWhenThatStepsAside(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		ctx := acmeclient.With(w.ctx, caddy)
+		a := must(must(acmeclient.Dial(ctx, &http.Client{Transport: dns.stepAside(time.Minute, 0)}, sharedName+PathConsortium)).Register(ctx, newKey()))
+		time.Sleep(55 * time.Second)
+		w.full.Store(true)
+		time.AfterFunc(4900*time.Millisecond, func() { w.full.Store(false) }) // Its next write is a second later.
+		if o := must(a.NewOrder(ctx, "a.test")); !strings.HasPrefix(o.URL, doorURL(2)) {
+			t.Errorf("the order is at %s", o.URL)
+		}
+	})
+}
+
+func TestStockClientsOutwaitAFullDiskAtEveryStep(t *testing.T) {
+	asStockClients(t, inPlainWorld, func(w *world) {
+		fill := func() {
+			w.full.Store(true)
+			time.AfterFunc(time.Minute/2, func() { w.full.Store(false) })
+			go func() { _, _ = w.owner().NewOrder(w.ctx, "other.test") }() // which finds that out
+			time.Sleep(time.Second)
+		}
+		a := w.owner()
+		fill()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		fill()
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		fill()
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestAFinalizeThatAStopEndsIsSentAgain(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		for agent, want := range map[string]int{"CertbotACMEClient/2.1.0": http.StatusTemporaryRedirect, "uacme/1.7": http.StatusBadRequest} {
+			a := w.owner()
+			o := w.ready(a, "a.test")
+			signed := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
+			catchUp := w.fallBehind()
+			stopping, stop := context.WithCancel(w.ctx)
+			time.AfterFunc(time.Second, stop)
+			r := must(http.NewRequestWithContext(stopping, http.MethodPost, o.Finalize, strings.NewReader(string(signed))))
+			r.Header = http.Header{"Content-Type": {"application/jose+json"}, "User-Agent": {agent}}
+			got := must(w.RoundTrip(r))
+			if w.ok(got.Body.Close()); got.StatusCode != want {
+				t.Errorf("%s got %d", agent, got.StatusCode)
+			}
+			catchUp()
+			must(a.Send(w.ctx, http.MethodPost, o.Finalize, signed))
+		}
+	})
+}
+
+func TestAStopWaitsOnlyForOrdersWhoseClientsAreCalling(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		want := func(orders int, before time.Time, when string) {
+			t.Helper()
+			if got := w.operator(1).server.UnderWay(before); got != orders {
+				t.Errorf("%s, %d orders are under way", when, got)
+			}
+		}
+		early, late := time.Now(), time.Now().Add(24*time.Hour)
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		want(1, late, "after a new order")
+		want(0, early, "if that came too late")
+		time.Sleep(nextCall)
+		want(0, late, "while its client is silent")
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		want(1, late, "after its challenge")
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		must(a.Collect(w.ctx, o))
+		want(0, late, "after its download")
+	})
+}
