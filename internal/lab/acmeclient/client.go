@@ -24,7 +24,7 @@ import (
 
 const (
 	maxResponse = 1 << 20
-	// nonceTries covers a restart, which voids every nonce in store.
+	// nonceTries covers nonces that have grown too old in store.
 	nonceTries   = 5
 	maxRedirects = 10 // as in Go
 	retryPause   = 250 * time.Millisecond

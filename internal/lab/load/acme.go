@@ -102,7 +102,7 @@ func (o *orderer) finish(ctx context.Context) {
 		o.endedInvalid(&t, err)
 	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
 		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
-		if !o.isStranded(err) { // first_try counts one that is.
+		if !o.isStranded() { // first_try counts one that is.
 			l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
 		}
 	default:

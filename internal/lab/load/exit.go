@@ -68,7 +68,7 @@ func (o *orderer) changesDoor(door int, err error) bool {
 	if o.noteFailure(err); o.patient || o.byName {
 		return o.patient
 	}
-	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, err, o.unanswered) })
+	out := o.isOut(door, func(e scenario.Event) bool { return explains(e, o.unanswered) })
 	if out && !o.moved {
 		o.moved = true
 		o.countGood(func() { o.counts.Moved++ })
@@ -95,14 +95,13 @@ func (o *orderer) noteFailure(err error) {
 }
 
 // explains reports whether an event at a door can fail an owner, whatever the operator does.
-// It also takes the error of the owner's last call that had no answer, if any.
-func explains(e scenario.Event, err, unanswered error) bool {
+// It takes the error of the owner's last call that had no answer, if any.
+func explains(e scenario.Event, unanswered error) bool {
 	switch e.Action {
 	case scenario.Restart:
 		return false
 	case scenario.Kill, scenario.Stop, scenario.PowerCut:
-		problem, refused := errors.AsType[*acmeclient.Problem](err)
-		return e.Disables() && (unanswered != nil || refused && problem.Kind() == "badNonce" && e.Action != scenario.Stop) // A crash voids the nonces.
+		return e.Disables() && unanswered != nil
 	case scenario.Pause, scenario.Partition:
 		return e.Disables() && (e.ForGood() || e.For.Duration >= longestHold)
 	default:

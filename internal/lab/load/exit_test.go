@@ -78,7 +78,7 @@ func TestOnlyAFaultThatNoDoorCanHideMovesAStockClient(t *testing.T) {
 		{`action = "restart"`, noAnswer, false},
 		{`action = "restart"`, refusal, false},
 		{`action = "restart"`, badNonce, false},
-		{`action = "power-cut", for = "1s"`, badNonce, true},
+		{`action = "power-cut", for = "1s"`, badNonce, false},
 		{`action = "restart"`, &url.Error{Err: io.EOF}, false},
 		{`action = "pause", for = "3s"`, noAnswer, false},
 		{`action = "partition", for = "3s"`, refusal, false},

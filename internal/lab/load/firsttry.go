@@ -76,10 +76,10 @@ func (o *orderer) suddenFault(doors []int) (event, door int, ok bool) {
 
 // isStranded reports whether the client of a finalized order has exited at a door that is out, from which
 // its owner would have moved it, if it had known another.
-func (o *orderer) isStranded(err error) bool {
+func (o *orderer) isStranded() bool {
 	return o.byName && (!o.roster.has(o.door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
 		struck := slices.Contains(e.Operators, o.door) || slices.Contains(e.Operators, int(o.reached.Load()))
-		return struck && explains(e, err, o.unanswered) && spanOf(e, o.policy, o.Scenario.Load.First).overlaps(o.finalized.Add(-callTimeout), time.Now())
+		return struck && explains(e, o.unanswered) && spanOf(e, o.policy, o.Scenario.Load.First).overlaps(o.finalized.Add(-callTimeout), time.Now())
 	}))
 }
 

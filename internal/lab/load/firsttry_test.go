@@ -118,7 +118,7 @@ func TestOnlyADoorThatIsOutExplainsTheExitOfAFinalizedOrder(t *testing.T) {
 			o := l.ownerAt(1, scenario.Lego)
 			o.door, o.finalized = 1, time.Now()
 			time.Sleep(31 * time.Second)
-			if o.changesDoor(1, c.err) || o.isStranded(c.err) != c.stranded {
+			if o.changesDoor(1, c.err) || o.isStranded() != c.stranded {
 				t.Errorf("%s, and then %v: stranded must be %v", c.event, c.err, c.stranded)
 			}
 		})
