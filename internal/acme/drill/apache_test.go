@@ -47,20 +47,24 @@ func apache(o *owner) *server {
 	return s
 }
 
+// newManagedApache returns a server with mod_md that is not started, and the recipe's edits for its door.
+func newManagedApache(o *owner) (s *server, door []string) {
+	s = newApache(o, "apache-md.conf", "md")
+	_, httpsPort, _ := net.SplitHostPort(s.https)
+	root := s.path("root.pem")
+	check(o.T, os.WriteFile(root, must(os.ReadFile(o.lab.TLSRoot)), 0o644))
+	s.head += fmt.Sprintf("MDStoreDir md\nMDCheckInterval 1s\nMDPortMap 80:%s 443:%s\nMDCACertificateFile %s\nLogLevel warn md:info\n", s.port, httpsPort, root)
+	s.pair = s.path("site/server.pem")
+	return s, []string{recipesDirectory, s.directory}
+}
+
 // managedApache returns a server whose mod_md has its first certificate, the recipe's edits for its door, and that certificate's file.
 func managedApache(t *testing.T) (s *server, door []string, chain string) {
 	lab := startLab(t, labtest.Options{TLS: true, Scenario: consortium(3 * time.Second)})
-	s = newApache(newOwner(t, lab, 1, "managed.test"), "apache-md.conf", "md")
-	_, httpsPort, _ := net.SplitHostPort(s.https)
-	root := s.path("root.pem")
-	check(t, os.WriteFile(root, must(os.ReadFile(lab.TLSRoot)), 0o644))
-	s.head += fmt.Sprintf("MDStoreDir md\nMDCheckInterval 1s\nMDPortMap 80:%s 443:%s\nMDCACertificateFile %s\nLogLevel warn md:info\n", s.port, httpsPort, root)
-	s.pair = s.path("site/server.pem")
-	door, chain = []string{"https://ca.example/acme/directory", s.directory}, s.path("md/domains", s.name, "pubcert.pem")
-
+	s, door = newManagedApache(newOwner(t, lab, 1, "managed.test"))
 	s.startApache(s.configure(false, door...))
 	s.activate(1)
-	return s, door, chain
+	return s, door, s.path("md/domains", s.name, "pubcert.pem")
 }
 
 // OpenSSL 3.0 rates a signature algorithm that it does not know at no bits, and the draft fixes the algorithm.

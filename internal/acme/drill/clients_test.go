@@ -122,13 +122,14 @@ func certbot(o *owner) ([]string, func(bool) string) {
 		}
 		// The lab's certificates last for minutes, so one second holds renewal
 		// off as a week does in production.
+		const weekly = "renew_before_expiry = 7 days\n"
 		file := filepath.Join("etc/renewal", o.name+".conf")
-		settings := string(must(os.ReadFile(o.path(file))))
+		settings := strings.TrimPrefix(string(must(os.ReadFile(o.path(file)))), weekly)
 		o.write(file, "renew_before_expiry = 1 second\n"+settings)
 		if out := o.run("certbot", o.certbot("renew")...); !strings.Contains(string(out), "not due for renewal") {
 			o.Errorf("certbot ignored renew_before_expiry:\n%s", out)
 		}
-		o.write(file, "renew_before_expiry = 7 days\n"+settings)
+		o.write(file, weekly+settings)
 		o.run("certbot", o.certbot("renew", "--no-random-sleep-on-renew")...)
 		return o.path("etc/live", o.name, "fullchain.pem")
 	}

@@ -3,5 +3,5 @@
 //
 //	go test -tags drill ./internal/acme/drill
 //
-// It needs Debian's certbot, lego, dehydrated, Caddy and web servers, and Traefik.
+// It needs Debian's certbot, lego, dehydrated, Caddy and web servers, gdnsd and Unbound, and Traefik.
 package drill

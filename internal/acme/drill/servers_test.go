@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	recipes    = "../../../deploy/servers"
-	secondHalf = "# Add the rest once you have the first certificate."
+	recipes          = "../../../deploy/servers"
+	recipesDirectory = "https://acme.example/acme/consortium"
+	secondHalf       = "# Add the rest once you have the first certificate."
 )
 
 // A server is a web server that runs a recipe of deploy/servers, with only its

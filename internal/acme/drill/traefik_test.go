@@ -14,6 +14,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 )
 
+// quietTraefik keeps it from calling its makers.
+const quietTraefik = "[global]\ncheckNewVersion = false\nsendAnonymousUsage = false\n"
+
+// traefikEdits fit traefik.toml to the server.
+func (s *server) traefikEdits() []string {
+	return []string{"/etc/traefik", s.dir, recipesDirectory, s.directory, `":80`, `"` + s.address(), `":443`, `"` + s.https}
+}
+
 // awaitRouters waits until the site's page is served, with any certificate. Traefik adds all its routers at once.
 func (s *server) awaitRouters() {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{ServerName: s.name, InsecureSkipVerify: true}, DisableKeepAlives: true}
@@ -35,10 +43,9 @@ func TestTraefikOrdersAndServesTheWorkingCertificate(t *testing.T) {
 	s := newServer(newOwner(t, lab, 1, "routed.test"), "traefik-sites.toml")
 	s.pair = s.path("site/server.pem")
 	static := *s
-	static.recipe, static.head = "traefik.toml", "[global]\ncheckNewVersion = false\nsendAnonymousUsage = false\n"
+	static.recipe, static.head = "traefik.toml", quietTraefik
 	start := func(edits ...string) (stop func()) {
-		cmd := s.command(t.Context(), "traefik", "--configFile", static.configure(true, append(edits,
-			"/etc/traefik", s.dir, "https://ca.example/acme/directory", s.directory, `":80`, `"`+s.address(), `":443`, `"`+s.https)...))
+		cmd := s.command(t.Context(), "traefik", "--configFile", static.configure(true, append(edits, s.traefikEdits()...)...))
 		cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 		p := must(process.Start(cmd, nil))
 		stop = func() { _ = p.Stop(10 * time.Second) }
