@@ -25,8 +25,10 @@ type call struct {
 	// base is the URL as the client signed it, without its path. Links lead back there, since after a
 	// move the other one may not answer yet.
 	base string
-	// shared says that any door takes the call, so one that has seen it may repeat it at all the others.
+	// shared says that the base is no one door's.
 	shared bool
+	// portable says that other doors take the call too, so one that has seen it may repeat it at all the others.
+	portable bool
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
 	arrived  time.Time
@@ -73,7 +75,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	if !s.isFresh(m.Nonce) {
 		return nil, badNonce()
 	}
-	c := &call{Request: r, signed: body, message: m, base: base, shared: reach == anyDoor, deadline: deadlineOf(r), arrived: time.Now()}
+	c := &call{Request: r, signed: body, message: m, base: base, shared: reach == anyDoor, portable: reach != onlyHere, deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
 		return nil, s.encore(c, err)
 	}

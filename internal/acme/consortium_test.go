@@ -202,3 +202,30 @@ func TestASurvivorAnswersForTheOrdersOfARemovedOperatorAndNoSooner(t *testing.T)
 		}
 	})
 }
+
+func TestARemovedOperatorsURLThatAMemberHasTakenIsOnlyThatMembers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.amend(policytest.Evict(1), func(next *policy.Policy) { next.Operators[0].ACMEURL = doorURL(1) })
+		w.publish()
+		dns := &sharedDNS{w: w, door: 2, taken: doorURL(1)}
+		a.Client = dns.client(w.ctx)
+		must(a.Post(w.ctx, a.URL, nil, nil))
+		dns.door = 3
+		w.refused(errorOf(a.Post(w.ctx, a.URL, nil, nil)), 401, typeUnauthorized, `"url"`)
+	})
+}
+
+func TestAnOperatorsFormerURLCanBecomeTheName(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const moved = "https://01.ca.test"
+		a := w.owner()
+		w.amend(func(next *policy.Policy) { next.SharedURL, next.Operators[0].URL = doorURL(1), moved })
+		before := must(a.NewOrder(w.ctx, "a.test"))
+		w.publish()
+		w.ok(a.Poll(w.ctx, before))
+		if o := must(a.NewOrder(w.ctx, "a.test")); !strings.HasPrefix(before.URL, doorURL(1)) || !strings.HasPrefix(o.URL, moved) {
+			t.Errorf("the orders are at %s and %s", before.URL, o.URL)
+		}
+	})
+}

@@ -144,7 +144,7 @@ func (l *limits) newOrder(c *call, names []string, scarcity int) (refund func(),
 // payer returns who is charged for a call of an account or a customer. A door that repeats at the others what it
 // has been sent must not use up the signer's allowance there, so such a call counts only with those from the same source.
 func (c *call) payer(holder string) string {
-	if c.shared {
+	if c.portable {
 		return holder + " from " + sourceOf(c.Request)
 	}
 	return holder

@@ -236,3 +236,16 @@ func TestARefusedRegistrationCostsItsCustomerOnce(t *testing.T) {
 		w.ok(w.bind(a, a, customer, ""))
 	})
 }
+
+// Every door takes the calls for a URL in validation.acme_urls.
+func TestRepeatsUnderAURLThatThePolicyLacksUseUpNoLimitEither(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Account: 1}}, func(w *world) {
+		const liars = "https://07.ca.test"
+		w.operator(1).server.URLs = []string{liars}
+		a, dns := w.owner(), &sharedDNS{w: w, door: 1, taken: liars, from: "198.51.100.7"}
+		call := w.record(a, liars+pathNewOrder, orderOf("a.test"))
+		call.client = dns.client(w.ctx)
+		must(call.send())
+		w.finalized(a, "a.test")
+	})
+}

@@ -14,38 +14,55 @@ type reach int
 const (
 	notHere  reach = iota
 	onlyHere       // this door's own URL
+	unlisted       // one that the operators have agreed on outside the policy: each takes it for its own, since it may have moved from there
 	anyDoor        // the consortium's name, or that of an operator which has been removed
 )
 
 // reachOf returns the reach of the base URL for which a call is signed.
 func (s *Server) reachOf(base string, r *http.Request) reach {
 	p := s.newest()
-	if s.isOwn(p, base) {
-		return onlyHere
-	}
 	for shared := range p.SharedURLs() {
-		if base == shared && !isAtHome(r) {
+		if base == shared && !isAtHome(r) && base != s.base() {
 			return anyDoor
 		}
 	}
-	// While an operator is a member, no other may answer under its name.
-	inForce := p.At(s.published())
-	for removed := range (inForce.Everyone() &^ inForce.Members()).All() {
-		for earlier := range inForce.History() {
-			if was := basesOf(earlier.Operator(removed)); slices.Contains(was[:], base) {
-				return anyDoor
-			}
-		}
+	isBase := func(url string) bool { return strings.TrimRight(url, "/") == base }
+	switch {
+	case s.isListedAsOwn(p, base):
+		return onlyHere
+	case slices.ContainsFunc(s.URLs, isBase):
+		return unlisted
+	case isBase(s.Config.URL):
+		return onlyHere
+	case isVacant(p.At(s.published()), base):
+		return anyDoor
 	}
 	return notHere
+}
+
+// isVacant reports whether a base URL was that of an operator which has been removed. While one is a member's, no other may answer under it.
+func isVacant(inForce *policy.Policy, base string) (vacant bool) {
+	for p := range inForce.History() {
+		for i := range p.Operators {
+			o := &p.Operators[i]
+			if listed := basesOf(o); !slices.Contains(listed[:], base) {
+				continue
+			}
+			if inForce.Members().Has(o.Number) {
+				return vacant
+			}
+			vacant = true
+		}
+	}
+	return vacant
 }
 
 // isAtHome reports whether a call is about orders, which are kept at the door that made them.
 func isAtHome(r *http.Request) bool { return r.PathValue("order") != "" || r.PathValue("page") != "" }
 
-// isOwn reports whether a base URL is this front door's. When the door
+// isListedAsOwn reports whether the policy gives this front door a base URL. When the door
 // moves, its new URL counts at once, and the old one while its orders are kept.
-func (s *Server) isOwn(newest *policy.Policy, base string) bool {
+func (s *Server) isListedAsOwn(newest *policy.Policy, base string) bool {
 	for p := range newest.History() {
 		if listed := basesOf(p.Latest(s.Self)); slices.Contains(listed[:], base) {
 			return true
@@ -54,8 +71,7 @@ func (s *Server) isOwn(newest *policy.Policy, base string) bool {
 			break
 		}
 	}
-	isBase := func(url string) bool { return strings.TrimRight(url, "/") == base }
-	return isBase(s.Config.URL) || slices.ContainsFunc(s.URLs, isBase)
+	return false
 }
 
 // home returns the base URL of the orders that a call makes or lists.
