@@ -50,12 +50,14 @@ Each test of a deactivation or a failure has a successor that demands 404 or 503
 - `TestKnownBugARestoredDoorTakesASecondReplacement` is gone, and that behaviour is not. A test now expects it, and the manual states it. Only the silence of the lists was fixed.
 - Peers no longer refuse a deactivated order that its own door sends. A lying door could always have kept the deactivation from them. But an honest door's old disk now has one guard, as the first bug shows.
 
-## Left, from reading only
+## Leads from reading, since settled
 
-- A door counts a peer's word that it has stored a number, even if the peer has since been rebuilt from four that lacked it. To matter, that needs a door that is cut off in between, and then a restore beside a liar.
-- A peer's late word about an earlier run's number counts toward this run's first. To matter, that needs a second restore at once.
-- Whoever has a door's present key can sign the highest number that parses. If the door then restarts with that key, it stores one that does not parse, and `acme/orders/` must be deleted.
-- mod_md is told `valid` for the lost authorizations of a finalized order, even if another client of its account has deactivated one. That was so for an empty disk, and now is for a restored one.
+| Lead | Now |
+|---|---|
+| A door counts a peer's word that it has stored a number, even if the peer has since been rebuilt from four that lacked it | [Fixed](../bugs/acme/a-rebuilt-peers-word-still-counted.md) |
+| A peer's late word about an earlier run's number counts toward this run's first | Fixed: a door waits for the number that it has signed, and not for any above its disk's. `TestWordOfAnEarlierRunsNumberConfirmsNothing` |
+| Whoever has a door's present key can sign the highest number that parses. The door then stores one that does not | Fixed: it does not go above a number in the upper half of the range. It forgets its open orders at each start, until its key is replaced. `TestAThiefOfADoorsKeyCannotMakeItsDiskUnreadable` |
+| mod_md is told `valid` for the lost authorizations of a finalized order, even if another client of its account has deactivated one | A stated departure, and harmless. The answer grants nothing: authorizations are never reused, and a door revokes only by those that it has kept |
 
 ## Not tried
 

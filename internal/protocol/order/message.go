@@ -51,14 +51,14 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// An Announce has a front door's newest commit number. If that is awaited, it gets a [Stored].
+// An Announce has a front door's newest commit number. If it has an Ask, which counts from 1, it gets a [Stored].
 type Announce struct {
 	Commit
-	Awaited bool
+	Ask uint64
 }
 
-// Stored says that its sender's disk has that commit number of its receiver, or a higher one.
-type Stored struct{ Number uint64 }
+// Stored says that its sender's disk has that commit number of its receiver, or a higher one. Life is the sender's.
+type Stored struct{ Number, Ask, Life uint64 }
 
 // A Recall asks, at a start, for the commit numbers that its receiver has.
 type Recall struct{ Life uint64 }
@@ -144,12 +144,14 @@ func (a Answer) Write(w *wire.Writer) {
 func (a Announce) Write(w *wire.Writer) {
 	w.U8(kindAnnounce)
 	a.write(w)
-	w.Bool(a.Awaited)
+	w.U64(a.Ask)
 }
 
 func (s Stored) Write(w *wire.Writer) {
 	w.U8(kindStored)
 	w.U64(s.Number)
+	w.U64(s.Ask)
+	w.U64(s.Life)
 }
 
 func (r Recall) Write(w *wire.Writer) {
@@ -228,9 +230,9 @@ func readMessage(r *wire.Reader) Message {
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
 	case kindAnnounce:
-		return Announce{readCommit(r), r.Bool()}
+		return Announce{readCommit(r), r.U64()}
 	case kindStored:
-		return Stored{r.U64()}
+		return Stored{r.U64(), r.U64(), r.U64()}
 	case kindRecall:
 		return Recall{r.U64()}
 	case kindRecalled:

@@ -2,7 +2,6 @@ package order
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -63,10 +62,8 @@ type numbering struct {
 	knows    bool       // whether its disk was old
 	nextAsk  time.Duration
 
-	// stored is the highest that each operator is known to store, and confirmed that of a quorum.
-	stored    [policy.MaxOperator + 1]uint64
-	confirmed uint64
-	// first, this run's lowest, must be confirmed for the orders of earlier runs, unconfirmed has what must be for those
+	confirmation
+	// first must be confirmed for the orders of earlier runs, unconfirmed has what must be for those
 	// that have ended since, and wanted is the highest of all those.
 	first, wanted uint64
 	unconfirmed   map[mtc.Hash]uint64
@@ -128,7 +125,7 @@ func (o *Order) hasEndedAuthz() bool {
 func (m *Machine) withhold(id mtc.Hash) {
 	n := &m.numbering
 	n.wanted = n.of(m.Self).Number + 1
-	n.unconfirmed[id], n.nextAsk = n.wanted, 0
+	n.unconfirmed[id] = n.wanted
 }
 
 // HasLateNews reports whether a Ready is due within [StoreCommitsWithin]. To have one at once would make the next event wait for a sync.
@@ -144,7 +141,6 @@ func (m *Machine) numberCommit() {
 	if advances {
 		m.advance()
 	}
-	m.countStored()
 	m.announce(advances)
 	if n.unstored && (n.knows || n.awaited || len(m.out.Orders) > 0) {
 		m.out.Commits, n.unstored, n.awaited = new(n.Commits), false, false
@@ -170,7 +166,7 @@ func (m *Machine) recover() bool {
 		n.KeptFrom, n.ForgottenBefore = n.Run, max(NextBatch(m.Log), m.Policy.OpenBatch(m.clock))+2
 		m.out.WasRestored = true
 	}
-	n.knows, n.first, n.wanted, n.nextAsk = true, own.Number+1, own.Number+1, 0
+	n.knows, n.first, n.wanted = true, own.Number+1, own.Number+1
 	return true
 }
 
@@ -194,10 +190,6 @@ func (m *Machine) advance() {
 		return
 	}
 	m.keepCommit(next)
-	if n.stored[m.Self] == 0 {
-		n.first = next.Number
-	}
-	n.stored[m.Self] = next.Number
 }
 
 // signingPolicy returns the policy that brought in the newest key that this operator has, or nil.
@@ -216,34 +208,8 @@ func (m *Machine) signingPolicy() (first *policy.Policy) {
 	return first
 }
 
-// announce sends a number that is new, and repeats one that a quorum must store. That is so again after an amendment.
-func (m *Machine) announce(isNew bool) {
-	n := &m.numbering
-	own, awaited := n.of(m.Self), n.knows && n.confirmed < n.wanted && m.now >= n.nextAsk
-	if awaited {
-		n.nextAsk = m.now + reviewEvery
-	}
-	for peer := range (m.members | m.Policy.Members()).All() {
-		if asks := awaited && n.stored[peer] < n.wanted; peer != m.Self && own.Number > 0 && (isNew || asks) {
-			m.send(peer, Announce{own, asks})
-		}
-	}
-}
-
 // awaitsPeers reports whether there are questions to repeat.
 func (n *numbering) awaitsPeers() bool { return !n.knows || n.confirmed < n.wanted }
-
-func (m *Machine) countStored() {
-	n, numbers := &m.numbering, make([]uint64, 0, policy.MaxOperator)
-	for operator := range m.members.All() {
-		numbers = append(numbers, n.stored[operator])
-	}
-	slices.Sort(numbers)
-	if confirmed := numbers[len(numbers)-m.Policy.Quorum]; confirmed != n.confirmed {
-		n.confirmed = confirmed
-		maps.DeleteFunc(n.unconfirmed, func(_ mtc.Hash, number uint64) bool { return number <= confirmed })
-	}
-}
 
 func (m *Machine) keepCommit(c Commit) {
 	n := &m.numbering
@@ -262,16 +228,9 @@ func (m *Machine) hearAnnounce(door int, a Announce) {
 		}
 		m.keepCommit(a.Commit)
 	}
-	if a.Awaited {
+	if a.Ask > 0 {
 		n.awaited = n.unstored
-		m.send(door, Stored{a.Number})
-	}
-}
-
-func (m *Machine) hearStored(peer int, s Stored) {
-	if n := &m.numbering; n.first <= s.Number && s.Number <= n.stored[m.Self] && s.Number > n.stored[peer] {
-		n.stored[peer] = s.Number
-		m.countStored()
+		m.send(door, Stored{a.Number, a.Ask, m.Life})
 	}
 }
 

@@ -412,7 +412,9 @@ func TestWordOfAnEarlierRunsNumberConfirmsNothing(t *testing.T) {
 	r.start(1, backup)
 	r.want(id, "held")
 	for peer := 2; peer <= 5; peer++ {
-		r.machines[1].Receive(peer, order.Stored{Number: earlier[slices.IndexFunc(earlier, func(c order.Commit) bool { return c.Door == 1 })].Number})
+		for _, ask := range []uint64{1, 1 << 20} {
+			r.machines[1].Receive(peer, order.Stored{Number: earlier[slices.IndexFunc(earlier, func(c order.Commit) bool { return c.Door == 1 })].Number, Ask: ask})
+		}
 	}
 	r.want(id, "held")
 	r.alter = nil
@@ -433,5 +435,55 @@ func TestAThiefOfADoorsKeyCannotMakeItsDiskUnreadable(t *testing.T) {
 	r.want(id, order.StatusDeactivated)
 	if r.disks[1].commits.Run == 0 {
 		t.Error("its stored numbers do not parse")
+	}
+}
+
+// Operator 2 stores the number, and is rebuilt from peers that have yet to hear it. Operator 5 lies when the door is restored.
+func TestAPeerThatWasRebuiltSinceItsWordConfirmsNothing(t *testing.T) {
+	r := newRing(t)
+	id := r.place()
+	r.settle()
+	backup := r.backUp(1)
+	r.cut(3, 4, 5, 6, 7)
+	_ = r.machines[1].Deactivate(id)
+	r.want(id, "held")
+	r.cut(1)
+	r.start(2, ringDisk{})
+	r.settle()
+	r.cut(2, 6, 7)
+	r.want(id, "held")
+	r.cut(6, 7)
+	r.want(id, order.StatusDeactivated)
+
+	r.alter = func(from, _ int, m order.Message) order.Message {
+		if recalled, ok := m.(order.Recalled); ok && from == 5 {
+			return order.Recalled{Life: recalled.Life}
+		} else if from == 3 || from == 4 {
+			return nil
+		}
+		return m
+	}
+	r.start(1, backup)
+	r.want(id, "forgotten")
+}
+
+// Operators 6 and 7 have the number, and claim a new life in each answer.
+func TestLiarsThatSeemToRestartDelayNoConfirmation(t *testing.T) {
+	r, life := newRing(t), uint64(0)
+	id := r.place()
+	r.alter = func(from, _ int, m order.Message) order.Message {
+		if stored, ok := m.(order.Stored); ok && from >= 6 {
+			life++
+			stored.Life = life
+			return stored
+		}
+		return m
+	}
+	_ = r.machines[1].Deactivate(id)
+	for range 5 { // two round trips
+		r.round()
+	}
+	if status := r.shown(id); status != order.StatusDeactivated {
+		t.Errorf("it is %s", status)
 	}
 }

@@ -290,7 +290,7 @@ func (c *cast) stepOrders(p *player) (busy bool) {
 		c.say("%d finds that its disk is old, and forgets its orders", p.number)
 	}
 	for _, m := range ready.Send {
-		if a, ok := m.Message.(order.Announce); !ok || a.Awaited {
+		if a, ok := m.Message.(order.Announce); !ok || a.Ask > 0 {
 			out.add(m.To, ordertest.Describe(c.policy, m.Message))
 		}
 		if peer := c.operators[m.To]; peer.machine != nil {

@@ -36,7 +36,7 @@ func Describe(p *policy.Policy, message order.Message) string {
 		}
 		return text
 	case order.Announce:
-		if m.Awaited {
+		if m.Ask > 0 {
 			return "store my commit number"
 		}
 		return "here is my commit number"
