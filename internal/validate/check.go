@@ -3,6 +3,7 @@ package validate
 import (
 	"net/netip"
 	"strings"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
@@ -14,11 +15,12 @@ type check struct {
 	order *order
 	index uint8 // in the order's names
 
-	failures  uint8 // attempts that count towards maxFailures
-	silences  uint8 // those of them that timed out
-	unheard   bool  // one of those was a visit
-	throttles uint8
-	started   bool // its order has been told
+	failures uint8 // attempts that count towards maxFailures
+	silences uint8 // those of them that timed out
+	unheard  bool  // one of those was a visit
+	looks    uint8 // failed visits that were repeated at once, and do not count
+	refusals refusals
+	started  bool // its order has been told
 	// It has waited for the resolver's cache to let go of these records.
 	freshCAA, freshTXT bool
 
@@ -28,7 +30,10 @@ type check struct {
 	addresses []netip.Addr
 	route     []netip.Addr // those of them that the visit is to try
 
-	leads *convoy
+	host uint64 // the key of those
+
+	leads atomic.Pointer[convoy]
+	hedge *hedge         // of the visit that is under way
 	turn  *schedule.Turn // while a checker has its step
 }
 
@@ -44,7 +49,7 @@ func (c *check) Priority() schedule.Priority {
 }
 
 func (c *check) Drop() {
-	if c.order.abandon(); c.leads != nil {
+	if c.order.abandon(); c.leads.Load() != nil {
 		go c.disband(new(Result))
 	}
 }
@@ -53,7 +58,7 @@ func (c *check) Drop() {
 func (c *check) enqueue() {
 	v := c.order.v
 	if c.addresses != nil {
-		if c.route = c.addresses; c.throttles%wholeEvery < wholeEvery-1 {
+		if c.route = c.addresses; c.refusals.count%wholeEvery < wholeEvery-1 {
 			c.route = v.route(c.addresses)
 		}
 		if host := v.hostKey(c.route); len(c.route) < len(c.addresses) || !c.follows(host) {
@@ -68,6 +73,12 @@ func (c *check) enqueue() {
 
 func (c *check) enqueueVisit(host uint64) {
 	v, pool, ticket := c.order.v, c.tier(c.unheard).visits, c.ticket(host)
+	if c.host, ticket.Again = host, c.started; c.refusals.count > 0 {
+		ticket.Ahead = v.service(host) >= schedule.Serving // The other operators have got this far.
+	}
+	if c.failures == 0 {
+		c.order.delay.host.Store(host)
+	}
 	if sockets := pool.State(); !c.unheard && sockets.Running+sockets.Waiting >= sockets.Slots && !pool.Paces(host) {
 		c.order.askers.add(pool, v.glanceAt(c, host), ticket)
 	} else {
@@ -109,7 +120,7 @@ func (c *check) Start(turn *schedule.Turn) {
 func (c *check) step() *Step {
 	o, several := c.order, len(c.order.names) > 1
 	step := &Step{
-		Timeout: o.timeout, Name: c.name(), Method: o.method, Order: o.hash, Thumbprint: o.thumbprint, Attempt: int(c.failures),
+		Timeout: o.timeout, Name: c.name(), Method: o.method, Order: o.hash, Thumbprint: o.thumbprint, Attempt: int(c.failures + c.looks),
 	}
 	if c.addresses != nil {
 		step.Kind, step.Addresses = Visit, c.route
@@ -128,6 +139,7 @@ func (c *check) Begun() {
 	c.turn.Begin()
 	if c.addresses != nil {
 		c.start()
+		c.planHedge()
 	}
 }
 
@@ -143,7 +155,10 @@ func (c *check) start() {
 func (c *check) Done(r *Result) {
 	turn := c.turn
 	c.turn = nil
-	c.disband(r)
+	if c.disband(r); !c.endHedge() {
+		turn.End(schedule.NoSignal)
+		return
+	}
 	turn.End(c.proceed(r))
 }
 
@@ -172,8 +187,7 @@ func (c *check) proceed(r *Result) schedule.Signal {
 	return c.finish(r)
 }
 
-// finish ends an attempt, and stores what it saw. A retry looks again, unless the
-// site only asked for a pause.
+// finish ends an attempt, and stores what it saw.
 func (c *check) finish(r *Result) schedule.Signal {
 	o := c.order
 	seen := o.observation(c.index)
@@ -182,16 +196,13 @@ func (c *check) finish(r *Result) schedule.Signal {
 	if r.Failure == nil {
 		o.found(c.index, false)
 		seen.Trim()
-		if o.passed(seen); c.throttles > 0 {
+		if o.passed(seen); c.refusals.count > 0 {
 			return schedule.Recovered
 		}
 		return schedule.Answered
 	}
 	seen.Problem, seen.Detail = r.Failure.Problem.String(), c.refusal(r.Failure).Detail
 	o.v.observations.Note(o.batch, seen)
-	if r.Failure.Cause != challenge.Throttled || c.throttles >= quietThrottles {
-		c.records, c.addresses = nil, nil
-	}
 	return c.failed(r)
 }
 

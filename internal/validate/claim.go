@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
 )
 
 const (
@@ -24,43 +25,80 @@ const (
 // has lately throttled. If none has, every claim is granted at once.
 func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() }
 
-// Claim asks whether the hosts and name servers of a request's names will get to
-// them within some time, before they have a turn. It returns zero if so, and otherwise
-// how long to wait. No front door knows yet what the others have let in, so it
-// takes each of its own names to stand for one at each of so many doors.
-func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doors int, within time.Duration) (wait time.Duration) {
-	weights, firsts := make(map[uint64]int, 1), make([]string, 0, 1)
+// A Target is a host, or the name servers of a domain.
+type Target struct {
+	Key  uint64
+	Host bool
+}
+
+// A Demand is how many of a request's names a target would get.
+type Demand struct {
+	Target
+	Names int
+}
+
+// Demands returns a request's demands on those of its hosts and name servers that are crowded.
+func (v *Validator) Demands(ctx context.Context, names []string, visited bool) (demands []Demand) {
+	weights, firsts := make(map[Target]int, 1), make([]string, 0, 1)
 	for _, name := range names {
-		domain := v.domainKey(name)
+		domain := Target{Key: v.domainKey(name)}
 		if weights[domain] == 0 && len(firsts) < maxClaimed {
 			firsts = append(firsts, strings.TrimPrefix(name, "*."))
 		}
-		weights[domain] += doors
+		weights[domain]++
 	}
-	for domain, weight := range weights {
-		if wait = v.prompt.lookups.Claim(domain, weight, within); wait > 0 {
-			return wait
+	if visited && v.prompt.visits.Crowded() {
+		for _, addresses := range v.locate(ctx, firsts) {
+			weights[Target{v.hostKey(v.route(addresses)), true}] += len(names) / len(firsts)
 		}
 	}
-	if !visited || !v.prompt.visits.Crowded() {
-		return 0
+	for target, names := range weights {
+		if v.poolOf(target).Limits(target.Key) {
+			demands = append(demands, Demand{target, names})
+		}
 	}
-	found := make(chan *Result, len(firsts))
+	return demands
+}
+
+// locate leaves out a name that cannot be found, which will cost no host anything.
+func (v *Validator) locate(ctx context.Context, names []string) (addresses [][]netip.Addr) {
+	found := make(chan *Result, len(names))
 	ctx, cancel := context.WithTimeout(ctx, claimLookup)
 	defer cancel()
-	for _, name := range firsts {
+	for _, name := range names {
 		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.policy.Period/16)}, whenDone(func(r *Result) { found <- r }))
 	}
-	for range firsts {
+	for range names {
 		select {
 		case r := <-found:
-			if len(r.Addresses) > 0 { // A name that cannot be found will cost no host anything.
-				wait = max(wait, v.prompt.visits.Claim(v.hostKey(v.route(r.Addresses)), len(names)*doors/len(firsts), within))
+			if len(r.Addresses) > 0 {
+				addresses = append(addresses, r.Addresses)
 			}
 		case <-ctx.Done():
 		}
 	}
-	return wait
+	return addresses
+}
+
+// Claim takes room at a target for names that have yet to come, and returns zero, if the target
+// will get to them within some time. Otherwise it returns how long to wait. It does not block.
+func (v *Validator) Claim(d Demand, within time.Duration) (wait time.Duration) {
+	return v.poolOf(d.Target).Claim(d.Key, d.Names, within)
+}
+
+// Serves reports whether a target throttles, and yet is getting through its names.
+func (v *Validator) Serves(t Target) bool { return t.Host && v.service(t.Key) >= schedule.Serving }
+
+// service looks back further than a minute, which is the usual window of a limit.
+func (v *Validator) service(host uint64) schedule.Service {
+	return v.prompt.visits.Service(host, 3*v.Timeout())
+}
+
+func (v *Validator) poolOf(t Target) *schedule.Pool {
+	if t.Host {
+		return v.prompt.visits
+	}
+	return v.prompt.lookups
 }
 
 // domainKey stands for a name's name servers, which a stub resolver cannot see.

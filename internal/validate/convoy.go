@@ -49,8 +49,8 @@ func (c *check) follows(host uint64) bool {
 	defer all.mu.Unlock()
 	switch ahead := all.byKey[key]; {
 	case ahead == nil:
-		c.leads = &convoy{key: key, addresses: c.addresses, formed: time.Now()}
-		all.byKey[key] = c.leads
+		all.byKey[key] = &convoy{key: key, addresses: c.addresses, formed: time.Now()}
+		c.leads.Store(all.byKey[key])
 	case time.Since(ahead.formed) < v.linger() && slices.Equal(ahead.addresses, c.addresses): // A later one's port may have opened since.
 		ahead.followers = append(ahead.followers, c)
 		return true
@@ -60,8 +60,8 @@ func (c *check) follows(host uint64) bool {
 
 // disband ends the convoy that a check leads, if any, with the result of its visit. It may call the pools.
 func (c *check) disband(r *Result) {
-	led, all := c.leads, &c.order.v.convoys
-	if c.leads = nil; led == nil {
+	led, all := c.leads.Swap(nil), &c.order.v.convoys
+	if led == nil {
 		return
 	}
 	all.mu.Lock()

@@ -141,7 +141,7 @@ func TestFollowerIsOnItsOwnUnlessItsPortIsSilent(t *testing.T) {
 	}
 	leader, follower := name(request.HTTP01), name(request.HTTP01)
 	leader.follows(1)
-	leader.leads.formed = time.Now().Add(time.Hour)
+	leader.leads.Load().formed = time.Now().Add(time.Hour)
 	if name(request.TLSALPN01).follows(1) || !follower.follows(1) {
 		t.Fatal("only the name with the same method should follow")
 	}
@@ -150,7 +150,7 @@ func TestFollowerIsOnItsOwnUnlessItsPortIsSilent(t *testing.T) {
 	}
 	leader, follower = name(request.HTTP01), name(request.HTTP01)
 	leader.follows(2)
-	leader.leads.formed = time.Now().Add(time.Hour)
+	leader.leads.Load().formed = time.Now().Add(time.Hour)
 	follower.follows(2)
 	leader.Drop()
 	w.await("both followers have visits of their own", func() bool { return v.Stats().Started == 8 })

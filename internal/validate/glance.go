@@ -28,6 +28,8 @@ type glance struct {
 	host  uint64
 	step  Step
 	came  time.Time
+	// hedges says that the check's own visit is under way, and so has had its host's turn.
+	hedges bool
 }
 
 func (g *glance) Priority() schedule.Priority {
@@ -60,9 +62,13 @@ func (all *glances) resize(sockets int) {
 
 // glanceAt returns what stands for a check in its pool.
 func (v *Validator) glanceAt(c *check, host uint64) *glance {
-	g := &glance{sharedTask: sharedTask{task: c}, check: c, host: host, step: *c.step(), came: time.Now()}
+	g := newGlance(c, host)
 	v.queueGlance(v.glances, g)
 	return g
+}
+
+func newGlance(c *check, host uint64) *glance {
+	return &glance{sharedTask: sharedTask{task: c}, check: c, host: host, step: *c.step(), came: time.Now()}
 }
 
 func (v *Validator) queueGlance(all *glances, g *glance) {
@@ -76,7 +82,7 @@ func (v *Validator) queueGlance(all *glances, g *glance) {
 // takeGlance starts the next, if there is a socket for it.
 func (v *Validator) takeGlance(all *glances) {
 	g := all.next()
-	for ; g != nil && v.prompt.visits.Paces(g.host); g = all.next() { // It waits for its host's turn.
+	for ; g != nil && !g.hedges && v.prompt.visits.Paces(g.host); g = all.next() { // It waits for its host's turn.
 		all.end(g)
 	}
 	if g == nil {

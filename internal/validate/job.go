@@ -55,6 +55,7 @@ type Challenge struct {
 	Order      mtc.Hash
 	Batch      uint64 // the order's
 	Name       string // a wildcard keeps its "*."
+	Names      int    // that the order has
 	Method     request.Method
 	Thumbprint string // of the account key
 	Account    string // as in a Job
@@ -64,9 +65,12 @@ type Challenge struct {
 	// Deadline is when the verdict is due. It shortens no step: a site that has not
 	// had the whole time-out by then is not blamed.
 	Deadline time.Time
+	// Postponed, if set, is called when the deadline has come and the name waits on for a host that
+	// throttles, which it does for [line.HostPatience] at most. It must not block.
+	Postponed func()
 	// Started is as in a Job.
 	Started func()
-	// Done must not block. It is called once, by the deadline, and with a yes only
+	// Done must not block. It is called once, when the verdict is due, and with a yes only
 	// once its evidence is synced. A ServerInternal that is not final means that
 	// this operator could not tell.
 	Done func(request.Verdict)
@@ -127,7 +131,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	r := job.Request
 	o := &order{
 		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
-		turns: maphash.Bytes(v.seed, r.Account), door: job.Door, askers: job.Askers,
+		turns: maphash.Bytes(v.seed, r.Account), door: job.Door, askers: job.Askers, size: uint8(len(r.Names)),
 		timeout: v.config.Timeout.Duration, need: job.Need, wanted: job.Wanted, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)
@@ -152,7 +156,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
 		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint), door: c.Door, revokes: c.NoCAA,
-		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
+		timeout: v.config.Timeout.Duration, deadline: c.Deadline, delay: delay{tell: c.Postponed}, size: uint8(c.Names),
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}
 	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method), v.Refusal(o.names, c.Thumbprint, c.Account)); !verdict.Yes() {

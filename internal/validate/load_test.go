@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,14 @@ func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
 	w.expect(w.submit(v, r, urgent), outcome{})
 }
 
+// mustWait reports whether a name's claim is refused, if seven doors are alike.
+func (w *world) mustWait(v *Validator, name string, visited bool, within time.Duration) bool {
+	return slices.ContainsFunc(v.Demands(w.Context(), []string{name}, visited), func(d Demand) bool {
+		d.Names *= 7
+		return v.Claim(d, within) > 0
+	})
+}
+
 func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -72,8 +81,8 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 		jobs = append(jobs, w.submit(v, r, urgent))
 	}
 	w.zone("elsewhere.test. A 192.0.2.2")
-	w.await("a claim is refused", func() bool { return v.Claim(t.Context(), []string{"tenant0.test"}, true, 7, time.Second/3) > 0 })
-	if v.Claim(t.Context(), []string{"elsewhere.test"}, true, 7, time.Second/3) > 0 || v.Claim(t.Context(), []string{"tenant0.test"}, false, 7, time.Second/3) > 0 {
+	w.await("a claim is refused", func() bool { return w.mustWait(v, "tenant0.test", true, time.Second/3) })
+	if w.mustWait(v, "elsewhere.test", true, time.Second/3) || w.mustWait(v, "tenant0.test", false, time.Second/3) {
 		t.Error("a name that will not be visited at that host was turned away")
 	}
 	limit.SetLimit(rate.Inf)

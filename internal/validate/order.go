@@ -39,7 +39,9 @@ type order struct {
 	askers     *Askers       // may be nil
 	timeout    time.Duration // of each step
 	deadline   time.Time     // zero for a job
-	lastCall   time.Time     // may be zero
+	delay      delay
+	size       uint8     // the names of its request or ACME order
+	lastCall   time.Time // may be zero
 	need       func() Need
 	wanted     context.Context // may be nil
 	started    func()
@@ -80,7 +82,7 @@ func (o *order) start() {
 
 // hasTime reports whether an attempt after the wait could still give its verdict.
 func (o *order) hasTime(wait time.Duration) bool {
-	return !o.isChallenge() || time.Until(o.deadline) > wait+o.v.linger()
+	return !o.isChallenge() || time.Until(o.due()) > wait+o.v.linger()
 }
 
 // begin returns the check of the first name.
@@ -104,6 +106,7 @@ func (o *order) queueOthers() {
 
 // passed takes a name's success. After the last, the yes waits for its evidence.
 func (o *order) passed(seen *observe.Observation) {
+	o.v.fleets.passed(o)
 	o.mu.Lock()
 	o.passes = append(o.passes, seen)
 	all, stale := len(o.passes) == len(o.names), time.Since(o.began) > maxSpread
@@ -215,20 +218,6 @@ func (o *order) abandon() {
 			o.stopTimer()
 		}()
 	}
-}
-
-func (o *order) expireAtDeadline() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.expiry = time.AfterFunc(time.Until(o.deadline), func() {
-		verdict := request.Verdict{Problem: request.ServerInternal, Detail: "this operator could not check the name in time"}
-		o.mu.Lock()
-		if o.passing != nil {
-			verdict = *o.passing
-		}
-		o.mu.Unlock()
-		o.settle(verdict)
-	})
 }
 
 // observation begins one of a name.

@@ -15,17 +15,25 @@ import (
 const (
 	// maxFailures is how many attempts at a name may fail before the no is final.
 	maxFailures = 4
-	// maxThrottles is larger, since a host that asks for a pause is alive and has many good names.
-	maxThrottles = 24
-	// quietThrottles are not reported: a busy host refuses a few names in a hundred, at random.
-	quietThrottles = 3
 	// backoff multiplies the wait after each failure.
 	backoff = 6
 )
 
 // failed decides what follows a failed attempt, and tells the pool how the target behaved.
+// A retry begins with the lookups, unless it follows at once or the site only asked for a pause.
 func (c *check) failed(r *Result) schedule.Signal {
-	switch f := r.Failure; {
+	f := r.Failure
+	if c.looksAgain(r) {
+		c.enqueue()
+		return schedule.NoSignal
+	}
+	if f.Cause != challenge.Throttled {
+		c.order.delay.host.Store(0)
+	}
+	if f.Cause != challenge.Throttled || c.refusals.count >= quietThrottles {
+		c.records, c.addresses = nil, nil
+	}
+	switch {
 	case r.Ours:
 		c.enqueueAfter(c.firstWait()) // it uses up no try
 	case f.Cause == challenge.Final:
@@ -59,24 +67,6 @@ func (c *check) awaitFresh(f *challenge.Failure) bool {
 	*fresh = true
 	c.enqueueAfter(wait)
 	return true
-}
-
-// throttled waits as long as the site asked. The host's other names do not, since
-// any tenant can speak for it: the pool finds their pace.
-func (c *check) throttled(f *challenge.Failure) {
-	v := c.order.v
-	v.counters.throttled.Add(1)
-	c.throttles++
-	wait := max(c.firstWait()*time.Duration(c.throttles)/8, min(f.RetryAfter, v.policy.Period/2))
-	if c.throttles == maxThrottles-1 { // A site that says 503 while it is down has as long as one that fails otherwise.
-		wait = max(wait, 2*backoff*c.firstWait())
-	}
-	if c.throttles > quietThrottles || c.order.isChallenge() || wait > c.firstWait()+time.Second {
-		c.retry(f, c.throttles < maxThrottles, wait)
-		return
-	}
-	v.counters.retries.Add(1)
-	c.enqueueAfter(wait + rand.N(wait/4))
 }
 
 // blame counts a passing failure against the name.

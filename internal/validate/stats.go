@@ -78,6 +78,9 @@ func (v *Validator) Queued() bool {
 	return lookups.Full || lookups.Behind || visits.Full || visits.Behind
 }
 
+// Aside returns how many names have yet to start only because their hosts throttle.
+func (v *Validator) Aside() int { return v.prompt.visits.State().Aside }
+
 // Visits returns the state of the sockets for first visits.
 func (v *Validator) Visits() line.Sockets {
 	visits, c := v.prompt.visits.State(), &v.counters

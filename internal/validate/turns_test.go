@@ -28,7 +28,7 @@ func (oneHost) Take(s *Step, caller Caller) {
 	switch {
 	case s.Kind == LookUp:
 		r.Addresses = []netip.Addr{netip.MustParseAddr(siteAddress)}
-	case strings.HasSuffix(s.Name, ".silent.test"):
+	case strings.HasSuffix(s.Name, ".silent.test"), strings.HasSuffix(s.Name, ".slow.test") && s.Timeout < 2*time.Second: // a glance
 		r.Failure, took = &challenge.Failure{Problem: request.Connection, Cause: challenge.Silent}, s.Timeout
 	case strings.HasSuffix(s.Name, ".shaky.test") && s.Attempt == 0:
 		r.Failure = &challenge.Failure{Problem: request.Connection, Cause: challenge.Passing}

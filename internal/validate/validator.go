@@ -56,6 +56,7 @@ type Validator struct {
 	counters     counters
 	convoys      convoys
 	glances      *glances
+	fleets       fleets
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.

@@ -64,9 +64,10 @@ func TestRetries(t *testing.T) {
 	t.Parallel()
 	run(t, "the last attempt passes, and only its name is retried", func(w *world) {
 		r := w.honestSites("a.test", "b.test")
-		w.serve("b.test", failFirst(maxFailures-1, reply(502, ""), w.honest(r, "b.test")))
+		const repeats = 2 // one in advance, and one for the name that passes
+		w.serve("b.test", failFirst(repeats+maxFailures-1, reply(502, ""), w.honest(r, "b.test")))
 		w.check(r, outcome{retried: true})
-		if n := len(w.dials()); n != 1+maxFailures {
+		if n := len(w.dials()); n != 1+repeats+maxFailures {
 			w.Errorf("%d connections", n)
 		}
 	})
@@ -212,7 +213,7 @@ func TestEachNameStartsOnce(t *testing.T) {
 	w := newWorld(t)
 	v, _ := w.start()
 	r, c := w.honestSites("a.test", "b.test", "c.test"), make(verdicts, 8)
-	w.serve("b.test", failFirst(2, reply(502, ""), w.honest(r, "b.test")))
+	w.serve("b.test", failFirst(maxLooks+1, reply(502, ""), w.honest(r, "b.test")))
 	var started atomic.Int32
 	job := w.job(r, c)
 	job.Started = func() { started.Add(1) }

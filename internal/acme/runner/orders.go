@@ -401,7 +401,8 @@ func (s *Orders) endWaits(ready *order.Ready) {
 func (s *Orders) check(c order.Check) {
 	challenge := validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
-		Door: c.Door, Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
+		Door: c.Door, Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())), Names: c.Names,
+		Postponed: func() { s.post(c.Authz.Order, func(m *order.Machine) { m.Postpone(c.Authz) }) },
 	}
 	done := func(v request.Verdict) { s.post(c.Authz.Order, func(m *order.Machine) { m.Checked(c.Authz, v) }) }
 	challenge.Done = func(v request.Verdict) {

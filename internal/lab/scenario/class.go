@@ -52,6 +52,7 @@ const (
 	CAAAllow      Behavior = "caa-allow"
 	Truncate      Behavior = "truncate"
 	Throttle      Behavior = "throttle"
+	Flaky         Behavior = "flaky"
 	Late          Behavior = "late"
 	ShortLived    Behavior = "short-lived"
 
@@ -73,7 +74,7 @@ const (
 
 // Behaviors returns every behavior.
 func Behaviors() []Behavior {
-	return append([]Behavior{Honest, Redirect, RedirectHTTPS, CNAME, CAAAllow, Truncate, Throttle, Late, ShortLived}, failingBehaviors()...)
+	return append([]Behavior{Honest, Redirect, RedirectHTTPS, CNAME, CAAAllow, Truncate, Throttle, Flaky, Late, ShortLived}, failingBehaviors()...)
 }
 
 // failingBehaviors returns those that never pass.
@@ -88,7 +89,7 @@ func failingBehaviors() []Behavior {
 // that its sites use http-01.
 func (b Behavior) NeedsHTTP() bool {
 	return slices.Contains([]Behavior{
-		Redirect, RedirectHTTPS, Throttle, RedirectLoop, NotFound, Silence, Firewall, Parked, Reset, Endless,
+		Redirect, RedirectHTTPS, Throttle, Flaky, RedirectLoop, NotFound, Silence, Firewall, Parked, Reset, Endless,
 	}, b)
 }
 

@@ -91,6 +91,9 @@ func TestBehaviors(t *testing.T) {
 		scenario.CAAAllow: true, scenario.Truncate: true, scenario.Throttle: true, scenario.ShortLived: true,
 	}
 	for _, behavior := range scenario.Behaviors() {
+		if behavior == scenario.Flaky { // It has no fixed outcome.
+			continue
+		}
 		t.Run(string(behavior), func(t *testing.T) {
 			t.Parallel()
 			class := fmt.Sprintf("behavior = %q, to = [1], one_name = true, hops = 2", behavior)

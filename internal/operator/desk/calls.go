@@ -229,9 +229,8 @@ func (d *Desk) queue(s seat) {
 		d.admit(p)
 		return
 	case known:
-		if d.line.Back(time.Now(), p); w.resting {
-			d.line.Pause(p)
-		}
+		d.line.Back(time.Now(), p)
+		d.backAtHost(p)
 		pace.Wake(d.turnsDue)
 	default:
 		p.Names = len(r.Names)
@@ -308,6 +307,7 @@ func (d *Desk) putOff(p *place) {
 	if w.seats.dropDismissed(); !w.calling() {
 		w.request, w.names = nil, nil
 		d.line.Away(time.Now(), p)
+		d.awayFromHost(p)
 	}
 }
 

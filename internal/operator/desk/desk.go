@@ -2,7 +2,8 @@
 // runner of package native. It gives both a clock, a lock and callers.
 //
 //	desk.go      what it is made of
-//	turns.go     turns, and the places that must rest before theirs
+//	turns.go     turns
+//	hosts.go     the places that wait for a crowded host
 //	room.go      the room at this operator's validator, for every door
 //	orders.go    ACME orders in the line
 //	calls.go     native calls
@@ -61,7 +62,10 @@ type Validator interface {
 	Sockets() int
 	Visits() line.Sockets
 	Crowded() bool
-	Claim(_ context.Context, names []string, visited bool, doors int, within time.Duration) time.Duration
+	Aside() int
+	Demands(_ context.Context, names []string, visited bool) []validate.Demand
+	Claim(_ validate.Demand, within time.Duration) time.Duration
+	Serves(validate.Target) bool
 	RegisteredDomain(name string) string
 }
 
@@ -103,6 +107,7 @@ type Desk struct {
 	mu                 sync.Mutex
 	record             *line.Record
 	line               *line.Line[waiter]
+	hosts              map[validate.Target]*hostLine
 	given, arrived     int // names that have had turns, and those of them that the other operators have
 	unused             int // turns of native requests that have yet to be let in
 	credit             int
@@ -130,7 +135,7 @@ func New(o Operator, with Options) *Desk {
 		turned: line.Recent{Span: line.Span}, rescued: line.Recent{Span: line.Span},
 		allowance: ration.NewClients(with.Validator.RegisteredDomain),
 		machine:   native.New(with.Self, native.World{Policy: o.Newest(), Batch: o.Newest().OpenBatch(with.Now())}),
-		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}),
+		cases:     map[request.ID]*admitted{}, shut: make(chan struct{}), hosts: map[validate.Target]*hostLine{},
 	}
 	d.allowance.PerSource = with.PerSource
 	d.allowance.Resume(with.Rations, with.Self)

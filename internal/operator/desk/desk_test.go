@@ -75,7 +75,7 @@ func TestHostWithAQueueHoldsUpNobodyElse(t *testing.T) {
 		o.allow(1)
 		time.Sleep(3 * time.Second)
 		set(o, &o.queued, "")
-		o.want(crowded, "[certificate]", time.Second)
+		o.want(crowded, "[certificate]", timerTick)
 	})
 }
 

@@ -58,6 +58,10 @@ type office struct {
 	turnedAway atomic.Int64
 
 	claimTakes time.Duration
+	located    int  // requests
+	hostRoom   int  // claims that the host with a queue grants all the same
+	serves     bool // that host is getting through its names
+	aside      int
 
 	fetching bool // its log cannot tell
 	behind   bool // its log gets every request at the barrier
@@ -106,14 +110,30 @@ func (o *office) Sockets() int                        { return o.validator.Socke
 func (o *office) Visits() line.Sockets                { return o.visits }
 func (o *office) RegisteredDomain(name string) string { return name }
 
-func (o *office) Claim(ctx context.Context, names []string, _ bool, _ int, within time.Duration) time.Duration {
+func (o *office) Aside() int                  { return locked(o, &o.aside) }
+func (o *office) Serves(validate.Target) bool { return locked(o, &o.serves) }
+
+func (o *office) Demands(ctx context.Context, names []string, _ bool) []validate.Demand {
 	pace.For(ctx, locked(o, &o.claimTakes))
 	o.lock.Lock()
 	defer o.lock.Unlock()
-	if o.withins = append(o.withins, within); names[0] == o.queued {
-		return cmp.Or(o.hostsWait, 2*time.Second)
+	if o.located++; names[0] == o.queued {
+		return []validate.Demand{{Target: validate.Target{Host: true}, Names: 1}}
 	}
-	return 0
+	return []validate.Demand{{Names: 1}}
+}
+
+func (o *office) Claim(d validate.Demand, within time.Duration) time.Duration {
+	o.lock.Lock()
+	defer o.lock.Unlock()
+	if o.withins = append(o.withins, within); !d.Host || o.queued == "" {
+		return 0
+	}
+	if o.hostRoom > 0 {
+		o.hostRoom--
+		return 0
+	}
+	return cmp.Or(o.hostsWait, 2*time.Second)
 }
 
 func (o *office) check(job validate.Job) {

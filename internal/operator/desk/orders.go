@@ -22,6 +22,7 @@ func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(grante
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.line.Leave(p)
+		d.leaveHost(p)
 		return p.Value.end() != nil
 	}
 }
@@ -56,10 +57,15 @@ func (d *Desk) rescue(now time.Time) {
 		if p.Value.passedOver = !p.Waiting(); !p.Waiting() || d.record.Standing(p.Owner) == line.Failed {
 			continue
 		}
+		if c := p.Value.claims; c.waits() && d.with.Validator.Serves(c.at.target) { // It would only wait at every operator.
+			p.Value.due.Reset(line.Span)
+			continue
+		}
 		if d.machine.Able.Len() < operators.Quorum || d.rescued.Sum(now) >= line.Crawl(line.Span)/len(operators.Operators)+max(d.turned.Sum(now), 0)/part {
 			return
 		}
 		d.line.Leave(p)
+		d.leaveHost(p)
 		d.given += p.Names
 		d.rescued.Add(now, p.Names)
 		d.letIn(p)

@@ -42,16 +42,16 @@ func (c *checks) doorsLike(doors int) int {
 // Load returns what the core's pulses are to tell each front door.
 //
 // While the validator has no queue, a name that still waits after a span is waiting for its
-// own site or name servers. Anyone can order such names, so they take no room.
+// own site or name servers. Anyone can order such names, so they take no room. Nor, ever, do those at a host that throttles.
 func (d *Desk) Load() slicer.Load {
 	p, state, unable := d.operator.Newest(), d.with.Validator, d.with.Unable()
-	works, visits := state.Sound(), state.Visits()
+	works, visits, aside := state.Sound(), state.Visits(), state.Aside()
 	v := line.Validator{Sound: works && !d.with.DiskFull(), Queued: state.Queued(), Sockets: state.Sockets()}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c, now := &d.checks, time.Now()
-	waiting, started := c.waiting, c.started.Sum(now)
+	waiting, started := max(c.waiting-aside, 0), c.started.Sum(now)
 	if !v.Queued {
 		waiting = min(waiting, c.came.Sum(now))
 	} else if waiting > v.Floor() {

@@ -15,10 +15,6 @@ const (
 	// probeEvery is how often there is a turn however many names lag. It shows whether the
 	// other operators are slow, or only some sites are slow to them.
 	probeEvery = time.Second
-	// minRest bounds how often a place is looked at again.
-	minRest = time.Second
-	// hostQueue is how long names may queue at a busy host once they have had their turns.
-	hostQueue = 2 * line.Span
 	// turnsAtOnce bounds how long the lock is held.
 	turnsAtOnce = 256
 )
@@ -29,7 +25,7 @@ type place = line.Place[waiter]
 type waiter struct {
 	names   []string // while its owner is calling
 	visited bool
-	resting bool // it may not have a turn yet, even if its owner is calling
+	claims  *claims // once it has met a crowded host
 
 	// For a native request:
 	request *request.Request // while its owner is calling
@@ -61,7 +57,11 @@ func (d *Desk) giveTurns(ctx context.Context) {
 				return
 			}
 			for _, p := range turns {
-				go d.claim(ctx, p, p.Value.names, d.checks.doorsLike(len(d.machine.Policy.Operators)))
+				if p.Value.claims == nil {
+					go d.locate(ctx, p, p.Value.names)
+				} else {
+					d.claim(p)
+				}
 			}
 		})
 	}
@@ -148,53 +148,6 @@ func (d *Desk) letIn(turns ...*place) {
 	}
 }
 
-// claim uses a turn, unless its host has a queue. One host that takes few checks would
-// otherwise fill everyone's room.
-func (d *Desk) claim(ctx context.Context, p *place, names []string, doors int) {
-	within := hostQueue
-	if !isOrder(p) { // It may have only a period to live.
-		within = min(within, d.operator.Newest().Period/4)
-	}
-	wait := d.with.Validator.Claim(ctx, names, p.Value.visited, doors, p.Standing().Part(within))
-	d.step(func() {
-		if wait > 0 {
-			d.rest(p, min(wait, within/4))
-		} else {
-			d.letIn(p)
-		}
-	})
-}
-
-// rest takes a turn back. The place is at the front again after a time, and until
-// then keeps nobody waiting. It needs mu.
-func (d *Desk) rest(p *place, rest time.Duration) {
-	d.given -= p.Names
-	d.turned.Add(time.Now(), -p.Names)
-	d.countUnused(p, -1)
-	pace.Wake(d.turnsDue)
-	if !p.Value.calling() {
-		return
-	}
-	if d.line.Restore(time.Now(), p); !p.Waiting() {
-		d.drop(p)
-		return
-	}
-	if p.Value.passedOver {
-		p.Value.passedOver, d.overdue = false, append(d.overdue, p)
-	}
-	p.Value.resting = true
-	d.line.Pause(p)
-	d.putOff(p)
-	time.AfterFunc(max(rest, minRest), func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if p.Value.resting = false; p.Waiting() && p.Value.calling() {
-			d.line.Back(time.Now(), p)
-			pace.Wake(d.turnsDue)
-		}
-	})
-}
-
 // join needs mu.
 func (d *Desk) join(p *place) {
 	if dropped := d.line.Join(time.Now(), p); dropped != nil {
@@ -205,6 +158,7 @@ func (d *Desk) join(p *place) {
 
 // drop tells the owner of a place that the line has no room for it. It needs mu.
 func (d *Desk) drop(p *place) {
+	d.leaveHost(p)
 	d.metersOf(p).dropped.Inc()
 	d.with.Refused(1)
 	if turn := p.Value.end(); turn != nil {

@@ -189,10 +189,7 @@ func (l *Line[T]) calling(s Standing) bool {
 // Next removes and returns the place whose turn it is, or nil unless an owner is calling whose standing fits.
 // The turn may be another's, so those that do not fit keep their share beside the rest, but take nothing that is spare.
 func (l *Line[T]) Next(now time.Time, fits func(Standing) bool) *Place[T] {
-	// One failure gives away all the places that a new account has taken.
-	for p := l.flows.first(); p != nil && p.standing != Failed && l.record.ofAccount(p.Account) == Failed; p = l.flows.first() {
-		l.move(now, p, Failed)
-	}
+	l.First(now)
 	all := []Standing{Passed, Unknown, Failed}
 	if !slices.ContainsFunc(all, l.calling) {
 		l.spareAt = now
@@ -200,6 +197,20 @@ func (l *Line[T]) Next(now time.Time, fits func(Standing) bool) *Place[T] {
 	if !slices.ContainsFunc(all, func(s Standing) bool { return l.calling(s) && fits(s) }) {
 		return nil
 	}
+	return l.Take(now)
+}
+
+// First returns the place whose turn it is, or nil if no owner is calling.
+func (l *Line[T]) First(now time.Time) *Place[T] {
+	// One failure gives away all the places that a new account has taken.
+	for p := l.flows.first(); p != nil && p.standing != Failed && l.record.ofAccount(p.Account) == Failed; p = l.flows.first() {
+		l.move(now, p, Failed)
+	}
+	return l.flows.first()
+}
+
+// Take removes and returns the place that [Line.First] has just returned.
+func (l *Line[T]) Take(now time.Time) *Place[T] {
 	p := l.flows.next()
 	if p != nil {
 		l.Leave(p)

@@ -9,6 +9,9 @@ import (
 // Patience, in line, and a challenge's own time are as long as Caddy waits.
 const Patience = 200 * time.Second
 
+// HostPatience is how much longer a challenge may take while its name waits for a host that throttles.
+const HostPatience = 10 * time.Minute
+
 // Orders is a front door's line, as its ACME server uses it. An order stands in it once,
 // before its first challenge. It is safe for concurrent use, and no method blocks.
 type Orders interface {

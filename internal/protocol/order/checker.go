@@ -27,6 +27,7 @@ type Check struct {
 	Authz  AuthzID
 	Batch  uint64
 	Name   string
+	Names  int // that its order has
 	Method request.Method
 	// Account is the account's ID, and Thumbprint that of its present key.
 	Account, Thumbprint string
@@ -63,6 +64,8 @@ type attempt struct {
 	doors  policy.Set // that wait for its result; none unless it is running
 	method request.Method
 	payer  uint8 // the door that asked first
+	// postponed says that it is past its deadline, which each repeated question is told.
+	postponed bool
 }
 
 // consider answers a front door's request for a challenge, or begins to.
@@ -71,6 +74,9 @@ func (m *Machine) consider(door int, ask Ask) {
 	c, id := &m.checker, AuthzID{ask.Order, ask.Name}
 	t := c.trials[id.Order]
 	if t != nil && id.Name < len(t.byName) && t.byName[id.Name].doors.Has(door) {
+		if t.byName[id.Name].postponed {
+			m.send(door, Postponed{id})
+		}
 		return
 	}
 	o, unread := m.order(id.Order)
@@ -100,7 +106,7 @@ func (m *Machine) consider(door int, ask Ask) {
 		}
 		c.spent[door].spend(m.Policy, m.now, cost)
 		c.begin(t, door, &ask)
-		m.out.Checks = append(m.out.Checks, Check{id, ask.Terms.Batch, ask.Terms.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, formerKeys(&owner, ask.Thumbprint), door})
+		m.out.Checks = append(m.out.Checks, Check{id, ask.Terms.Batch, ask.Terms.Names[id.Name], len(ask.Terms.Names), ask.Method, owner.ID, owner.Thumbprint, formerKeys(&owner, ask.Thumbprint), door})
 	}
 }
 
@@ -166,6 +172,14 @@ func (m *Machine) answer(door int, id AuthzID, result Result) {
 
 func isFinding(v request.Verdict) bool {
 	return v.Problem != request.ServerInternal || v.Detail == verdict.LostAnswer
+}
+
+// Postpone takes the news that a [Check] is past its deadline, and waits for a host that throttles.
+func (m *Machine) Postpone(id AuthzID) {
+	if t := m.checker.trials[id.Order]; t != nil && t.byName[id.Name].doors != 0 {
+		t.byName[id.Name].postponed = true
+		m.sendAll(t.byName[id.Name].doors, Postponed{id})
+	}
 }
 
 // Checked takes the result of a [Check]. A ServerInternal means that this operator

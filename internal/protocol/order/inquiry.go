@@ -104,6 +104,7 @@ type inquiry struct {
 	began, nextAsk time.Duration
 	lastCall       time.Duration // after which any quorum will do, or the order would expire
 	passedHere     time.Duration // when, if it has
+	postponedAt    time.Duration // when an operator last said that it waits for the site's host, if any has
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
 	overdue           time.Duration
@@ -260,6 +261,13 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 }
 
+// hearPostponed can only keep open a challenge that is undecided, so a liar gains little by it.
+func (m *Machine) hearPostponed(from int, id AuthzID) {
+	if in := m.door.find(id); in != nil && m.unanswered(in).Has(from) && m.now-in.began < m.patience()+line.HostPatience {
+		in.postponedAt = m.now
+	}
+}
+
 // addPasser takes a pass that has come after its name became valid. An operator that has so
 // made up all that it missed can take the place of one that dies or withholds.
 func (m *Machine) addPasser(in *inquiry, operator int, pass Pass) {
@@ -313,7 +321,7 @@ func (m *Machine) reviewInquiries() {
 
 // concludeIfEnough decides a challenge, unless more answers are worth waiting for: see [passes.Count]. They
 // have until the challenge's deadline. If even then too few have an opinion, that is an
-// outage and not the owner's fault, and it goes on as long again.
+// outage and not the owner's fault, and it goes on as long again. It also goes on while operators wait for the site's host.
 func (m *Machine) concludeIfEnough(in *inquiry) {
 	if m.followUnlessSettling(in); in.concluded { // by this operator's own answer
 		return
@@ -341,7 +349,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	if in.awaitsRoom = valid && waited < 2*patience && !m.mayPass(in); in.awaitsRoom {
 		return
 	}
-	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
+	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience && m.now >= in.postponedAt+patience {
 		m.conclude(in)
 	}
 }

@@ -197,6 +197,8 @@ func (m *Machine) Receive(from int, message Message) {
 		m.consider(from, message)
 	case Answer:
 		m.hear(from, message)
+	case Postponed:
+		m.hearPostponed(from, message.Authz)
 	case Announce:
 		m.hearAnnounce(from, message)
 	case Stored:

@@ -51,6 +51,9 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
+// Postponed says that a checker is still trying a challenge, past its deadline, since the site's host throttles.
+type Postponed struct{ Authz AuthzID }
+
 // An Announce has a front door's newest commit number. If it has an Ask, which counts from 1, it gets a [Stored].
 type Announce struct {
 	Commit
@@ -118,6 +121,7 @@ const (
 	kindStored
 	kindRecall
 	kindRecalled
+	kindPostponed
 )
 
 func (a Ask) Write(w *wire.Writer) {
@@ -139,6 +143,12 @@ func (a Answer) Write(w *wire.Writer) {
 	w.Bool(a.Tried)
 	writeVerdict(w, a.Verdict)
 	w.Raw(a.Pass[:])
+}
+
+func (p Postponed) Write(w *wire.Writer) {
+	w.U8(kindPostponed)
+	w.Hash(p.Authz.Order)
+	w.U8(p.Authz.Name)
 }
 
 func (a Announce) Write(w *wire.Writer) {
@@ -229,6 +239,8 @@ func readMessage(r *wire.Reader) Message {
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
 		copy(a.Pass[:], r.Raw(passSize))
 		return a
+	case kindPostponed:
+		return Postponed{AuthzID{r.Hash(), r.U8()}}
 	case kindAnnounce:
 		return Announce{readCommit(r), r.U64()}
 	case kindStored:

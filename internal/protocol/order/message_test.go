@@ -14,7 +14,7 @@ func FuzzParse(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
-		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}},
+		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Mark{1}, Marked{2}, Postponed{AuthzID{mtc.Hash{1}, 7}}, Seek{Number: 4, Order: mtc.Hash{1}}, Found{4, mtc.Hash{1}, terms, Binding{mtc.Hash{2}, 3, true}},
 		Announce{Commit{1, 2, 3, []byte{4}}, 6}, Stored{3, 6, 7}, Recall{5}, Recalled{5, []Commit{{Door: 1}}},
 	} {
 		m.Write(&all)

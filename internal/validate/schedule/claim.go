@@ -24,6 +24,37 @@ func (p *Pool) Claim(target uint64, weight int, within time.Duration) (wait time
 	return 0
 }
 
+// Limits reports whether a claim at a target could be refused.
+func (p *Pool) Limits(target uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.gates[target]
+	return g != nil && g.limit > 0
+}
+
+// A Service is what a target that throttles has lately done for its tasks.
+type Service int
+
+// The services, worst first.
+const (
+	NoService  Service = iota // it has answered none, or does not throttle
+	Serving                   // it has answered some
+	Recovering                // some of those it had refused before, so its refusals come of a limit
+)
+
+// Service returns what a target has done within some time.
+func (p *Pool) Service(target uint64, within time.Duration) Service {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch g := p.gates[target]; {
+	case g == nil || g.throttle.rate == 0 || time.Since(g.answeredAt) > within:
+		return NoService
+	case time.Since(g.recoveredAt) > within:
+		return Serving
+	}
+	return Recovering
+}
+
 // Mark says that a target has refused a task, which may have been another target's.
 func (p *Pool) Mark(target uint64) {
 	p.mu.Lock()

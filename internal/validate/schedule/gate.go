@@ -20,6 +20,8 @@ type gate struct {
 	taken, refused int // tasks in this round
 	throttle       throttle
 	limitedUntil   time.Time // Unavailable counts as Throttled
+	answeredAt     time.Time
+	recoveredAt    time.Time
 	markedUntil    time.Time
 	limit          float64 // tasks a second that the target is good for; zero if it keeps up
 	claimed        float64 // the weight of the claims that it would not have got through yet
@@ -76,7 +78,8 @@ const recoveryLingers = 8
 func (p *Pool) interpret(g *gate, signal Signal) Signal {
 	switch {
 	case signal == Recovered:
-		g.limitedUntil = time.Now().Add(recoveryLingers * p.limits.Linger)
+		g.recoveredAt = time.Now()
+		g.limitedUntil = g.recoveredAt.Add(recoveryLingers * p.limits.Linger)
 		p.watch(g)
 		return Answered
 	case signal != Unavailable:
@@ -89,6 +92,7 @@ func (p *Pool) interpret(g *gate, signal Signal) Signal {
 
 func (g *gate) leave(signal Signal, took time.Duration, lingered bool, limits *Limits) {
 	if signal == Answered {
+		g.answeredAt = time.Now()
 		g.window.answered(took, g.working, limits)
 	} else if signal != Throttled && !lingered {
 		g.window.shrink(failureCost, limits)
@@ -116,6 +120,7 @@ func (p *Pool) watch(g *gate) {
 // nothing left to teach.
 func (p *Pool) reviewGates(now time.Time) {
 	crowded := false
+	p.aside = 0
 	p.watched = slices.DeleteFunc(p.watched, func(g *gate) bool {
 		elapsed := now.Sub(g.ticked).Seconds()
 		g.ticked, g.claimed = now, max(0, g.claimed-g.limit*elapsed)
@@ -125,7 +130,9 @@ func (p *Pool) reviewGates(now time.Time) {
 		}
 		g.throttle.refill(elapsed)
 		p.enlist(g)
-		crowded = crowded || g.limit > 0
+		if crowded = crowded || g.limit > 0; g.throttle.rate > 0 {
+			p.aside += g.waiting.fresh()
+		}
 		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed || now.Before(g.limitedUntil) || now.Before(g.markedUntil) {
 			return false
 		}

@@ -29,6 +29,7 @@ type Pool struct {
 	watched  []*gate // those that have had a queue or a refusal, and are measured
 	running  int     // turns that have not ended
 	ahead    int     // those of them that have not begun
+	aside    int     // as in State
 	young    []*Turn // oldest first: those that may yet linger
 
 	arrivalNext bool // and not a task at a gate
@@ -96,7 +97,7 @@ func startAll(turns []*Turn) {
 
 // Add queues a task.
 func (p *Pool) Add(task Task, t Ticket) {
-	it := &item{task: task, target: t.Target, group: t.Group, account: uint16(t.Account % accountBuckets), weight: t.Weight}
+	it := &item{task: task, target: t.Target, group: t.Group, account: uint16(t.Account % accountBuckets), weight: t.Weight, again: t.Again, ahead: t.Ahead}
 	p.update(func() { p.arrivals.push(it) })
 }
 
@@ -107,6 +108,7 @@ func (p *Pool) Resize(s Size) { p.update(func() { p.size = s }) }
 type State struct {
 	Slots, Running int
 	Waiting        int // the weight of the tasks that have yet to be given a turn, or sent to their target's queue
+	Aside          int // the weight of those that wait for their first turn at a target that throttles
 	// Tasks are waiting for a slot; for those ahead of them to begin; for their targets.
 	Full, Behind, Crowded bool
 }
@@ -116,7 +118,7 @@ func (p *Pool) State() State {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work := p.hasWork()
-	return State{p.size.Slots, p.running, p.arrivals.weight(), work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
+	return State{p.size.Slots, p.running, p.arrivals.weight(), p.aside, work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
 }
 
 // update makes a change under the lock, and has Run start whatever it has made possible.

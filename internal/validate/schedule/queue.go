@@ -15,7 +15,17 @@ type item struct {
 	account uint16 // its bucket
 	weight  uint8
 	group   uint8
+	again   bool
+	ahead   bool
 	next    *item
+}
+
+// fresh returns its weight, unless it has had a turn.
+func (it *item) fresh() int {
+	if it.again {
+		return 0
+	}
+	return int(it.weight)
 }
 
 // A list is a first-in, first-out queue.
@@ -28,6 +38,12 @@ func (l *list) push(it *item) {
 		l.tail.next = it
 	}
 	l.tail = it
+}
+
+func (l *list) pushFront(it *item) {
+	if it.next, l.head = l.head, it; l.tail == nil {
+		l.tail = it
+	}
 }
 
 func (l *list) pop() *item {
@@ -54,12 +70,13 @@ func (l *list) hasUnwanted() bool {
 type rota struct {
 	group  uint8
 	weight int
+	fresh  int             // of that weight
 	turns  list            // each account's oldest item
 	behind map[uint16]list // its other items; present if it has a turn and is not alone
 }
 
 func (r *rota) push(it *item) {
-	r.weight += int(it.weight)
+	r.weight, r.fresh = r.weight+int(it.weight), r.fresh+it.fresh()
 	if r.turns.head == nil {
 		r.turns.push(it) // most rotas never hold more, and need no map
 		return
@@ -68,10 +85,13 @@ func (r *rota) push(it *item) {
 		r.behind = map[uint16]list{r.turns.head.account: {}}
 	}
 	rest, hasTurn := r.behind[it.account]
-	if hasTurn {
-		rest.push(it)
-	} else {
+	switch {
+	case !hasTurn:
 		r.turns.push(it)
+	case it.ahead:
+		rest.pushFront(it)
+	default:
+		rest.push(it)
 	}
 	r.behind[it.account] = rest
 }
@@ -81,7 +101,7 @@ func (r *rota) pop() *item {
 	if it == nil {
 		return nil
 	}
-	r.weight -= int(it.weight)
+	r.weight, r.fresh = r.weight-int(it.weight), r.fresh-it.fresh()
 	rest := r.behind[it.account]
 	if successor := rest.pop(); successor != nil {
 		r.turns.push(successor)
@@ -172,6 +192,14 @@ func (q *triage) choose() Priority {
 func (q *triage) weight() (total int) {
 	for i := range q.urgent {
 		total += q.urgent[i].weight
+	}
+	return total
+}
+
+// fresh is weight, for the tasks that have never had a turn.
+func (q *triage) fresh() (total int) {
+	for i := range q.urgent {
+		total += q.urgent[i].fresh
 	}
 	return total
 }

@@ -38,6 +38,8 @@ type Ticket struct {
 	Group uint8
 	// Weight is how many tasks at the target this one stands for, itself included.
 	Weight uint8
+	// Again marks a task that has had a turn, and Ahead one that goes before its account's others.
+	Again, Ahead bool
 }
 
 // A Signal is how a target responded.

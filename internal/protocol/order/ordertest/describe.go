@@ -46,6 +46,8 @@ func Describe(p *policy.Policy, message order.Message) string {
 		return "which commit numbers do you have?"
 	case order.Recalled:
 		return fmt.Sprintf("here are the commit numbers of %d doors", len(m.Highest))
+	case order.Postponed:
+		return fmt.Sprintf("name %d waits for its host", m.Authz.Name)
 	case order.Mark:
 		return fmt.Sprintf("mark %d", m.Number)
 	case order.Marked:
