@@ -123,8 +123,13 @@ type file struct {
 	out      disk.File
 	size     int64
 	isTable  bool
-	twin     *twin // or nil
+	twin     *twin  // or nil
+	pending  []byte // of a table, which nobody reads until it is synced
 }
+
+// tableChunk is how much of a table is written at once. Pebble gives it in blocks of 4 KiB,
+// and the kernel takes several times as long over those.
+const tableChunk = 256 << 10
 
 func (f *file) create(name string) (err error) {
 	if err := removeTwin(f.guard.disk, name); err != nil {
@@ -158,6 +163,24 @@ func (f *file) change(do func() error) error {
 }
 
 func (f *file) Write(p []byte) (int, error) {
+	if !f.isTable {
+		return len(p), f.write(p)
+	}
+	if f.pending = append(f.pending, p...); len(f.pending) < tableChunk {
+		return len(p), nil
+	}
+	return len(p), f.flush()
+}
+
+func (f *file) flush() error {
+	chunk := f.pending
+	if f.pending = chunk[:0]; len(chunk) == 0 {
+		return nil
+	}
+	return f.write(chunk)
+}
+
+func (f *file) write(p []byte) error {
 	err := f.change(func() error {
 		if _, err := f.out.WriteAt(p, f.size); err != nil || f.twin == nil {
 			return err
@@ -165,10 +188,13 @@ func (f *file) Write(p []byte) (int, error) {
 		return f.twin.append(p)
 	})
 	f.size += int64(len(p))
-	return len(p), err
+	return err
 }
 
 func (f *file) Sync() error {
+	if err := f.flush(); err != nil {
+		return err
+	}
 	return f.change(func() error {
 		if err := f.out.Sync(); err != nil || f.twin == nil {
 			return err
@@ -184,6 +210,7 @@ func (f *file) SyncData() error              { return f.Sync() }
 func (f *file) SyncTo(int64) (bool, error)   { return false, nil }
 func (f *file) Preallocate(_, _ int64) error { return nil }
 
+// Close drops what is pending, since Pebble syncs each table that it keeps.
 func (f *file) Close() error {
 	if f.guard.fail(f.out.Close()); f.twin != nil {
 		f.guard.fail(f.twin.Close())
