@@ -56,6 +56,9 @@ type DB struct {
 // A Batch is changes that take effect together, in order. The zero value is empty. It copies what it is given.
 type Batch struct{ b pebble.Batch }
 
+// Reset empties a batch, and keeps its memory unless that is unusually much.
+func (b *Batch) Reset() { b.b.Reset() }
+
 // Set gives a key a value. Like the next three, it cannot fail in a batch that has no index.
 func (b *Batch) Set(key, value []byte) { _ = b.b.Set(key, value, nil) }
 

@@ -64,7 +64,7 @@ func (s *Store) copyLog() error {
 		return err
 	}
 	defer log.Close()
-	d := draft{Store: s}
+	d := s.newDraft(0)
 	for some := range slices.Chunk(ids, convertStep) {
 		for _, id := range some {
 			if o, err := readLogged(log, id); err == nil {

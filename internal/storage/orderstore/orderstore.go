@@ -61,6 +61,7 @@ type Store struct {
 	placed   uint64 // how many orders were ever listed
 	commits  []byte // as they were last stored
 	shrinker shrinker
+	batch    kv.Batch // of the one draft
 }
 
 // Open opens a store, or sets it aside if it is damaged. It also returns the orders that have an unsent request.
@@ -194,7 +195,7 @@ func (s *Store) Commit(orders []*order.Order, commits *order.Commits) error {
 }
 
 func (s *Store) commit(orders []*order.Order, commits *order.Commits) error {
-	d, before := draft{Store: s, placed: s.placed}, make(map[mtc.Hash]*order.Order, len(orders))
+	d, before := s.newDraft(s.placed), make(map[mtc.Hash]*order.Order, len(orders))
 	for _, o := range orders {
 		before[o.ID], _ = s.OrderIn(o.ID, o.Batch) // without it, the order is written whole
 		d.add(before[o.ID], o)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
-	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -67,10 +66,15 @@ func (s *Store) findShelves() (err error) {
 // A draft is the changes of a commit.
 type draft struct {
 	*Store
-	batch   kv.Batch
 	placed  uint64
 	commits []byte // nil if they stay
 	value   []byte // its memory serves the next
+}
+
+// newDraft drops what an earlier one has not written.
+func (s *Store) newDraft(placed uint64) draft {
+	s.batch.Reset()
+	return draft{Store: s, placed: placed}
 }
 
 // add makes o of old, which is nil if the store lacks it.
@@ -125,7 +129,8 @@ func (d *draft) write() error {
 		d.Store.commits = d.commits
 	}
 	if err == nil {
-		d.Store.placed, d.batch = d.placed, kv.Batch{}
+		d.Store.placed = d.placed
+		d.batch.Reset()
 	}
 	return err
 }
