@@ -68,6 +68,7 @@ func TestOneURL(t *testing.T) {
 			if n > 2 {
 				check(t, lab.Operator(n-2).Start())
 				check(t, lab.Operator(n-2).AwaitReady(t.Context()))
+				names.awaitPort(httpsAt(n - 2)) // It listens there a moment after it says that it is healthy.
 			}
 			traefik.awaitRenewalDueIn(3 * time.Second) // A crash may cost the orders that are open at its door.
 			lab.Operator(n).Kill()
@@ -81,6 +82,9 @@ func TestOneURL(t *testing.T) {
 		}
 	})
 }
+
+// httpsAt returns where an operator listens for the name over IPv4.
+func httpsAt(number int) string { return netip.AddrPortFrom(addressesOf(number)[0], 443).String() }
 
 func ownerByName(t *testing.T, lab *rig.Rig, label string) *owner {
 	o := newOwner(t, lab, 1, label+".test")
@@ -163,9 +167,12 @@ func (o *owner) exceedLimit(door int) (url string, err error) {
 	client := o.trustingClient()
 	defer client.CloseIdleConnections()
 	client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, netip.AddrPortFrom(addressesOf(door)[0], 443).String())
+		return new(net.Dialer).DialContext(ctx, network, httpsAt(door))
 	}
-	account := must(must(acmeclient.Dial(o.Context(), client, o.directory)).Register(o.Context(), must(x509.ParseECPrivateKey(block.Bytes))))
+	server, err := acmeclient.Dial(o.Context(), client, o.directory)
+	check(o.T, err)
+	account, err := server.Register(o.Context(), must(x509.ParseECPrivateKey(block.Bytes)))
+	check(o.T, err)
 	for try := 0; try < 2 && err == nil; try++ {
 		var names []string
 		for range usualLimit {
