@@ -59,6 +59,7 @@ type fitness struct {
 type asideRule struct {
 	started           bool
 	unfitAt, cutOffAt time.Time // since when, or zero
+	apartAt           time.Time // when it last stood aside for being cut off
 	last              acme.Service
 	leave             context.CancelFunc // ends last.Staying
 	lastSeen          policy.Set         // the peers that served when the door last heard a quorum
@@ -88,8 +89,13 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 	case !r.started:
 		s.Aside = whyStarting
 	case cutOff && (r.last.Aside != "" || now.Sub(r.cutOffAt) >= blip):
-		s.Aside = whyCutOff
+		s.Aside, r.apartAt = whyCutOff, now
+		if now.Sub(v.At) >= stall { // The fault is its core's own.
+			s.Aside = cmp.Or(unfit, whyCutOff)
+		}
 	case unfit != "" && serving.Len() >= v.Policy.Quorum && now.Sub(r.unfitAt) >= notice:
+		s.Aside = unfit
+	case unfit != "" && now.Sub(r.apartAt) < blip: // It has yet to hear them all again.
 		s.Aside = unfit
 	}
 	if s.Aside != "" || cutOff || unfit != "" && serving.Len() >= v.Policy.Quorum {

@@ -38,6 +38,8 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		"without a quorum":             {[]step{well, {lasts: time.Minute, peers: "uu----", unfit: full}}, "", ""},
 		"cut off after a death":        {[]step{{peers: "-sssss"}, {lasts: blip, peers: "------", unfit: full}}, whyCutOff, "34567"},
 		"cut off with a liar":          {[]step{{peers: "-sssss"}, {lasts: blip, peers: "s-----", unfit: full}}, whyCutOff, "34567"},
+		"hearing its peers again":      {[]step{well, {lasts: blip, peers: "------", unfit: full}, {peers: "ss----", unfit: full}}, full, "23"},
+		"back with too few":            {[]step{well, {lasts: blip, peers: "------", unfit: full}, {lasts: blip, peers: "ss----", unfit: full}}, "", ""},
 		"its core opens again":         {[]step{well, {lasts: blip / 2, peers: "------", unfit: full, recovering: true}}, "", "234567"},
 		"its core is stuck":            {[]step{well, {lasts: blip, peers: "ssssss", stalled: true}}, whyCutOff, "234567"},
 	} {

@@ -142,8 +142,12 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 	} else {
 		pace.Until(ctx, began)
 	}
-	if e.Action == scenario.Stop || e.Action == scenario.Restart {
+	stops, announce := e.Action == scenario.Stop || e.Action == scenario.Restart, sync.OnceFunc(func() { close(struck) })
+	if stops {
 		release() // An operator that stands still cannot stop cleanly.
+	}
+	if stops && len(e.Workers) == 0 {
+		announce() // It first finishes its orders, and no other event waits for that.
 	}
 	if len(e.Workers) > 0 {
 		before := time.Now()
@@ -156,9 +160,12 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 		undo, err = c.strike(e, number)
 	}
 	release()
-	close(struck)
+	announce()
 	if undo == nil || err != nil {
 		return err
+	}
+	if stops && len(e.Workers) == 0 { // It is away only once it has exited.
+		began = time.Now()
 	}
 	return c.undoAt(ctx, e, began.Add(e.For.Duration), undo)
 }
