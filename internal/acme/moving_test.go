@@ -1,13 +1,16 @@
 package acme
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -55,8 +58,7 @@ func TestAnOrderThatADoorHoldsMovesWhenThatStepsAside(t *testing.T) {
 		ctx := acmeclient.With(w.ctx, caddy)
 		a := must(must(acmeclient.Dial(ctx, &http.Client{Transport: dns.stepAside(time.Minute, 0)}, sharedName+PathConsortium)).Register(ctx, newKey()))
 		time.Sleep(55 * time.Second)
-		w.full.Store(true)
-		time.AfterFunc(4900*time.Millisecond, func() { w.full.Store(false) }) // Its next write is a second later.
+		w.catchUpFor(holdPoll / 2)
 		if o := must(a.NewOrder(ctx, "a.test")); !strings.HasPrefix(o.URL, doorURL(2)) {
 			t.Errorf("the order is at %s", o.URL)
 		}
@@ -82,6 +84,29 @@ func TestStockClientsOutwaitAFullDiskAtEveryStep(t *testing.T) {
 	})
 }
 
+// serveAs returns the status that door 1 gives a call which has already waited for some time.
+func (w *world) serveAs(ctx context.Context, agent, url string, signed []byte, waited time.Duration) int {
+	r, answer := httptest.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(signed)), httptest.NewRecorder()
+	r.Header = http.Header{"Content-Type": {"application/jose+json"}, "User-Agent": {agent}}
+	w.operator(1).server.ServeHTTP(answer, HeldSince(r, time.Now().Add(-waited)))
+	return answer.Code
+}
+
+// It waits for the start, for the door to catch up, and then for peers that do not answer.
+func TestACallsWaitsEndWithinAClientsPatience(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const forStart = 10 * time.Second
+		a, url := w.owner(), doorURL(1)+pathOrder+mtc.Hash{1}.String()
+		w.cutOrders(2, 3, 4, 5, 6, 7)
+		w.catchUpFor(holdPoll - forStart - time.Second + time.Millisecond)
+		began := time.Now()
+		status := w.serveAs(w.ctx, "uacme/1.7", url, must(a.Sign(w.ctx, url, nil)), forStart)
+		if took := forStart + time.Since(began); status != http.StatusServiceUnavailable || took > 25*time.Second {
+			t.Errorf("it got %d after %v", status, took)
+		}
+	})
+}
+
 func TestAFinalizeThatAStopEndsIsSentAgain(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		for agent, want := range map[string]int{"CertbotACMEClient/2.1.0": http.StatusTemporaryRedirect, "uacme/1.7": http.StatusBadRequest} {
@@ -91,11 +116,8 @@ func TestAFinalizeThatAStopEndsIsSentAgain(t *testing.T) {
 			catchUp := w.fallBehind()
 			stopping, stop := context.WithCancel(w.ctx)
 			time.AfterFunc(time.Second, stop)
-			r := must(http.NewRequestWithContext(stopping, http.MethodPost, o.Finalize, strings.NewReader(string(signed))))
-			r.Header = http.Header{"Content-Type": {"application/jose+json"}, "User-Agent": {agent}}
-			got := must(w.RoundTrip(r))
-			if w.ok(got.Body.Close()); got.StatusCode != want {
-				t.Errorf("%s got %d", agent, got.StatusCode)
+			if got := w.serveAs(stopping, agent, o.Finalize, signed, 0); got != want {
+				t.Errorf("%s got %d", agent, got)
 			}
 			catchUp()
 			must(a.Send(w.ctx, http.MethodPost, o.Finalize, signed))
