@@ -143,6 +143,9 @@ func (s *Server) newAccount(c *call) (response, error) {
 	case in.OnlyReturnExisting:
 		err = s.askPeers(c, thumbprint)
 	default:
+		if err := s.awaitRoom(c, thumbprint, thumbprint); err != nil {
+			return response{}, err
+		}
 		if err = s.register(c, thumbprint, &in); c.tour != (tour{}) {
 			s.encores.note(id, c.tour, c.arrived)
 		}
@@ -167,7 +170,7 @@ func (s *Server) newAccount(c *call) (response, error) {
 		out.body.(*accountObject).Binding = in.ExternalAccountBinding
 		err = s.limits.bindings.bind(c.account.ID, c.customer.binding())
 	}
-	return c.paced(out), err
+	return out, err
 }
 
 type registration struct {

@@ -12,8 +12,11 @@ import (
 // leastBacklog is how many orders may wait for their seals with none to show. It doubles with each seal's round trip.
 const leastBacklog = 64
 
+// slowSeal is several times what one takes across continents.
+const slowSeal = 4 * time.Second
+
 // A backlog keeps a door's finalizes short: as many orders may be on their way to a seal as
-// were sealed in the last [line.Span]. It is safe for concurrent use.
+// were sealed in the last [line.Span]. The forecast cannot, for orders that were made long ago and pass together. It is safe for concurrent use.
 //
 // Orders are sealed roughly in turn. One that a far later one has overtaken is stuck by its own fault, and takes no room.
 // Nor do those of a prospect that gets no seals take any from a better one.
@@ -34,7 +37,6 @@ type progress struct {
 type unsealed struct {
 	among  *progress
 	joined time.Time
-	gone   func()
 }
 
 func newBacklog() *backlog {
@@ -49,8 +51,8 @@ func (b *backlog) expect() {
 	b.readied.Add(time.Now(), 1)
 }
 
-// join returns the place of an order that has been given to the core. gone is called, once or more, when it takes no more room.
-func (b *backlog) join(p order.Prospect, gone func()) *list.Element {
+// join returns the place of an order that has been given to the core.
+func (b *backlog) join(p order.Prospect) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.joined.Add(time.Now(), 1)
@@ -58,7 +60,7 @@ func (b *backlog) join(p order.Prospect, gone func()) *list.Element {
 	if among.count++; among.count == 1 && !among.sealed.Before(among.since) {
 		among.since = time.Now()
 	}
-	return b.waiting.PushBack(unsealed{among, time.Now(), gone})
+	return b.waiting.PushBack(unsealed{among, time.Now()})
 }
 
 // leave takes the place of an order on which the endorsers have spoken.
@@ -85,7 +87,6 @@ func (b *backlog) remove(place *list.Element) (joined time.Time) {
 	before := b.waiting.Len()
 	u := b.waiting.Remove(place).(unsealed)
 	u.among.count -= before - b.waiting.Len() // It may have been removed already.
-	u.gone()
 	return u.joined
 }
 

@@ -110,13 +110,13 @@ func TestOrdersThatCannotBeSealedTakeNoRoomOnceOneHasOvertakenThem(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBacklog()
 		for range 10 * leastBacklog {
-			b.join(order.Bare, func() {})
+			b.join(order.Bare)
 		}
 		if room := b.room()[order.Bare]; room != 1 {
 			t.Errorf("behind them there is room for %d", room)
 		}
 		time.Sleep(2 * slowSeal)
-		if b.leave(b.join(order.Bare, func() {})); b.room()[order.Bare] < leastBacklog {
+		if b.leave(b.join(order.Bare)); b.room()[order.Bare] < leastBacklog {
 			t.Errorf("after one seal there is room for %d", b.room())
 		}
 	})
@@ -140,17 +140,6 @@ func (w *world) stuckOrders(a *acmeclient.Account, count int, fail func()) (wait
 }
 
 func (w *world) fifthWithholds() { w.locked(func() { w.withholding = operators(5) }) }
-
-func TestAnOrderThatCannotBeSealedDoesNotKeepTheLinesRoom(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.stuckOrders(a, 1, w.fifthWithholds)()
-		w.finalized(a, "a.test")
-		if lag := with(&w.desk, func() int { return w.desk.lag }); lag != 0 {
-			t.Errorf("%d names still lag", lag)
-		}
-	})
-}
 
 // readyBehindStuck has some orders pass at once, at a door whose places are all taken by stuck ones. It gives them a span.
 func (w *world) readyBehindStuck(count int, fail func()) error {
@@ -217,7 +206,7 @@ func TestADoorThatSealsSlowlyReadiesNoMoreThanItSeals(t *testing.T) {
 		b := newBacklog()
 		for review := range 400 {
 			for range b.room()[order.Spare] {
-				b.join(order.Spare, func() {})
+				b.join(order.Spare)
 			}
 			if time.Sleep(time.Second / 4); review%4 == 0 {
 				b.leave(b.waiting.Front())

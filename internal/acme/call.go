@@ -32,8 +32,6 @@ type call struct {
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
 	arrived  time.Time
-	// outOfTurn says that it starts something for which this operator has no time yet: see [call.paced].
-	outOfTurn bool
 	// customer is the one whose external account binding it has, if any.
 	customer *Override
 	tour

@@ -130,10 +130,15 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 		return malformed("the order has expired; make a new one")
 	}
 	s.metrics.day.Began(o.ID[:])
+	if !o.Has(order.Invalid) {
+		s.forecast.begin(string(o.ID[:]))
+	}
 	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
 }
 
 func isPending(a order.Authz) bool { return a.State == order.Pending }
+
+func isInvalid(a order.Authz) bool { return a.State == order.Invalid }
 
 func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
 
@@ -152,6 +157,9 @@ func (s *Server) concluded(c order.Conclusion) {
 	if failed {
 		s.metrics.day.Rejected(o.ID[:])
 		s.limits.failed(o.Owner, o.Names[c.Name])
+	}
+	if authz.State == order.Invalid && !slices.ContainsFunc(o.Authzs[:c.Name], isInvalid) {
+		s.forecast.finish(string(o.ID[:]), false)
 	}
 	if o.IsReady() {
 		s.backlog.expect()

@@ -121,7 +121,7 @@ func (s *Server) awaitDisk(c *call) bool {
 // mayPass reports whether a call may well succeed if it comes again.
 func mayPass(err error) bool {
 	if p, ok := errors.AsType[*problem](err); ok {
-		return p.Status == http.StatusServiceUnavailable
+		return p.Status == http.StatusServiceUnavailable && !p.final
 	}
 	causes := []error{order.ErrUnsure, runner.ErrFailing, runner.ErrOverloaded, context.Canceled, context.DeadlineExceeded}
 	return isPassing(err) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })

@@ -116,7 +116,7 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 }
 
 // await reports whether one of two channels was closed while the client could still wait. It
-// takes the overtime, since the call may have spent all the rest at the entrance.
+// takes the overtime, since the call may have spent all the rest waiting for the CPU.
 func (c *call) await(one, other <-chan struct{}) bool {
 	deadline := c.deadline.Add(overtime)
 	select {

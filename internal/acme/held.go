@@ -23,16 +23,6 @@ type heldPoll struct {
 	look func() (response, error)
 }
 
-// paced holds the answer to a call that started something out of turn, until its deadline, if there is room.
-// The rest of its order can wait. Without room it waits in the line instead, by Retry-After.
-func (c *call) paced(out response) response {
-	if c.outOfTurn {
-		made := out
-		out.held = &heldPoll{news: context.Background(), deadline: c.deadline, optional: true, look: func() (response, error) { return made, nil }}
-	}
-	return out
-}
-
 // hold answers a poll when there is news or at its deadline, and reports whether there
 // was room for that. That keeps a client from coming straight back, since some ignore Retry-After.
 func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {

@@ -358,19 +358,6 @@ func TestLineHearsOfNamesThatTooFewHaveAnswered(t *testing.T) {
 	})
 }
 
-func TestLineHearsOfOrdersThatAreSlowToBeSealed(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, lag := w.owner(), func() int { return with(&w.desk, func() int { return w.desk.lag }) }
-		o := w.ready(a, "a.test", "b.test")
-		w.sealTime.Store(int64(3 * slowSeal))
-		during := make(chan int, 1)
-		time.AfterFunc(2*slowSeal, func() { during <- lag() })
-		if w.ok(a.Finalize(w.ctx, o, newKey())); <-during != 2 || lag() != 0 {
-			t.Errorf("its names did not lag while it waited, or %d still do", lag())
-		}
-	})
-}
-
 func TestAHeldPollEndsWhenItsOrderExpiresInLine(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
@@ -385,6 +372,17 @@ func TestAHeldPollEndsWhenItsOrderExpiresInLine(t *testing.T) {
 		must(a.Post(w.ctx, o.Authorizations[0], nil, &authz))
 		if late := time.Since(expires); authz.Status == statusPending || late > 2*time.Second {
 			t.Errorf("it is %s, %v after its expiry", authz.Status, late)
+		}
+	})
+}
+
+// With the line shut for slow seals, the validators stood idle and lost their room, and 3,100 orders a second gave 734 certificates.
+func TestOrdersThatAreSlowToBeSealedTakeNoRoomInTheLine(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		lag := make(chan int, 1)
+		time.AfterFunc(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute+2*line.Span)), func() { lag <- with(&w.desk, func() int { return w.desk.lag }) })
+		if w.ok(w.finalizeTogether(200, 200*time.Millisecond)); <-lag != 0 {
+			t.Error("their names lagged")
 		}
 	})
 }

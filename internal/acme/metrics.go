@@ -45,7 +45,9 @@ func (s *Server) Collectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		s.metrics.responses, s.metrics.challenges, s.metrics.held,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lantern_acme_waiting_calls", Help: "Calls that wait for this operator's CPU."},
-			func() float64 { return float64(s.entrance.length()) }),
+			func() float64 { return float64(s.rounds.length()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lantern_acme_waiting_orders", Help: "New orders and accounts that wait for this front door to finish others."},
+			func() float64 { return float64(s.forecast.length()) }),
 		operators("lantern_acme_late_operators", "Operators that this front door does not wait for, being late or silent.",
 			func(late, _ policy.Set) policy.Set { return late }),
 		operators("lantern_acme_doubted_operators", "Operators that have lately withheld a verdict or a signature.",

@@ -9,9 +9,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
@@ -71,9 +68,11 @@ func (s *Server) newOrder(c *call) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	if err := s.admit(c); err != nil {
+	admitted, err := s.admitOrder(c)
+	if err != nil {
 		return response{}, err
 	}
+	defer s.forecast.forget(admitted)
 	if same != nil {
 		return s.showNewOrder(c, same), nil
 	}
@@ -93,6 +92,7 @@ func (s *Server) newOrder(c *call) (response, error) {
 	if err = s.Orders.Place(c.Context(), o); errors.Is(err, runner.ErrFailing) || errors.Is(err, runner.ErrOverloaded) {
 		paid.refund()
 	}
+	s.forecast.inherit(admitted, string(o.ID[:]))
 	return s.showNewOrder(c, o), err
 }
 
@@ -100,39 +100,7 @@ func (s *Server) showNewOrder(c *call, o *order.Order) response {
 	s.underWay.expect(o.ID, nextCall)
 	out := s.showOrder(c.Context(), s.home(c), o)
 	out.status = http.StatusCreated
-	return c.paced(out)
-}
-
-// admit holds a new order that could not be finalized, or would wait too long for its turn.
-// It refuses it only when the client can wait no longer, or there is no room to hold it.
-func (s *Server) admit(c *call) error {
-	for owner := (line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}); ; {
-		var (
-			now, terms = s.Now(), order.Terms{Batch: s.published()}
-			closed, _  = s.closed()
-			pause      = min(jitter(time.Second/2), time.Until(c.deadline))
-			reason     string
-			room       = serve.Tight
-		)
-		switch {
-		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < min(s.Policy.Period/2, 3*line.Patience):
-			reason = "this operator has no recent batch"
-		case closed != nil:
-			reason = closed.Reason
-		default:
-			wait := s.Orders.Line.Expect(owner)
-			if wait <= min(line.Patience, s.Policy.Period/3) {
-				return nil
-			}
-			// An order joins the line only some calls later, so all that are held would pass at the
-			// first dip if they looked often. Nor may they take the room of the polls of those in line.
-			reason = "more orders are waiting than the operators can try in time"
-			pause, room = min(jitter(wait/2), time.Until(c.deadline)), serve.Ample
-		}
-		if pause <= 0 || serve.RoomFor(c.Context()) < room || !pace.For(c.Context(), pause) {
-			return tryLater(s.pause(), reason)
-		}
-	}
+	return out
 }
 
 func (s *Server) readOrder(c *call) (names []string, wishes order.Wishes, err error) {
@@ -210,7 +178,7 @@ func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) res
 
 func (s *Server) showOutcome(base string, o *order.Order, known outcome) response {
 	object := s.newOrderObject(base, o, s.statusBeforeOutcome(o), o.Expiry(s.newest()))
-	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
+	if i := slices.IndexFunc(o.Authzs, isInvalid); i >= 0 {
 		object.Error = failureOf(s.newest(), o, i)
 	} else if o.Abandoned != "" {
 		object.Error = abandoned(o.Abandoned)

@@ -39,6 +39,7 @@ type problem struct {
 
 	location   string
 	retryAfter time.Duration
+	final      bool // a repeat of the call would fare no better
 }
 
 func (p *problem) Error() string { return p.Detail }

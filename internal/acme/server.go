@@ -120,7 +120,8 @@ type Server struct {
 	backlog     *backlog
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
-	entrance    entrance
+	rounds      rounds
+	forecast    *forecast
 	gates       gates
 	outage      outage
 	encores     encores
@@ -141,7 +142,7 @@ func NewServer(o Options) (*Server, error) {
 	rand.Read(s.runKey[:])
 	s.SetLimits(o.Config)
 	round := callsPerCore * pace.Cores()
-	s.entrance = entrance{round: round, free: round, trip: s.trip}
+	s.rounds, s.forecast = rounds{size: round, free: round, trip: s.trip}, newForecast(pace.Cores(), s.keepsUp)
 	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
 	o.Orders.LimitReady(s.roomToFinalize)
 	return s, nil

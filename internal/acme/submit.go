@@ -19,9 +19,6 @@ import (
 // The core has a finalized order's request until its last word on it, whatever becomes of the
 // call. The request may have reached the others, and only the log can say that it got no entry.
 
-// slowSeal is several times what one takes across continents.
-const slowSeal = 4 * time.Second
-
 // A submission is one request in the core. It is safe for concurrent use.
 type submission struct {
 	id    request.ID
@@ -134,7 +131,7 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 	case u.withdraw == nil:
 		var prospect order.Prospect
 		s.Orders.Look(func(m *order.Machine) { prospect = m.Prospect(m.Passers(o.ID)) })
-		u.place = s.backlog.join(prospect, s.lagIfSlow(prospect, len(u.names)))
+		u.place = s.backlog.join(prospect)
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:
@@ -147,21 +144,9 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 	s.Issuer.Passed(u.id, passers)
 	if (passers & s.Orders.Line.Up()).Len() < s.Policy.Quorum { // It waits for an operator, and not for a seal.
 		s.backlog.drop(u.place)
+		s.forecast.forget(string(o.ID[:]))
 	}
 	return u
-}
-
-// lagIfSlow makes an order that is slow to be sealed take room in the line, so that fewer follow it.
-func (s *Server) lagIfSlow(p order.Prospect, names int) (end func()) {
-	if p == order.Doubtful { // Its wait says nothing of the others'.
-		return func() {}
-	}
-	slow := time.AfterFunc(slowSeal, func() { s.Orders.Line.Lag(names) })
-	return sync.OnceFunc(func() {
-		if !slow.Stop() {
-			s.Orders.Line.Lag(-names)
-		}
-	})
 }
 
 // hear takes the core's news of a request. It does not block.
@@ -173,6 +158,9 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 	}
 	if u.stage == 0 {
 		s.backlog.leave(u.place)
+	}
+	if !isEntered(u.stage) && (isEntered(a.Stage) || a.Stage.Final()) {
+		s.forecast.finish(string(u.order[:]), isEntered(a.Stage))
 	}
 	u.reasons, u.stamp = nil, a.Stamp
 	for _, no := range a.Reasons {
@@ -187,6 +175,8 @@ func (s *Server) hear(u *submission, a slicer.Answer) {
 		s.submissions.remove(u.id)
 	}
 }
+
+func isEntered(s slicer.Stage) bool { return s == slicer.Included || s == slicer.Complete }
 
 // Status returns that of an order's request which is pending or was rejected at this front door, or else nil.
 // The log has the last word.

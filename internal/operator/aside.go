@@ -153,7 +153,7 @@ func (o *Operator) service() acme.Service {
 }
 
 func (o *Operator) shared() serve.Shared {
-	return serve.Shared{Hosts: *cmp.Or(o.presence.hosts.Load(), new([]string)), Aside: o.service().Aside != ""}
+	return serve.Shared{Hosts: *cmp.Or(o.presence.hosts.Load(), new([]string)), Aside: o.service().Aside != "", Busy: o.hasStarted() && o.acmeServer.Sheds()}
 }
 
 func (o *Operator) serveNamesHealth(w http.ResponseWriter, _ *http.Request) {
@@ -201,6 +201,8 @@ func (o *Operator) findUnfit() string {
 		return "this operator is leaving the consortium"
 	case o.desk.IsSpent() || v.DiskLeft(o.rations.Left(o.number)) <= 0:
 		return "this operator has used its share of the batch"
+	case o.hasStarted() && o.acmeServer.Full():
+		return "this operator has more orders than it can finish"
 	}
 	return ""
 }

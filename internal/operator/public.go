@@ -158,7 +158,7 @@ func (o *Operator) servePublic(ctx context.Context) error {
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
 		for ok := true; ok; ok = pace.For(ctx, presencePause) {
-			clients.Announce(o.shared().Hosts, o.service().Aside)
+			clients.Announce(o.shared(), o.service().Aside)
 		}
 		clients.Stop(linger)
 		unlink()

@@ -24,6 +24,8 @@ type Shared struct {
 	// Aside says that the name's clients are better off at another server. Each answer then ends its
 	// connection, idle ones are closed, and nothing listens on [Server.SharedAddresses].
 	Aside bool
+	// Busy says that it has no time for more of them. They are left in the kernel's queue at those addresses, and dropped beyond it.
+	Busy bool
 }
 
 func (s Shared) isCalled(r *http.Request) bool {
@@ -49,7 +51,7 @@ func (l *Listener) serveShared(ctx context.Context, server *http.Server) {
 		go func() { _ = server.Serve(ln) }() // which fails only when it is closed
 		sockets.Go(func() {
 			defer ln.Close()
-			ln.Listener.(*sharedSocket).follow(ctx, func() bool { return !l.budget.shared().Aside }, func(err error) {
+			ln.Listener.(*sharedSocket).follow(ctx, l.budget.shared, func(err error) {
 				complaints.Do(func() {
 					l.server.Monitor.log.Error("cannot listen for the consortium's name; trying again", "error", err)
 				})
@@ -85,6 +87,7 @@ func (b *budget) closeShared() {
 // every client tries the name's next address, whereas a reset ends most of them. So it never closes on a queue.
 type sharedSocket struct {
 	address net.Addr
+	valve   valve
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -115,16 +118,24 @@ func (s *sharedSocket) set(ln *net.TCPListener) {
 	s.changed.Broadcast()
 }
 
-// follow keeps the socket open while it is wanted, until ctx ends. Somebody must accept meanwhile.
-func (s *sharedSocket) follow(ctx context.Context, wanted func() bool, failed func(error)) {
-	for running := true; ; running = pace.For(ctx, followPause) {
+// follow keeps the socket open unless its server stands aside, until ctx ends. Somebody must accept meanwhile.
+func (s *sharedSocket) follow(ctx context.Context, shared func() Shared, failed func(error)) {
+	for running, backlog := true, 0; ; running = pace.For(ctx, followPause) {
 		s.mu.Lock()
 		open := s.open
 		s.mu.Unlock()
-		switch want := running && wanted(); {
+		now := shared()
+		switch want := running && !now.Aside; {
 		case open != nil && !want:
+			s.valve.open()
 			s.shut(open)
-		case open == nil && want:
+		case open != nil:
+			if next := s.valve.look(time.Now(), now.Busy); next != backlog {
+				backlog = next
+				setBacklog(open, backlog)
+			}
+		case want:
+			backlog = 0
 			if ln, err := listenTCP(s.address.String()); err != nil {
 				failed(err)
 			} else {
@@ -147,6 +158,7 @@ func (s *sharedSocket) shut(open *net.TCPListener) {
 }
 
 func (s *sharedSocket) Accept() (net.Conn, error) {
+	s.valve.wait()
 	for {
 		s.mu.Lock()
 		for s.open == nil && !s.closed {

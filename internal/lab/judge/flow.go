@@ -16,6 +16,8 @@ type Flow struct {
 	EachSecond Series[int] `json:"each_second,omitempty"`
 	Providers  Group       `json:"providers"` // of ACME
 	Small      Group       `json:"small"`     // all other accounts
+	// Recovered has the waits from the bounds' recovered_at on.
+	Recovered Waits `json:"recovered"`
 	// WronglyHeldBack counts the groups' HeldBack, but for providers whose orders had not been taken.
 	WronglyHeldBack int `json:"wrongly_held_back"`
 	// CatchUp is each operator's longest time from the end of a fault until it had the newest slice.
@@ -75,6 +77,7 @@ func (f *Flow) merge(other Flow) {
 	}
 	f.Providers.merge(other.Providers)
 	f.Small.merge(other.Small)
+	f.Recovered.merge(other.Recovered)
 	for operator, took := range other.CatchUp {
 		f.NoteCatchUp(operator, took)
 	}
@@ -102,6 +105,7 @@ type FlowReport struct {
 	CatchUp         map[int]Seconds `json:"catch_up_s,omitempty"`
 	Small           GroupReport     `json:"small"`
 	Providers       GroupReport     `json:"providers"`
+	Recovered       Spread          `json:"recovered_wait_s"`
 	WronglyHeldBack int             `json:"wrongly_held_back"`
 	// Disk is the bytes for each certificate, by store, at the operator that has most.
 	Disk        map[string]int64 `json:"disk_bytes_per_certificate,omitempty"`
@@ -129,7 +133,7 @@ func (r *Report) measureFlow(s *scenario.Scenario, f *Flow) {
 	length := s.Load.Length(s.Consortium.Period.Duration)
 	r.FlowReport = FlowReport{
 		Rate: f.rate(min(length/4, time.Minute), length), OutageRate: f.rate(s.Outage()), CatchUp: f.CatchUp,
-		Small: f.Small.report(), Providers: f.Providers.report(), WronglyHeldBack: f.WronglyHeldBack,
+		Recovered: f.Recovered.Spread(), Small: f.Small.report(), Providers: f.Providers.report(), WronglyHeldBack: f.WronglyHeldBack,
 		SitesHeldUp: seconds(f.SitesHeldUp), LabCPU: seconds(f.LabCPU),
 	}
 	part := max(length/parts, time.Second)

@@ -48,6 +48,7 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 		{"wait_p50", b.WaitP50, r.SoundWait.Count, r.SoundWait.P50},
 		{"wait_p99", b.WaitP99, r.SoundWait.Count, r.SoundWait.P99},
 		{"small_wait_p99", b.SmallWaitP99, r.Small.Wait.Count, r.Small.Wait.P99},
+		{"recovered_p99", b.RecoveredP99, r.Recovered.Count, r.Recovered.P99},
 		{"catch_up", b.CatchUp, len(r.CatchUp), r.slowestCatchUp()},
 		{"held_up", b.HeldUp, r.Offered, max(r.HeldUp.Max, r.SitesHeldUp)},
 		{"finalize_p50", b.FinalizeP50, r.Finalize.Count, r.Finalize.P50},

@@ -173,13 +173,17 @@ func (l *Load) acknowledged(e *errand) {
 
 // waits returns the counts that a site's wait for its certificate belongs in.
 func (l *Load) waits(site *population.Site) []*judge.Waits {
-	switch {
-	case !good(site) || site.Names > maxTimedNames:
+	if !good(site) || site.Names > maxTimedNames {
 		return nil
-	case l.sound(site.Door):
-		return []*judge.Waits{&l.counts.Wait, &l.group(site).Wait, &l.counts.SoundWait}
 	}
-	return []*judge.Waits{&l.counts.Wait, &l.group(site).Wait}
+	all := []*judge.Waits{&l.counts.Wait, &l.group(site).Wait}
+	if l.sound(site.Door) {
+		all = append(all, &l.counts.SoundWait)
+	}
+	if at := l.Scenario.Bounds.RecoveredAt.Duration; at > 0 && site.Due.Sub(l.Population.Start()) >= at {
+		all = append(all, &l.counts.Recovered)
+	}
+	return all
 }
 
 // sound reports whether a front door is honest, and is named by no event. With one name, every door must be as good.

@@ -80,6 +80,9 @@ type Bounds struct {
 	SmallWaitP99 tomlfile.Duration `toml:"small_wait_p99"` // wait_p99 at every door, for all but ACME providers
 	CatchUp      tomlfile.Duration `toml:"catch_up"`       // from the end of a fault until its operators have the newest slice
 	HeldUp       tomlfile.Duration `toml:"held_up"`        // the longest that the lab itself may keep an owner or a site waiting
+	// RecoveredP99 is like SmallWaitP99, for the owners who come RecoveredAt after the first batch opens, or later.
+	RecoveredP99 tomlfile.Duration `toml:"recovered_p99"`
+	RecoveredAt  tomlfile.Duration `toml:"recovered_at"`
 	// OnlyProvidersWait allows a door that is not out to answer 429 or 503 only to ACME providers, before their orders are taken.
 	OnlyProvidersWait bool `toml:"only_providers_wait"`
 
@@ -99,7 +102,8 @@ func defaultBounds() Bounds {
 
 func (b Bounds) check(batches int) error {
 	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration,
-		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration, b.SmallWaitP99.Duration, b.CatchUp.Duration, b.HeldUp.Duration)
+		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration, b.SmallWaitP99.Duration,
+		b.RecoveredP99.Duration, b.RecoveredAt.Duration, b.CatchUp.Duration, b.HeldUp.Duration)
 	switch {
 	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued, b.KnownMisses) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")

@@ -5,7 +5,7 @@
 //	rule.go    how many names may wait to start: as many as have lately started
 //	sockets.go who may start names while sockets are short
 //	line.go    the places of those who wait at a front door
-//	queue.go   the calls that wait for its CPU
+//	queue.go   the calls that wait for its CPU, or to start an order
 //	flow.go    the order in which they take turns
 //	record.go  whose last requests passed
 //	orders.go  the line as the ACME server sees it

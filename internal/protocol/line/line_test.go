@@ -309,11 +309,11 @@ func TestOwnersWhoHaveLeftAreNoWaitForANewcomer(t *testing.T) {
 	}
 }
 
-func TestCallsThatFinishAnOrderGoBeforeOthers(t *testing.T) {
+func TestRanksShareAQueueByTheirWeights(t *testing.T) {
 	var q Queue[string]
 	for range 1000 {
-		for name, s := range map[string]Standing{"new": Passed, "poll": UnderWay, "finalize": Finishing} {
-			q.Join(&Place[string]{Names: 1, Value: name}, s, 1, false)
+		for _, r := range []Rank{{"new", 1}, {"poll", 24}, {"finalize", 96}} {
+			q.Join(&Place[string]{Names: 1, Value: r.Name}, r, false, false)
 		}
 	}
 	got := map[string]int{}

@@ -29,7 +29,7 @@ type Orders interface {
 	// fault of its site.
 	Note(o Owner, passed bool)
 	// Lag adds to the names that this operator passed over [Span] ago, and on which
-	// fewer than a quorum have answered, or whose orders are slow to reach the log. A negative number
+	// fewer than a quorum have answered. A negative number
 	// takes them off again. They count as waiting, so that turns follow the fifth validator
 	// whatever liars claim. They never stop the turns altogether.
 	Lag(names int)

@@ -1,29 +1,27 @@
 package line
 
 // A Queue is a line of calls that are open, so no place is paused or has a ticket. Its user
-// says how each owner stands, and when there is no room. The zero value is empty.
+// says how each owner ranks, and when there is no room. The zero value is empty.
 type Queue[T any] struct{ flows flows[T] }
+
+// A Rank is a kind of call. Ranks share a Queue's turns by their weights, and then their sources and accounts do equally.
+type Rank struct {
+	Name   string
+	Weight float64
+}
+
+func (r Rank) path(o Owner) path { return path{{r.Name, r.Weight}, {o.Source, 1}, {o.Account, 1}} }
 
 // Len returns the number of places.
 func (q *Queue[T]) Len() int { return q.flows.root.places }
 
-// An order makes about a dozen calls after its first, so at these weights orders end faster than they begin.
-var (
-	underWay = step{"under way", 24}
-	// The operators have spent most of what an order costs by its finalize.
-	finishing = step{"finishing", 96}
-	starting  = step{"starting", 1}
-)
+// Ahead returns at most how many of the present places would go before an owner's new one.
+func (q *Queue[T]) Ahead(o Owner, r Rank) int { return q.flows.ahead(r.path(o)) }
 
-// Join takes a new place, whose source has a weight. A queue that is full drops one, which it
-// returns: the newest of whoever is furthest over its weight. That may be p.
-func (q *Queue[T]) Join(p *Place[T], s Standing, weight float64, full bool) (dropped *Place[T]) {
-	path := path{underWay, underWay, {p.Source, weight}}
-	if s == Finishing {
-		path[0] = finishing
-	} else if s != UnderWay {
-		path[0], path[1] = starting, standings[s]
-	}
+// Join takes a new place, at the end of its rank's round or else at the front. A queue that is full
+// drops one, which it returns: the newest of whoever is furthest over its weight. That may be p.
+func (q *Queue[T]) Join(p *Place[T], r Rank, front, full bool) (dropped *Place[T]) {
+	path := r.path(p.Owner)
 	if q.Len() == 0 {
 		q.flows.byKey = map[flowKey[T]]*flow[T]{}
 	} else if full {
@@ -32,7 +30,7 @@ func (q *Queue[T]) Join(p *Place[T], s Standing, weight float64, full bool) (dro
 		}
 		q.flows.remove(dropped)
 	}
-	q.flows.add(p, path, false)
+	q.flows.add(p, path, front)
 	return dropped
 }
 

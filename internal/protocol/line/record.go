@@ -11,11 +11,9 @@ type Standing uint8
 
 // The standings.
 const (
-	Unknown   Standing = iota
-	Passed             // one of its account's last three requests passed
-	Failed             // its account's did not, or it is new and nearly all from its source fail
-	UnderWay           // its call starts nothing new; it is only for a [Queue]
-	Finishing          // likewise, and its order has passed
+	Unknown Standing = iota
+	Passed           // one of its account's last three requests passed
+	Failed           // its account's did not, or it is new and nearly all from its source fail
 )
 
 const (

@@ -109,8 +109,6 @@ type inquiry struct {
 	// pass that makes a quorum.
 	overdue           time.Duration
 	concluded, scored bool
-	// awaitsRoom says that it has passed, and waits for [Machine.mayPass].
-	awaitsRoom bool
 	// missed are those that had no result when the name became valid, and have none yet.
 	missed policy.Set
 }
@@ -304,8 +302,6 @@ func (m *Machine) reviewInquiries() {
 		}
 		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++
-		} else if !in.concluded && in.awaitsRoom && m.Prospect(in.Passed&^in.lost) > Doubtful {
-			lag += len(in.byName)
 		}
 		over := m.learnFrom(in) && in.concluded
 		if over {
@@ -346,7 +342,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	if valid && m.awaitsLastSpare(in, counted) {
 		return
 	}
-	if in.awaitsRoom = valid && waited < 2*patience && !m.mayPass(in); in.awaitsRoom {
+	if valid && waited < 2*patience && !m.mayPass(in) {
 		return
 	}
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience && m.now >= in.postponedAt+patience {

@@ -10,18 +10,19 @@ import (
 type presence struct {
 	Hosts []string `cbor:"1,keyasint,omitempty"`
 	Aside string   `cbor:"2,keyasint,omitempty"` // why it has stepped aside, if it has
+	Busy  bool     `cbor:"3,keyasint,omitempty"`
 }
 
 const unlinked = "this server has no link to its core"
 
-// Announce tells the workers the hosts of the consortium's name, and why the operator has stepped aside from it, or "".
-func (c *Clients) Announce(hosts []string, aside string) {
+// Announce tells the workers the operator's part in the consortium's name, and why it has stepped aside from that, or "".
+func (c *Clients) Announce(shared serve.Shared, aside string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if aside == c.presence.Aside && slices.Equal(hosts, c.presence.Hosts) {
+	if aside == c.presence.Aside && shared.Busy == c.presence.Busy && slices.Equal(shared.Hosts, c.presence.Hosts) {
 		return
 	}
-	c.presence = &presence{hosts, aside}
+	c.presence = &presence{shared.Hosts, aside, shared.Busy}
 	for s := range c.shifts {
 		s.link.Send(&task{Presence: c.presence})
 	}
@@ -37,5 +38,6 @@ func (d *Door) aside() string {
 
 // Shared is for the listener's setting of that name.
 func (d *Door) Shared() serve.Shared {
-	return serve.Shared{Hosts: d.presence.Load().Hosts, Aside: d.aside() != ""}
+	p := d.presence.Load()
+	return serve.Shared{Hosts: p.Hosts, Aside: d.aside() != "", Busy: p.Busy}
 }

@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 )
 
 func TestAWorkerStepsAsideWithItsCoreOrWithoutIt(t *testing.T) {
 	r := newRig(t, 64<<20, func(http.ResponseWriter, *http.Request) {})
 	hosts := []string{"ca.test"}
-	r.Announce(hosts, "it is starting")
+	r.Announce(serve.Shared{Hosts: hosts}, "it is starting")
 	w := r.worker("a")
 	says := func(status int, why string) {
 		t.Helper()
@@ -22,7 +23,7 @@ func TestAWorkerStepsAsideWithItsCoreOrWithoutIt(t *testing.T) {
 		})
 	}
 	says(http.StatusServiceUnavailable, "it is starting")
-	r.Announce(hosts, "")
+	r.Announce(serve.Shared{Hosts: hosts}, "")
 	says(http.StatusOK, "ok")
 	w.unlink()
 	says(http.StatusServiceUnavailable, unlinked)

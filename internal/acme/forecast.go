@@ -1,0 +1,295 @@
+package acme
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+)
+
+// An order costs little when it is made, and much in the seconds after. So a door has only as many under way as it has
+// lately finished, which by Little's law each take about [orderTime]. The rest wait before they exist, where they cost nothing.
+
+const (
+	// orderTime is well over what an order takes at a door that keeps up.
+	orderTime = 8 * time.Second
+	// leastUnderWay is how many orders may be under way with none to show.
+	leastUnderWay = 64
+	// idleTime is how long an order counts before its client asks for a challenge.
+	idleTime = 5 * time.Second
+	// An order counts until one that began so much later has its certificate, and for so long at most.
+	overtakenBy, longestCounted = 10 * time.Second, time.Minute
+
+	// burstTime is how long after it began a queue may keep those who have joined it. Later they wait for one call's time at most.
+	burstTime = time.Minute
+	// lookEvery is how often a door with a queue looks whether it has time to spare.
+	lookEvery = 50 * time.Millisecond
+	// sparePerCore is how many more orders it then takes.
+	sparePerCore = 4
+	// promptLook is how late those looks are, on average, while the CPU keeps up.
+	promptLook = 3 * time.Millisecond
+
+	// fullAt is the wait of a small account at which a door is full.
+	fullAt = 2 * time.Second
+	// paceSpan is how far back a door looks to say how fast its queue moves.
+	paceSpan = 3 * orderTime
+)
+
+// The ranks of those who wait for room.
+var (
+	returning = line.Rank{Name: "returning", Weight: 32}
+	newcomers = line.Rank{Name: "new", Weight: 32}
+	failing   = line.Rank{Name: "failing", Weight: 2}
+	providers = line.Rank{Name: "providers", Weight: 1}
+)
+
+// A forecast decides when a door takes an order. It is safe for concurrent use.
+type forecast struct {
+	spareStep int
+	// keepsUp takes a trip through the door's queues, and reports whether those for other operators' work are short.
+	keepsUp func() bool
+	// full says that a small account would have to wait, and sheds that it is half way to a refusal, as of the last look.
+	full, sheds atomic.Bool
+
+	mu              sync.Mutex
+	underWay        map[string]progressOf // by order, or by an account or a call that is about to make one
+	finished, taken line.Recent
+	overtaken       time.Time // when the newest order began that has its certificate
+	swept           time.Time
+	spare           int
+
+	waiting line.Queue[*applicant]
+	spells  map[line.Rank]*spell
+	looking bool
+	crowded bool          // there has been no room to hold a small account since the last look
+	late    time.Duration // the mean of the looks'
+}
+
+type progressOf struct {
+	since time.Time
+	begun bool // its client has asked for a challenge
+}
+
+// A spell is the time for which some of a rank have been waiting.
+type spell struct {
+	began   time.Time
+	waiting int
+}
+
+// An applicant is a call that would start something.
+type applicant struct {
+	line.Owner
+	rank     line.Rank
+	key      string // under which it will count
+	repeated bool   // it has waited in an earlier call
+	mayWait  bool   // the listener has room for one more that waits
+	turn     chan bool
+}
+
+// A refusal says when to come back, and whether that may be at once, by a repeat of the call.
+type refusal struct {
+	after  time.Duration
+	repeat bool
+}
+
+func newForecast(cores int, keepsUp func() bool) *forecast {
+	f := &forecast{
+		spareStep: sparePerCore * cores, keepsUp: keepsUp, underWay: map[string]progressOf{}, spells: map[line.Rank]*spell{},
+		finished: line.Recent{Span: orderTime}, taken: line.Recent{Span: paceSpan},
+	}
+	for _, rank := range []line.Rank{returning, newcomers, failing, providers} {
+		f.spells[rank] = new(spell)
+	}
+	return f
+}
+
+// admit returns nil once an applicant counts as under way. It waits until ctx ends, unless its turn would not come in time.
+func (f *forecast) admit(ctx context.Context, a *applicant) *refusal {
+	p := &line.Place[*applicant]{Owner: a.Owner, Names: 1, Value: a}
+	if refused, decided := f.join(p); decided {
+		return refused
+	}
+	select {
+	case turn := <-a.turn:
+		if turn {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, waited := time.Now(), p.Waiting()
+	if waited {
+		f.waiting.Leave(p)
+		f.spells[a.rank].waiting--
+	} else if len(a.turn) > 0 && <-a.turn {
+		return nil
+	}
+	return f.refuse(now, a, waited)
+}
+
+func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	a, now := p.Value, time.Now()
+	if f.serve(now); f.hasRoom(now) {
+		f.take(now, a.key)
+		return nil, true
+	}
+	s := f.spells[a.rank]
+	if s.waiting == 0 && !a.repeated {
+		s.began = now
+	}
+	if wait, most := f.outlook(now, a.Owner, a.rank); wait > most && !a.repeated {
+		return f.refuse(now, a, false), true
+	}
+	a.turn = make(chan bool, 1)
+	s.waiting++
+	if dropped := f.waiting.Join(p, a.rank, a.repeated, !a.mayWait); dropped != nil {
+		f.spells[dropped.Value.rank].waiting--
+		f.crowded = f.crowded || dropped.Value.rank == returning || dropped.Value.rank == newcomers
+		dropped.Value.turn <- false
+	}
+	if !f.looking {
+		f.looking = true
+		go f.look()
+	}
+	return nil, false
+}
+
+// look lets a door that keeps up take more than it has finished, until the queue has long been empty. So an idle door
+// takes a burst, and orders that are slow for their own reasons keep nobody out.
+func (f *forecast) look() {
+	for quiet := time.Duration(0); ; quiet += lookEvery {
+		due := time.Now().Add(lookEvery)
+		time.Sleep(lookEvery)
+		keepsUp := f.keepsUp()
+		f.mu.Lock()
+		now := time.Now()
+		f.late, f.spare = f.late+(min(now.Sub(due), lookEvery)-f.late)/8, 0
+		if keepsUp && f.late < promptLook {
+			f.spare = f.spareStep
+		}
+		if f.serve(now); f.waiting.Len() > 0 {
+			quiet = 0
+		}
+		f.report(now)
+		if f.looking = quiet < time.Second; !f.looking {
+			f.mu.Unlock()
+			return
+		}
+		f.mu.Unlock()
+	}
+}
+
+// inherit gives what one key counts for to another, and reports whether it still counted.
+func (f *forecast) inherit(from, to string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, counts := f.underWay[from]
+	if delete(f.underWay, from); counts {
+		f.underWay[to] = progressOf{since: time.Now()}
+	}
+	return counts
+}
+
+// begin counts an order whose client has asked for a challenge, even if it has been idle.
+func (f *forecast) begin(key string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.underWay[key].begun {
+		f.underWay[key] = progressOf{since: time.Now(), begun: true}
+	}
+}
+
+// finish counts an order as done. One that fails skips most of the way, so it overtakes none.
+func (f *forecast) finish(key string, issued bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	if since := f.underWay[key].since; issued && since.After(f.overtaken) {
+		f.overtaken = since
+	}
+	delete(f.underWay, key)
+	f.finished.Add(now, 1)
+	f.serve(now)
+}
+
+// forget stops counting what has come to nothing, or is stuck.
+func (f *forecast) forget(key string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.underWay, key)
+}
+
+func (f *forecast) length() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waiting.Len()
+}
+
+// The methods below need mu.
+
+// serve gives the room that there is to those who wait.
+func (f *forecast) serve(now time.Time) {
+	if now.Sub(f.swept).Abs() >= time.Second {
+		f.swept = now
+		maps.DeleteFunc(f.underWay, func(_ string, o progressOf) bool {
+			return !o.begun && now.Sub(o.since) >= idleTime || f.overtaken.Sub(o.since) >= overtakenBy || now.Sub(o.since) >= longestCounted
+		})
+	}
+	for f.waiting.Len() > 0 && f.hasRoom(now) {
+		a := f.waiting.Next().Value
+		f.spells[a.rank].waiting--
+		f.take(now, a.key)
+		a.turn <- true
+	}
+}
+
+func (f *forecast) hasRoom(now time.Time) bool { return f.spare > 0 || f.fits(now) }
+
+func (f *forecast) fits(now time.Time) bool {
+	return len(f.underWay) < leastUnderWay+f.finished.Sum(now)
+}
+
+func (f *forecast) take(now time.Time, key string) {
+	if !f.fits(now) {
+		f.spare--
+	}
+	f.underWay[key] = progressOf{since: now}
+	f.taken.Add(now, 1)
+}
+
+// wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.
+func (f *forecast) wait(now time.Time, o line.Owner, rank line.Rank) time.Duration {
+	return paceSpan * time.Duration(f.waiting.Ahead(o, rank)) / time.Duration(max(f.taken.Sum(now), f.finished.Sum(now)*int(paceSpan/orderTime))+1)
+}
+
+// outlook returns how long an owner would wait, and how long it may. A door that has been idle
+// has no pace to go by, so a queue is not taken to be over twice as long as it has lasted.
+func (f *forecast) outlook(now time.Time, o line.Owner, rank line.Rank) (wait, most time.Duration) {
+	age := now.Sub(f.spells[rank].began)
+	return min(f.wait(now, o, rank), 2*age), max(holdPoll-time.Second, burstTime-age)
+}
+
+func (f *forecast) refuse(now time.Time, a *applicant, mayRepeat bool) *refusal {
+	age := now.Sub(f.spells[a.rank].began)
+	return &refusal{after: max(f.wait(now, a.Owner, a.rank), min(age, burstTime)), repeat: mayRepeat && age < burstTime}
+}
+
+// report sets the signals.
+func (f *forecast) report(now time.Time) {
+	full, sheds := false, f.crowded
+	for _, rank := range [...]line.Rank{returning, newcomers} {
+		if f.spells[rank].waiting > 0 {
+			wait, most := f.outlook(now, line.Owner{}, rank)
+			full, sheds = full || wait >= fullAt, sheds || wait >= most/2
+		}
+	}
+	f.crowded = false
+	f.full.Store(full)
+	f.sheds.Store(sheds)
+}

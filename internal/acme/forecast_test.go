@@ -1,0 +1,235 @@
+package acme
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A modelDoor finishes its orders in turn, so many a second. It never has time to spare.
+type modelDoor struct {
+	*forecast
+	work            chan string
+	owners          sync.WaitGroup
+	serial          atomic.Int64
+	issued, longest atomic.Int64 // the latter is a wait for a turn
+}
+
+func atModelDoor(t *testing.T, rate int, test func(*modelDoor)) {
+	synctest.Test(t, func(*testing.T) {
+		d := &modelDoor{forecast: newForecast(1, func() bool { return false }), work: make(chan string, 1<<16)}
+		go func() {
+			for key := range d.work {
+				time.Sleep(time.Second / time.Duration(rate))
+				d.finish(key, true)
+				d.issued.Add(1)
+			}
+		}()
+		test(d)
+		d.owners.Wait()
+		close(d.work)
+		time.Sleep(time.Hour)
+	})
+}
+
+// apply is one call by a new owner, and returns its key.
+func (d *modelDoor) apply() (string, *refusal) {
+	key := strconv.FormatInt(d.serial.Add(1), 10)
+	ctx, cancel := context.WithTimeout(context.Background(), holdPoll)
+	defer cancel()
+	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, mayWait: true})
+}
+
+// offer returns the certificates a second while owners come at a rate.
+func (d *modelDoor) offer(rate, seconds int) int {
+	before := d.issued.Load()
+	d.longest.Store(0)
+	for range rate * seconds {
+		time.Sleep(time.Second / time.Duration(rate))
+		d.owners.Go(func() {
+			began := time.Now()
+			if key, refused := d.apply(); refused == nil {
+				d.begin(key)
+				d.work <- key
+			}
+			d.longest.Store(max(d.longest.Load(), int64(time.Since(began))))
+		})
+	}
+	return int(d.issued.Load()-before) / seconds
+}
+
+func TestAnOverloadedDoorKeepsItsRateAndShortQueues(t *testing.T) {
+	const rate = 40
+	for _, times := range []int{3, 10} {
+		atModelDoor(t, rate, func(d *modelDoor) {
+			d.offer(times*rate, 80)
+			for range 6 {
+				if got := d.offer(times*rate, 10); got < rate*9/10 || len(d.work) > leastUnderWay+8*rate || d.length() > 22*rate || !d.full.Load() || !d.sheds.Load() {
+					t.Fatalf("at %d times its rate it issues %d, with %d under way and %d waiting; full: %v", times, got, len(d.work), d.length(), d.full.Load())
+				}
+			}
+			d.offer(rate/2, 50)
+			if d.offer(rate/2, 10); d.longest.Load() > 0 || len(d.work) > 1 || d.full.Load() || d.sheds.Load() {
+				t.Errorf("a minute later owners wait for %v, behind %d orders", time.Duration(d.longest.Load()), len(d.work))
+			}
+		})
+	}
+}
+
+func TestOrdersThatAreIdleOrStuckDoNotCount(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		for range leastUnderWay {
+			d.apply()
+		}
+		began := time.Now()
+		if _, refused := d.apply(); refused != nil || time.Since(began) > idleTime+time.Second {
+			t.Fatalf("behind idle orders an owner waited for %v: %v", time.Since(began), refused)
+		}
+		for i := range leastUnderWay - 2 {
+			d.begin(fmt.Sprint("stuck", i))
+		}
+		d.offer(1, 12)
+		if d.offer(40, 1); d.longest.Load() > 0 || d.length() > 0 {
+			t.Errorf("behind stuck orders, %d owners wait", d.length())
+		}
+	})
+}
+
+func TestADoorWithTimeToSpareTakesABurstThatItHasYetToFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &modelDoor{forecast: newForecast(16, func() bool { return true })}
+		for range 7200 { // the busiest door's part of 24,000
+			time.Sleep(10 * time.Second / 7200)
+			d.owners.Go(func() {
+				began := time.Now()
+				if key, refused := d.apply(); refused != nil || time.Since(began) > 2*lookEvery {
+					t.Errorf("an owner waited for %v: %v", time.Since(began), refused)
+				} else {
+					d.begin(key)
+				}
+			})
+		}
+		d.owners.Wait()
+		time.Sleep(time.Minute)
+	})
+}
+
+// crowd has owners come at a rate. It counts those that were served, and those that were refused before they had an order.
+func (w *world) crowd(rate, seconds int, owner func() (*acmeclient.Account, error)) (served, refused int64, longest time.Duration) {
+	var (
+		owners sync.WaitGroup
+		mu     sync.Mutex
+	)
+	for i := range rate * seconds {
+		time.Sleep(time.Second / time.Duration(rate))
+		owners.Go(func() {
+			var o *acmeclient.Order
+			began := time.Now()
+			a, err := owner()
+			if err == nil {
+				o, err = a.NewOrder(w.ctx, fmt.Sprintf("site%d.test", i))
+			}
+			if err == nil {
+				if err := errors.Join(a.Validate(w.ctx, o, request.DNS01), a.Finalize(w.ctx, o, newKey())); err != nil {
+					w.t.Errorf("an order was taken, and then: %v", err)
+				}
+			} else if p, ok := errors.AsType[*acmeclient.Problem](err); !ok || p.Status != http.StatusServiceUnavailable || p.RetryAfter < 10*time.Second {
+				w.t.Errorf("an owner was refused with %v (%+v)", err, p)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				refused++
+			} else {
+				served, longest = served+1, max(longest, time.Since(began))
+			}
+		})
+	}
+	owners.Wait()
+	return served, refused, longest
+}
+
+func (w *world) newcomer() (*acmeclient.Account, error) { return w.client(1).Register(w.ctx, newKey()) }
+
+var noLimits = Limits{NewAccounts: 1e6, Source: 1e6, Account: 1e6}
+
+func TestADoorThatSealsSlowlyRefusesOnlyBeforeAnOrderExists(t *testing.T) {
+	inWorld(t, Config{Limits: noLimits}, func(w *world) {
+		w.sealGap = time.Second / 4
+		w.operator(1).server.forecast.spareStep = sparePerCore
+		began := time.Now()
+		served, refused, longest := w.crowd(12, 60, w.newcomer)
+		if rate := float64(served) / time.Since(began).Seconds(); rate < 3.6 || refused == 0 || longest > 80*time.Second {
+			t.Errorf("%d were served, at %.1f a second and within %v, and %d refused", served, rate, longest, refused)
+		}
+	})
+}
+
+func TestStockClientsOutwaitABurstOfNearlyAMinutesWork(t *testing.T) {
+	in := func(t *testing.T, test func(*world)) { inWorld(t, Config{Limits: noLimits}, test) }
+	asStockClients(t, in, func(w *world) {
+		w.sealGap = time.Second / 6
+		if _, refused, _ := w.crowd(30, 10, w.newcomer); refused > 0 {
+			w.t.Errorf("%d were refused", refused)
+		}
+	})
+}
+
+func TestInAProvidersRushOnlyItWaits(t *testing.T) {
+	key := newKey()
+	inWorld(t, Config{Limits: noLimits, Overrides: []Override{{Account: must(request.Thumbprint(spki(key))), PerHour: 1e6}}}, func(w *world) {
+		w.sealGap = time.Second / 8
+		provider := must(w.client(1).Register(w.ctx, key))
+		w.desk.set(func() {
+			w.desk.standings = map[string]line.Standing{must(request.Thumbprint(spki(key))): line.Passed}
+		})
+		var rush sync.WaitGroup
+		defer rush.Wait()
+		rush.Go(func() {
+			if served, refused, _ := w.crowd(20, 50, func() (*acmeclient.Account, error) { return provider, nil }); served == 0 || refused == 0 {
+				t.Errorf("%d of its orders were served, and %d refused", served, refused)
+			}
+		})
+		time.Sleep(20 * time.Second)
+		time.AfterFunc(25*time.Second, func() {
+			if w.operator(1).server.Full() {
+				t.Error("the door says that it is full")
+			}
+		})
+		if _, refused, longest := w.crowd(6, 30, w.newcomer); refused > 0 || longest > 30*time.Second {
+			t.Errorf("%d small accounts were refused, and one waited for %v", refused, longest)
+		}
+	})
+}
+
+func TestAFullDoorStillRevokesAndFindsAccounts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		chain, s := must(a.Collect(w.ctx, o)), w.operator(1).server
+		s.forecast.spareStep = 0
+		for i := range 2 * leastUnderWay {
+			s.forecast.begin(strconv.Itoa(i))
+		}
+		began := time.Now()
+		w.ok(errorOf(w.client(1).Register(w.ctx, a.Key)))
+		revocation := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(chain[0])}
+		if w.ok(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, revocation, nil))); time.Since(began) > holdPoll/2 {
+			t.Errorf("that took %v", time.Since(began))
+		}
+		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "more orders than it can finish")
+	})
+}

@@ -1,0 +1,77 @@
+package serve
+
+import (
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// To refuse a client in words takes a handshake and three calls, which is a fifth of what it takes to serve it.
+// To drop its SYN takes nothing, and it tries again or goes to the name's next address.
+
+const (
+	// queued is how many seconds of handshakes the kernel keeps for a server that sheds, and leastQueued how many at least.
+	queued, leastQueued = 5, 16
+	// shedding is how long a server goes on so after it was last busy or kept a connection waiting, and how far back it looks for its pace.
+	shedding = 10 * time.Second
+)
+
+// A valve paces the connections of a shared name while its server is busy. It is safe for concurrent use.
+type valve struct {
+	mu          sync.Mutex
+	busyAt      time.Time
+	limited     bool
+	taken, most int     // since the last look
+	pace        float64 // connections a second
+}
+
+// wait returns when a connection may be taken.
+func (v *valve) wait() {
+	for !v.take() {
+		time.Sleep(followPause / 10)
+	}
+}
+
+func (v *valve) take() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.limited && v.taken >= v.most {
+		return false
+	}
+	v.taken++
+	return true
+}
+
+// look is called after each followPause, and returns how long the kernel's queue may be. The server learns of a
+// connection only some calls later, so when it has room again it gets no more than twice its late pace.
+func (v *valve) look(now time.Time, busy bool) (backlog int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pace += (float64(v.taken) - v.pace*followPause.Seconds()) / shedding.Seconds()
+	if busy || v.limited && v.taken >= v.most {
+		v.busyAt = now
+	}
+	if v.taken, v.most = 0, int(2*v.pace*followPause.Seconds())+2; busy {
+		v.most = 0
+	}
+	if v.limited = now.Sub(v.busyAt) < shedding; !v.limited {
+		return math.MaxInt32 // The kernel has a limit of its own.
+	}
+	return max(int(queued*v.pace), leastQueued)
+}
+
+// open lets all through until the next look.
+func (v *valve) open() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.limited = false
+}
+
+func setBacklog(ln *net.TCPListener, backlog int) {
+	control(ln, func(fd int) {
+		_ = unix.Listen(fd, backlog) // It is listening already.
+	})
+}
