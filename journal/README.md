@@ -219,6 +219,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [browser](decisions/browser.md) | Five of seven in a browser that knows one CA | Current |
 | [client](decisions/client.md) | Whom an owner's client believes, and when it asks | How it waits for a receipt is superseded by [the-line](decisions/the-line.md) |
 | [one-dialer](decisions/one-dialer.md) | One Go transport for the system's roots and Lantern | Current |
+| [installing-a-store](decisions/installing-a-store.md) | All of an ACME client's sites, with one command | Current |
 | [renewal](decisions/renewal.md) | Renewal's files, and what survives a crash | Its handling of keys is superseded by [site-directory-rules](decisions/site-directory-rules.md) |
 | [site-directory-rules](decisions/site-directory-rules.md) | What a site's directory serves, keeps and alerts of | Current |
 

@@ -70,6 +70,15 @@ func TestRenewMany(t *testing.T) {
 	interrupt(u.command("renew", "--force", "--new-key", "sites"), os.Kill)
 	renew(owner.Renewed)
 
+	// Those directories will do for a client's store.
+	for _, want := range []string{"%d renewed, 0 not due, 0 failed.", "0 renewed, %d not due, 0 failed."} {
+		began := time.Now()
+		out, err := u.command("install", "--store", "sites", "--out", "installed").Output()
+		t.Logf("install --store: %v", time.Since(began).Round(time.Millisecond))
+		u.check(err)
+		u.want(string(out), fmt.Sprintf(want, *siteCount))
+	}
+
 	updater, err := mtctls.NewUpdater(lab.Policy, mtctls.Options{})
 	u.check(err)
 	for i := range *siteCount {
