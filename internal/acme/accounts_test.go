@@ -139,15 +139,27 @@ func TestDamagedAccountsAreNamedAndFetchedAgain(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, closed := w.owner(), w.owner()
 		w.ok(w.deactivate(closed))
-		file := func(n int) string { return filepath.Join(w.dirs[n], accountstore.FileName) }
+		folder := func(n int) string { return filepath.Join(w.dirs[n], accountstore.Folder) }
+		cutShort := func(n int) {
+			for _, file := range must(os.ReadDir(folder(n))) {
+				w.ok(os.Truncate(filepath.Join(folder(n), file.Name()), 0))
+			}
+		}
 		w.stop(1)
-		w.ok(os.Truncate(file(1), 3*int64(os.Getpagesize())))
-		if err := runner.Check(w.dirs[1]); err == nil || !strings.Contains(err.Error(), file(1)+" is damaged") {
-			t.Errorf("the check of a file cut short says %v", err)
+		cutShort(1)
+		if err := runner.Check(w.dirs[1]); err == nil || !strings.Contains(err.Error(), folder(1)+" is damaged") {
+			t.Errorf("the check of files cut short says %v", err)
 		}
 		w.start(1)
-		w.ok(os.Truncate(file(2), 0)) // under a running operator
-		must(w.client(2).Register(w.ctx, newKey()))
+		cutShort(2) // under a running operator, which has these accounts in memory
+		later := must(w.client(2).Register(w.ctx, newKey()))
+		must(w.at(2, a).NewOrder(w.ctx, "a.test"))
+		if err := runner.Check(w.dirs[2]); err == nil || !strings.Contains(err.Error(), folder(2)+" is damaged") {
+			t.Errorf("the check of a running operator says %v", err)
+		}
+		w.stop(2)
+		w.start(2)
+		must(w.at(2, later).NewOrder(w.ctx, "a.test"))
 		for door := 1; door <= 2; door++ {
 			must(w.at(door, a).NewOrder(w.ctx, "a.test"))
 			w.refused(errorOf(w.at(door, closed).NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "deactivated")

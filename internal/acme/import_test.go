@@ -221,7 +221,7 @@ func TestTheImportTakesMoreUnsignedDeactivationsThanOnePollHolds(t *testing.T) {
 		const accounts = 4500
 		for n := 1; n <= 3; n++ {
 			dir := t.TempDir()
-			db := must(bbolt.Open(filepath.Join(dir, accountstore.FileName), 0o600, nil))
+			db := must(bbolt.Open(filepath.Join(dir, accountstore.OldFile), 0o600, nil))
 			w.ok(errors.Join(db.Update(func(tx *bbolt.Tx) (err error) {
 				must(tx.CreateBucket([]byte("accounts")))
 				relayed := must(tx.CreateBucket([]byte("relayed")))

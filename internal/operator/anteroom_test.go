@@ -111,7 +111,7 @@ func TestAnEndedKeyReadsNoOrderBeforeSlicesBegin(t *testing.T) {
 	spki, _ := acmeclient.SPKI(ed25519.NewKeyFromSeed(make([]byte, 32)))
 	id, _ := request.Thumbprint(spki)
 	for _, old := range []*account.Old{nil, {Closed: true}, {Ends: []account.OldEnd{{Signed: []byte("a change")}}}} {
-		accounts, err := accountstore.Open(nil, filepath.Dir(dir))
+		accounts, err := accountstore.Open(nil, filepath.Dir(dir), nil)
 		logtest.Must(t, err)
 		logtest.Must(t, errors.Join(accounts.Commit([]account.Record{{ID: id, Key: spki, Old: old}}, nil), accounts.Close()))
 		if status, err := poll("finalized", true); (err == nil) != (old == nil) {

@@ -39,7 +39,7 @@ func twoProposals() (open func(string, disk.Disk) (*evidenceStore, error), proof
 
 func TestEvidenceSurvivesEveryFault(t *testing.T) {
 	open, proof := twoProposals()
-	volatiletest.Strike(t, nil, func(t *testing.T) volatiletest.Trial {
+	volatiletest.Strike(t, func(t *testing.T) volatiletest.Trial {
 		kept := false
 		work := func(dir string, d disk.Disk) error {
 			c, err := open(dir, d)

@@ -85,7 +85,7 @@ func TestNoOneFileMakesAnAnswerWrong(t *testing.T) {
 		}
 	}
 	ofLog := []string{"format", "cosignatures", "slices", "windows/*", "batches/*", "edges/*", "open/*"}
-	patterns := []string{"requests/*", "recent/*", "names/*", "acme/accounts.db", "acme/orders/*.log", "acme/orders/*.sst", "acme/orders/MANIFEST-*", "acme/orders/marker.*"}
+	patterns := []string{"requests/*", "recent/*", "names/*", "acme/accounts/*.log", "acme/accounts/MANIFEST-*", "acme/orders/*.log", "acme/orders/*.sst", "acme/orders/MANIFEST-*", "acme/orders/marker.*"}
 	for _, pattern := range ofLog {
 		patterns = append(patterns, "log/"+pattern)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
-	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
@@ -24,7 +23,7 @@ const spacePause = time.Second
 
 func (o *Operator) openRations() {
 	o.space = &space{
-		log: o.log, accounts: filepath.Join(o.dir.ACME, accountstore.FileName),
+		log: o.log, acme: o.dir.ACME,
 		measure: func() (free, size uint64, err error) { return o.parts.Space(o.config.Data) },
 	}
 	saved, _ := os.ReadFile(filepath.Join(o.config.Data, rationsFile))

@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"os"
 	"sync/atomic"
+
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 )
 
 // A shortage is how short of disk an operator is.
@@ -46,7 +47,7 @@ type space struct {
 	level   atomic.Int32
 	spare   atomic.Pointer[int] // nil until it has been measured
 
-	accounts     string // the path of their store
+	acme         string // the folder that has the accounts
 	manyAccounts atomic.Bool
 }
 
@@ -54,8 +55,7 @@ type space struct {
 func (s *space) look() shortage {
 	if free, size, err := s.measure(); err == nil && size > 0 {
 		s.spare.Store(new(int(min(free-min(free, keptFree(size)), endless))))
-		info, err := os.Stat(s.accounts)
-		s.manyAccounts.Store(err == nil && uint64(info.Size()) > accountRoom(size))
+		s.manyAccounts.Store(accountstore.Size(s.acme) > accountRoom(size))
 		if now := shortageOf(free, size); s.level.Swap(int32(now)) != int32(now) && now != roomy {
 			s.log.Warn(s.problem(now).Error(), "free_mib", free>>20)
 		}

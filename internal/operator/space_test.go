@@ -36,9 +36,10 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 }
 
 func TestAccountsHaveAPartOfTheDisk(t *testing.T) {
-	s := &space{accounts: filepath.Join(t.TempDir(), "sparse"), measure: func() (uint64, uint64, error) { return 100e9, 350e9, nil }}
+	s := &space{acme: t.TempDir(), measure: func() (uint64, uint64, error) { return 100e9, 350e9, nil }}
+	table := filepath.Join(s.acme, "accounts", "sparse.sst")
 	for size, want := range map[int64]bool{20e9: false, 25e9: true} {
-		if err := errors.Join(os.WriteFile(s.accounts, nil, 0o600), os.Truncate(s.accounts, size)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(table), 0o700), os.WriteFile(table, nil, 0o600), os.Truncate(table, size)); err != nil {
 			t.Fatal(err)
 		}
 		if s.look(); s.manyAccounts.Load() != want || s.Spare() != 100e9-3<<30 {

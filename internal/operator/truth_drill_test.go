@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,10 +78,10 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 	}
 	awaitAnswer(t, lab.Operator(2).URL+api.PathHealth, http.StatusServiceUnavailable, "its own disk is failing")
 	for _, n := range []*cluster.Node{lab.Operator(3), lab.Operator(4)} {
-		accounts := filepath.Join(n.Data, "acme", "accounts.db")
+		accounts := filepath.Join(n.Data, "acme", "accounts")
 		must(t, n.Stop())
-		must(t, os.Remove(accounts))
-		must(t, os.Symlink("accounts.db", accounts)) // a loop, which can never be opened
+		must(t, os.RemoveAll(accounts))
+		must(t, os.Symlink("accounts", accounts)) // a loop, which can never be opened
 		must(t, n.Start())
 		awaitAnswer(t, n.URL+api.PathHealth, http.StatusServiceUnavailable, "its own account service is failing")
 	}
@@ -117,14 +118,15 @@ func TestDamageIsNamedAndMended(t *testing.T) {
 	must(t, victim.Stop())
 	lists, _ := filepath.Glob(filepath.Join(victim.Data, "requests", "*"))
 	names, _ := filepath.Glob(filepath.Join(victim.Data, "names", "*"))
-	files := append(lists, filepath.Join(victim.Data, "log", "format"), filepath.Join(victim.Data, "acme", "accounts.db"))
-	for _, path := range append(names, files...) {
+	format, accounts := filepath.Join(victim.Data, "log", "format"), filepath.Join(victim.Data, "acme", "accounts")
+	records, _ := filepath.Glob(filepath.Join(accounts, "*"))
+	for _, path := range slices.Concat(names, lists, records, []string{format}) {
 		data, err := os.ReadFile(path)
 		must(t, err)
 		must(t, os.WriteFile(path, make([]byte, len(data)), 0o600))
 	}
 	report, _ := exec.Command(lab.Lantern, "doctor", "--config", victim.Config).CombinedOutput() // It exits with 1.
-	for _, path := range append(files[len(lists):], filepath.Join(victim.Data, "requests")) {
+	for _, path := range []string{format, accounts, filepath.Join(victim.Data, "requests")} {
 		if !strings.Contains(string(report), path) {
 			t.Errorf("doctor does not name %s:\n%s", path, report)
 		}

@@ -53,15 +53,16 @@ func TestAccountsOutliveTheirDoor(t *testing.T) {
 	lab.Operator(1).Kill()
 
 	for n, damage := range map[int]func(file []byte) []byte{
-		2: func(file []byte) []byte { return file[:10_000] },
-		3: func(file []byte) []byte { return append(file[:8192:8192], make([]byte, len(file)-8192)...) },
+		2: func(file []byte) []byte { return file[:len(file)/2] },
+		3: func(file []byte) []byte { return make([]byte, len(file)) },
 	} {
 		operator := lab.Operator(n)
-		file := filepath.Join(operator.Data, "acme", "accounts.db")
 		check(t, operator.Stop())
-		check(t, os.WriteFile(file, damage(must(os.ReadFile(file))), 0o600))
+		for _, file := range must(filepath.Glob(filepath.Join(operator.Data, "acme", "accounts", "*"))) {
+			check(t, os.WriteFile(file, damage(must(os.ReadFile(file))), 0o600))
+		}
 		doctor := &owner{T: t, lab: lab, dir: t.TempDir()}
-		if out, _ := doctor.command(ctx, lab.Lantern, "doctor", "--config", operator.Config).CombinedOutput(); !strings.Contains(string(out), "accounts.db is damaged") {
+		if out, _ := doctor.command(ctx, lab.Lantern, "doctor", "--config", operator.Config).CombinedOutput(); !strings.Contains(string(out), "accounts is damaged") {
 			t.Errorf("the doctor of operator %d says:\n%s", n, out)
 		}
 		check(t, operator.Start())

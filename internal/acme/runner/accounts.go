@@ -242,7 +242,9 @@ func (a *Accounts) damaged() error {
 // run starts again with an empty store whenever it finds one damaged.
 func (a *Accounts) run(ctx context.Context) {
 	for {
-		store, err := accountstore.Open(a.Disk, a.Dir)
+		store, err := accountstore.Open(a.Disk, a.Dir, func(damage error) {
+			a.Logger.Error("making a damaged file of the ACME accounts good from its twin", "error", damage)
+		})
 		if err == nil {
 			err = a.serve(ctx, store)
 		}
@@ -273,20 +275,16 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	var scrubbed atomic.Bool
 	go func() {
-		for pause := time.Duration(0); store.Damage() == nil && pace.For(ctx, pause); a.poke() {
-			if pause = retryPause; store.Scrub() == nil {
-				scrubbed.Store(true)
-				pause = max(a.Policy.Period, time.Minute)
-			}
+		for pace.For(ctx, max(a.Policy.Period, time.Minute)) {
+			_ = store.Scrub() // The store remembers damage.
+			a.poke()
 		}
-		a.poke()
 	}()
 	var importing sync.WaitGroup
 	importing.Go(func() { a.importOld(ctx, store) })
 	a.repeat(ctx, func() (int, time.Duration) {
-		ready := a.step(ctx, store, scrubbed.Load())
+		ready := a.step(ctx, store)
 		if store.Damage() != nil {
 			end()
 		}
@@ -306,7 +304,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	return errors.Join(store.Damage(), store.Close())
 }
 
-func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
+func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.Ready {
 	a.mu.Lock()
 	a.tick()
 	a.follow()
@@ -333,14 +331,14 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 		a.out.add(m.To, m.Message)
 	}
 	a.out.flush()
-	for _, call := range a.settle(&ready, scrubbed) {
+	for _, call := range a.settle(&ready) {
 		call()
 	}
 	return ready
 }
 
 // settle ends the waits that a Ready ends, and returns what is worth trying again.
-func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) {
+func (a *Accounts) settle(ready *account.Ready) (later []func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	end := func(tickets []account.Ticket, err error) {
@@ -352,7 +350,7 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
 	a.silent.Store(uint64(ready.Silent))
-	a.copied.Store(ready.Copied && scrubbed)
+	a.copied.Store(ready.Copied)
 	if a.copied.Load() {
 		a.damage = nil
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -241,7 +240,7 @@ func (n *Node) cutPower(keepMetadata bool) error {
 	if err != nil || l.synced == nil {
 		return err
 	}
-	loss, err := l.synced.Restore(volatile.Outage{KeepMetadata: keepMetadata, SelfSynced: []string{filepath.Join("acme", "accounts.db")}})
+	loss, err := l.synced.Restore(volatile.Outage{KeepMetadata: keepMetadata})
 	n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: loss.String()})
 	return err
 }

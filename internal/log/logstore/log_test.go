@@ -212,7 +212,7 @@ func slicesTrial(t *testing.T, p *policy.Policy, steps []step) volatiletest.Tria
 func TestSlicesSurviveAPowerCutAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	p, steps := script(t, []int{3, 300, 2, 600}, []int{1, 255})
-	volatiletest.Strike(t, nil, func(t *testing.T) volatiletest.Trial { return slicesTrial(t, p, steps) })
+	volatiletest.Strike(t, func(t *testing.T) volatiletest.Trial { return slicesTrial(t, p, steps) })
 }
 
 // A spiteful file does each write, truncation and sync, and reports one of them as failed.

@@ -56,7 +56,7 @@ func TestWhatWasStoredSurvivesEveryFault(t *testing.T) {
 	open := func(dir string, d disk.Disk) (*logstore.Store, error) {
 		return logstore.Open(filepath.Join(dir, "log"), l.Policy(), logstore.Config{Disk: d}, slog.New(slog.DiscardHandler))
 	}
-	volatiletest.Strike(t, nil, func(t *testing.T) volatiletest.Trial {
+	volatiletest.Strike(t, func(t *testing.T) volatiletest.Trial {
 		done := 0
 		work := func(dir string, d disk.Disk) error {
 			s, err := open(dir, d)

@@ -1,9 +1,5 @@
-// Package accountstore keeps one operator's copy of the ACME accounts. There may
-// be tens of millions, and they rarely change, so they are in a B-tree on disk.
-//
-// bbolt trusts its file: it has no checksums, and panics or faults on a bad page.
-// So every value here carries a checksum, every access is guarded, and Scrub looks
-// up every account. After that, damage is [ErrDamaged], and never an account that is missing.
+// Package accountstore keeps one operator's copy of the ACME accounts, in a [kv.DB]. There may be tens of
+// millions, and they rarely change. Damage is made good, or is [ErrDamaged], and never an account that is missing.
 package accountstore
 
 import (
@@ -11,104 +7,69 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
+	"sync/atomic"
 
-	"go.etcd.io/bbolt"
-
-	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 )
 
-// FileName is the name of the store in its folder.
-const FileName = "accounts.db"
+// Folder is the name of the store in the folder that it is opened in.
+const Folder = "accounts"
 
-// The tables. Each value follows the checksum of its key and itself.
+// memory is for the filters of some millions of accounts. The kernel caches the rest.
+const memory = 24 << 20
+
+// Each key begins with its kind.
 const (
-	recordTable = "records" // thumbprint: record
-	cursorTable = "cursors" // peer(1) 1: change(8) life(8); peer 0 marks that the feed has the old endings too
-	feedTable   = "keys"    // change(8): life(8) thumbprint
-	// endingsTable, in the same form, lists the keys that earlier releases have ended. It grows no more.
-	endingsTable = "endings"
+	cursorKind = "c" // peer(1): change(8) life(8)
+	endedKind  = "e" // thumbprint: nothing; an earlier release has ended that key
+	lineKind   = "l" // change(8): life(8) thumbprint; the feed
+	lastKind   = "n" // nothing: the feed's last change(8)
+	recordKind = "r" // thumbprint: record
 )
 
-func tables() []string { return []string{recordTable, cursorTable, endingsTable, feedTable} }
+func cursorKey(peer int) []byte    { return append([]byte(cursorKind), byte(peer)) }
+func lineKey(change uint64) []byte { return append([]byte(lineKind), number(change)...) }
+func number(n uint64) []byte       { return binary.BigEndian.AppendUint64(nil, n) }
+func after(kind string) []byte     { return []byte{kind[0] + 1} }
 
-// A Store is an [account.Storage]. One goroutine may write to it while any number read.
+// A Store is an [account.Storage]. One goroutine may write to it while any number read. They see only what is synced.
 type Store struct {
-	*file
-	life  uint64
-	cache cache
+	path   string
+	db     *kv.DB
+	life   uint64
+	last   atomic.Uint64 // the feed's last change
+	cache  cache
+	damage atomic.Pointer[error]
 }
 
-// Open opens the store in a folder. It creates the file if there is none, and
-// converts one of the first release. If the error is [ErrDamaged], see [SetAside].
-// It reads no records, so until Scrub has returned, one may be missing unnoticed.
-func Open(d disk.Disk, dir string) (*Store, error) {
-	path := filepath.Join(dir, FileName)
-	_, err := os.Stat(path)
-	if errors.Is(err, os.ErrNotExist) {
-		err = create(d, path, func(*Store) error { return nil })
-	} else if err == nil {
-		err = d.SyncDir(dir) // in case create was cut short
+// Open opens the store in a folder. It creates one if there is none, and converts that of an earlier release.
+// mended is that of [kv.Open]. If the error is [ErrDamaged], see [SetAside].
+func Open(d disk.Disk, dir string, mended func(damage error)) (*Store, error) {
+	if err := convert(d, dir); err != nil {
+		return nil, fmt.Errorf("converting %s: %w", filepath.Join(dir, OldFile), err)
 	}
+	return open(d, filepath.Join(dir, Folder), mended)
+}
+
+func open(d disk.Disk, path string, mended func(error)) (_ *Store, err error) {
+	s := &Store{path: path, life: rand.Uint64()}
+	if s.db, err = kv.OpenSized(d, path, memory, mended); err != nil {
+		return nil, s.judge(err)
+	}
+	last, err := s.db.Get([]byte(lastKind))
 	if err != nil {
-		return nil, fmt.Errorf("creating %s: %w", path, err)
+		return nil, errors.Join(s.judge(err), s.Close())
 	}
-	f, err := openFile(path, false)
-	if err != nil {
-		return nil, err
-	}
-	if f.isReleased() {
-		if err := errors.Join(convert(d, f), f.Close()); err != nil {
-			return nil, fmt.Errorf("converting %s: %w", path, err)
-		}
-		return Open(d, dir)
-	}
-	if err := f.view(f.checkFrame); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	s := &Store{file: f, life: rand.Uint64()}
-	if err := s.feedOldEndings(); err != nil {
-		return nil, errors.Join(fmt.Errorf("converting %s: %w", path, err), f.Close())
-	}
+	s.last.Store(wire.NewReader(last).U64())
 	return s, nil
 }
 
-// create makes the file under another name, since bbolt can never again open
-// one whose first write was cut short.
-func create(d disk.Disk, path string, fill func(*Store) error) error {
-	temp := filepath.Join(filepath.Dir(path), disk.TempPrefix+filepath.Base(path))
-	if err := os.RemoveAll(temp); err != nil {
-		return err
-	}
-	f, err := openFile(temp, false)
-	if err != nil {
-		return err
-	}
-	f.db.NoSync = true
-	err = f.update(func(tx *bbolt.Tx) error {
-		for _, name := range tables() {
-			if _, err := tx.CreateBucket([]byte(name)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		err = fill(&Store{file: f, life: rand.Uint64()})
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	made, err := d.Open(temp, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Install(made, path), made.Close())
-}
+// Close waits for the calls in progress, and refuses later ones.
+func (s *Store) Close() error { return s.db.Close() }
 
 // Record implements [account.Records].
 func (s *Store) Record(id string) (account.Record, error) {
@@ -116,59 +77,49 @@ func (s *Store) Record(id string) (account.Record, error) {
 	if ok {
 		return r, nil
 	}
-	err := s.view(func(tx *bbolt.Tx) error {
-		r = s.readRecord(tx, id)
-		return nil
-	})
-	if err == nil {
-		s.cache.add(r, commits)
+	value, err := s.db.Get([]byte(recordKind + id))
+	if err != nil {
+		return account.Record{}, s.judge(err)
 	}
-	return r, err
-}
-
-func (f *file) readRecord(tx *bbolt.Tx, id string) account.Record {
-	if value := f.get(tx, recordTable, []byte(id)); value != nil {
-		return account.Unmarshal(value)
+	if r = (account.Record{ID: id}); value != nil {
+		r = account.Unmarshal(value)
 	}
-	return account.Record{ID: id}
+	return s.cache.add(r, commits), nil
 }
 
 // Cursor implements [account.Storage].
-func (s *Store) Cursor(peer int) (c account.Cursor, err error) {
-	err = s.view(func(tx *bbolt.Tx) error {
-		r := wire.NewReader(s.get(tx, cursorTable, cursorKey(peer)))
-		c = account.Cursor{Change: r.U64(), Life: r.U64()}
-		return nil
-	})
-	return c, err
-}
-
-func cursorKey(peer int) []byte { return []byte{byte(peer), 1} }
-
-func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
-
-// line returns change n of a feed, or no ID.
-func (f *file) line(tx *bbolt.Tx, table string, n uint64) (life uint64, id string) {
-	r := wire.NewReader(f.get(tx, table, number(n)))
-	return r.U64(), string(r.Raw(ending.IDSize))
+func (s *Store) Cursor(peer int) (account.Cursor, error) {
+	value, err := s.db.Get(cursorKey(peer))
+	r := wire.NewReader(value)
+	return account.Cursor{Change: r.U64(), Life: r.U64()}, s.judge(err)
 }
 
 // Changes implements [account.Storage].
-func (s *Store) Changes(after account.Cursor) (records []account.Record, at account.Cursor, err error) {
-	err = s.view(func(tx *bbolt.Tx) error {
-		if life, id := s.line(tx, feedTable, after.Change); id != "" && life == after.Life {
-			at = after
+func (s *Store) Changes(from account.Cursor) (records []account.Record, at account.Cursor, err error) {
+	last := s.last.Load()
+	if from.Change > last || from.Change == 0 {
+		from = account.Cursor{}
+	}
+	var ids []string
+	known := true
+	err = s.db.Scan(lineKey(from.Change), lineKey(last+1), func(key, line []byte) bool {
+		at = account.Cursor{Change: binary.BigEndian.Uint64(key[1:]), Life: binary.BigEndian.Uint64(line)}
+		if at.Change == from.Change {
+			known = at == from
+			return known
 		}
-		for len(records) < account.PageRecords {
-			life, id := s.line(tx, feedTable, at.Change+1)
-			if id == "" {
-				break
-			}
-			records, at = append(records, s.readRecord(tx, id)), account.Cursor{Change: at.Change + 1, Life: life}
-		}
-		return nil
+		ids = append(ids, string(line[8:]))
+		return len(ids) < account.PageRecords
 	})
-	return records, at, err
+	if !known {
+		return s.Changes(account.Cursor{})
+	}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var r account.Record
+		r, err = s.Record(ids[i])
+		records = append(records, r)
+	}
+	return records, at, s.judge(err)
 }
 
 // Commit writes and syncs records and cursors, all or none. After an error it may be
@@ -177,29 +128,59 @@ func (s *Store) Commit(records []account.Record, cursors map[int]account.Cursor)
 	if len(records)+len(cursors) == 0 {
 		return nil
 	}
-	defer s.cache.drop(records)
-	return s.update(func(tx *bbolt.Tx) error {
-		for _, r := range records {
-			if err := errors.Join(s.put(tx, recordTable, []byte(r.ID), r.Marshal()), s.addLine(tx, feedTable, r.ID)); err != nil {
-				return err
-			}
+	d := draft{last: s.last.Load()}
+	before, stored := map[string]account.Record{}, make([]account.Record, len(records))
+	for i, r := range records {
+		old, err := s.Record(r.ID)
+		if err != nil {
+			return err
 		}
-		for peer, c := range cursors {
-			if err := s.putCursor(tx, peer, c); err != nil {
-				return err
-			}
-		}
-		return nil
+		value := r.Marshal()
+		before[r.ID], stored[i] = old, account.Unmarshal(value)
+		d.addRecord(s.life, r.ID, value)
+	}
+	for peer, c := range cursors {
+		d.setCursor(peer, c)
+	}
+	s.cache.begin(before)
+	if err := d.commit(s.db); err != nil {
+		return s.judge(err)
+	}
+	s.cache.end(stored)
+	s.last.Store(d.last)
+	return nil
+}
+
+// A draft is the next commit.
+type draft struct {
+	batch kv.Batch
+	last  uint64 // the feed's last change
+}
+
+// addRecord stores a record, and lists it in the feed.
+func (d *draft) addRecord(life uint64, id string, value []byte) {
+	d.last++
+	d.batch.Set([]byte(recordKind+id), value)
+	d.batch.Set(lineKey(d.last), append(number(life), id...))
+}
+
+func (d *draft) setCursor(peer int, c account.Cursor) {
+	d.batch.Set(cursorKey(peer), append(number(c.Change), number(c.Life)...))
+}
+
+// commit leaves the draft empty, for the commit after.
+func (d *draft) commit(db *kv.DB) error {
+	d.batch.Set([]byte(lastKind), number(d.last))
+	err := db.Commit(&d.batch)
+	d.batch = kv.Batch{}
+	return err
+}
+
+// OldEndings returns the thumbprints of the keys that earlier releases have ended, in order.
+func (s *Store) OldEndings() (ids []string, err error) {
+	err = s.db.Scan([]byte(endedKind), after(endedKind), func(key, _ []byte) bool {
+		ids = append(ids, string(key[1:]))
+		return true
 	})
-}
-
-func (s *Store) putCursor(tx *bbolt.Tx, peer int, c account.Cursor) error {
-	return s.put(tx, cursorTable, cursorKey(peer), append(number(c.Change), number(c.Life)...))
-}
-
-func (s *Store) addLine(tx *bbolt.Tx, table, id string) error {
-	lines := tableIn(tx, table)
-	lines.FillPercent = 1 // it only grows at its end
-	change, err := lines.NextSequence()
-	return errors.Join(err, s.put(tx, table, number(change), append(number(s.life), id...)))
+	return ids, s.judge(err)
 }

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/volatile/volatiletest"
@@ -35,16 +38,23 @@ func madeUp(from, to int) (records []account.Record) {
 	return records
 }
 
-func folderWith(t *testing.T, file []byte) string {
-	dir := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(dir, FileName), file, 0o600))
-	return dir
+func copyOf(t *testing.T, dir string) string {
+	copied := t.TempDir()
+	check(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func hasAll(s *Store, records []account.Record) bool {
+	return !slices.ContainsFunc(records, func(want account.Record) bool {
+		got, err := s.Record(want.ID)
+		return err != nil || !reflect.DeepEqual(got, want)
+	})
 }
 
 func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(nil, dir))
-	backup := must(os.ReadFile(s.path))
+	s := must(Open(nil, dir, nil))
+	backup := copyOf(t, dir)
 	check(t, s.Commit(madeUp(0, account.PageRecords+1), nil))
 	first, at, _ := s.Changes(account.Cursor{})
 	second, end, _ := s.Changes(at)
@@ -53,7 +63,7 @@ func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 	}
 	check(t, s.Close())
 
-	s = must(Open(nil, folderWith(t, backup)))
+	s = must(Open(nil, backup, nil))
 	defer s.Close()
 	others := madeUp(3000, 4200)
 	check(t, s.Commit(others, nil))
@@ -63,22 +73,20 @@ func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 }
 
 func TestAnAccountSurvivesEveryFault(t *testing.T) {
-	volatiletest.Strike(t, []string{FileName}, func(t *testing.T) volatiletest.Trial {
+	t.Parallel()
+	volatiletest.Strike(t, func(t *testing.T) volatiletest.Trial {
 		stored, records := false, madeUp(0, 1)
 		work := func(dir string, d disk.Disk) error {
-			s, err := Open(d, dir)
+			s, err := Open(d, dir, nil)
 			if err != nil {
 				return err
 			}
-			if s.db.NoSync || s.db.NoGrowSync { // bbolt syncs by itself, out of reach of any Disk
-				t.Error("a commit would not be synced")
-			}
 			err = s.Commit(records, nil)
 			stored = err == nil
-			return errors.Join(err, s.Close())
+			return errors.Join(err, s.Close(), d.SyncDir(dir)) // Close hides a fault.
 		}
 		return volatiletest.Trial{Work: work, Check: func(dir string) {
-			s := must(Open(nil, dir))
+			s := must(Open(neverSyncing, dir, nil))
 			defer s.Close()
 			if r, err := s.Record(records[0].ID); stored && !r.Local {
 				t.Errorf("the account is %+v, %v", r, err)
@@ -87,129 +95,123 @@ func TestAnAccountSurvivesEveryFault(t *testing.T) {
 	})
 }
 
-// A disk that is copied on write has no room even for an overwrite.
-func TestOpeningWritesNothing(t *testing.T) {
-	dir := t.TempDir()
-	open := func() []byte {
-		s := must(Open(nil, dir))
-		check(t, s.Close())
-		return must(os.ReadFile(s.path))
-	}
-	if first, second := open(), open(); !slices.Equal(first, second) {
-		t.Error("the file has changed")
-	}
-}
-
-// damaged returns a file with each of its sectors zeroed, and cut short there.
-func damaged(file []byte) map[string][]byte {
-	const sector = 512
-	all := map[string][]byte{"all zeros": make([]byte, len(file))}
-	for at := 0; at < len(file); at += sector {
-		if zeroed := slices.Concat(file[:at], make([]byte, sector), file[at+sector:]); !slices.Equal(zeroed, file) {
-			all[fmt.Sprint("zeros at ", at)] = zeroed
-		}
-		if at%(8*sector) <= sector {
-			all[fmt.Sprint("cut at ", at)] = file[:at]
-		}
-	}
-	return all
-}
-
-func TestDamageIsNeverTakenForAbsence(t *testing.T) {
-	s, records := must(Open(nil, t.TempDir())), madeUp(0, 120)
-	check(t, s.Commit(records[:60], nil))
-	check(t, s.Commit(records[60:], map[int]account.Cursor{2: {Change: 1, Life: 2}}))
+func TestFeedGoesOnAfterARestart(t *testing.T) {
+	dir, records := t.TempDir(), madeUp(0, 5)
+	s := must(Open(nil, dir, nil))
+	check(t, s.Commit(records[:3], map[int]account.Cursor{2: {Change: 1, Life: 2}}))
+	_, at, _ := s.Changes(account.Cursor{})
 	check(t, s.Close())
-	for what, file := range damaged(must(os.ReadFile(s.path))) {
-		dir := folderWith(t, file)
-		seen := Check(dir)
-		s, err := Open(nil, dir)
-		if err == nil {
-			if err = s.Scrub(); err != nil {
-				check(t, s.Close())
-			}
-		}
-		if errors.Is(err, ErrDamaged) != errors.Is(seen, ErrDamaged) {
-			t.Errorf("%s: Check says %v, and Open and Scrub say %v", what, seen, err)
-		}
-		if errors.Is(err, ErrDamaged) {
-			continue
-		}
-		check(t, err)
-		for _, want := range records {
-			if got, err := s.Record(want.ID); err != nil || !reflect.DeepEqual(got, want) {
-				t.Fatalf("%s: no damage was named, and a record is %+v, %v", what, got, err)
-			}
-		}
-		check(t, s.Close())
-	}
-}
-
-// The accounts in testdata/release, which the first release wrote.
-const (
-	releasedOpen      = "4y80ekG1mIE5BqzWeiTyv1tXoo3tqHdYSKbdf6QVupg"
-	releasedClosed    = "uwXkLaTO446whjJJfjwsa9f1ALxBwA76TmKmLF-fXOg"
-	releasedElsewhere = "rTZA7_nIT0EnHBZCU8eA9Plfr6gB6qCUJtKSFG2EZrw" // deactivated at another front door
-)
-
-func isWhole(s *Store) bool {
-	open, closed, elsewhere := must(s.Record(releasedOpen)), must(s.Record(releasedClosed)), must(s.Record(releasedElsewhere))
-	return open.Key != nil && open.Old == nil && slices.Equal(open.Contacts.URLs, []string{"mailto:a@a.test"}) && closed.Old.HasEnded() && elsewhere.Old.HasEnded()
-}
-
-func TestReleasedFileIsConverted(t *testing.T) {
-	file := must(os.ReadFile("testdata/release/" + FileName))
-	dir := folderWith(t, file)
-	check(t, Check(dir))
-	for range 2 {
-		s := must(Open(nil, dir))
-		endings := must(s.OldEndings())
-		keys, _, _ := s.Changes(account.Cursor{})
-		if !isWhole(s) || len(endings) != 2 || len(keys) != 3+len(endings) {
-			t.Errorf("it has %+v to import, and offers peers %+v", endings, keys)
-		}
-		check(t, s.Close())
-	}
-
-	for what, file := range damaged(file) {
-		dir := folderWith(t, file)
-		s, err := Open(nil, dir)
-		if errors.Is(err, ErrDamaged) {
-			continue
-		}
-		check(t, err)
-		if !isWhole(s) && Check(dir) == nil {
-			t.Errorf("%s: an account is lost, and no damage is named", what)
-		}
-		check(t, s.Close())
-	}
-}
-
-func TestEndingsAreReadFromAFileThatIsNotConverted(t *testing.T) {
-	file := must(os.ReadFile("testdata/release/" + FileName))
-	s, dir := must(Open(nil, folderWith(t, file))), folderWith(t, file)
+	s = must(Open(nil, dir, nil))
 	defer s.Close()
-	endings := must(s.OldEndings())
-	records, _, _ := s.Changes(account.Cursor{})
-	for _, r := range append(records, madeUp(0, 1)...) {
-		if ended := must(HasEnded(dir, r.ID)); ended != slices.Contains(endings, r.ID) {
-			t.Errorf("of %+v it says %t", r, ended)
-		}
-	}
-	if !slices.Equal(must(os.ReadFile(filepath.Join(dir, FileName))), file) {
-		t.Error("the file has changed")
+	check(t, s.Commit(records[3:], nil))
+	if page, _, err := s.Changes(at); !reflect.DeepEqual(page, records[3:]) || must(s.Cursor(2)).Life != 2 {
+		t.Errorf("the next page is %+v, %v", page, err)
 	}
 }
 
-func BenchmarkOpenAMillion(b *testing.B) {
-	dir := b.TempDir()
-	s := must(Open(nil, dir))
-	for part := range slices.Chunk(madeUp(0, 1_000_000), 20_000) {
-		check(b, s.Commit(part, nil))
+type fakeSync struct {
+	disk.File
+	sync func() error
+}
+
+func (f fakeSync) Sync() error { return f.sync() }
+
+// syncingBy returns a disk that calls sync in place of syncing.
+func syncingBy(sync func() error) disk.Disk {
+	return func(path string, flag int, perm os.FileMode) (disk.File, error) {
+		f, err := os.OpenFile(path, flag, perm)
+		return fakeSync{f, sync}, err
 	}
-	check(b, s.Close())
-	for b.Loop() {
-		check(b, must(Open(nil, dir)).Close())
+}
+
+var neverSyncing = syncingBy(func() error { return nil })
+
+func TestOnlyWhatIsSyncedIsShown(t *testing.T) {
+	var fails atomic.Bool
+	s := must(Open(syncingBy(func() error {
+		if fails.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), t.TempDir(), nil))
+	defer s.Close()
+	records := madeUp(0, 2)
+	fails.Store(true)
+	if s.Commit(records, nil) == nil {
+		t.Fatal("a commit that was not synced has worked")
 	}
-	b.ReportMetric(float64(must(os.Stat(s.path)).Size())/1e6, "MB")
+	s.cache.recent, s.cache.older = nil, nil
+	if page, _, _ := s.Changes(account.Cursor{}); page != nil || must(s.Record(records[0].ID)).Key != nil {
+		t.Error("a power failure could take what is shown")
+	}
+	fails.Store(false)
+	check(t, s.Commit(records, nil))
+	if page, _, _ := s.Changes(account.Cursor{}); !reflect.DeepEqual(page, records) {
+		t.Errorf("after the second try the feed is %+v", page)
+	}
+}
+
+func TestDamageIsMadeGoodOrNamed(t *testing.T) {
+	sound, records := t.TempDir(), madeUp(0, 120)
+	for part := range slices.Chunk(records, 60) { // An opening makes a table of the log.
+		s := must(Open(nil, sound, nil))
+		check(t, errors.Join(s.Commit(part, nil), s.Close()))
+	}
+	harms := map[string]func(path string) error{
+		"removed": os.Remove,
+		"halved":  func(path string) error { return os.Truncate(path, must(os.Stat(path)).Size()/2) },
+		"zeroed": func(path string) error {
+			data := must(os.ReadFile(path))
+			clear(data[len(data)/4 : len(data)/2])
+			return os.WriteFile(path, data, 0o600)
+		},
+	}
+	named := 0
+	for _, file := range must(os.ReadDir(filepath.Join(sound, Folder))) {
+		twin := "twin-" + strings.ReplaceAll(file.Name(), ".", "_")
+		if _, err := os.Stat(filepath.Join(sound, Folder, twin)); err != nil {
+			continue
+		}
+		for how, harm := range harms {
+			for _, twinToo := range []bool{false, true} {
+				dir := copyOf(t, sound)
+				if check(t, harm(filepath.Join(dir, Folder, file.Name()))); twinToo {
+					check(t, harms["zeroed"](filepath.Join(dir, Folder, twin)))
+				}
+				seen := Check(dir)
+				s, err := Open(neverSyncing, dir, nil)
+				if err == nil {
+					if err = s.Scrub(); err == nil && !hasAll(s, records) {
+						t.Errorf("%s is %s: an account is lost, and no damage is named", file.Name(), how)
+					}
+					check(t, s.Close())
+				}
+				if err == nil {
+					continue
+				}
+				if named++; !twinToo || !errors.Is(err, ErrDamaged) || !errors.Is(seen, ErrDamaged) {
+					t.Errorf("%s is %s, and its twin too is %t: Check says %v, and Open and Scrub say %v", file.Name(), how, twinToo, seen, err)
+				}
+			}
+		}
+	}
+	if named == 0 {
+		t.Error("no harm was too much")
+	}
+}
+
+func TestTheFirstDamagedStoreIsKept(t *testing.T) {
+	dir := t.TempDir()
+	for i := range 3 {
+		s := must(Open(nil, dir, nil))
+		if page, _, _ := s.Changes(account.Cursor{}); page != nil {
+			t.Error("a store that was set aside is opened")
+		}
+		check(t, errors.Join(s.Commit(madeUp(i, i+1), nil), s.Close(), SetAside(nil, dir)))
+	}
+	s := must(open(nil, filepath.Join(dir, Folder+DamagedSuffix), nil))
+	defer s.Close()
+	if !hasAll(s, madeUp(0, 1)) || Check(dir) == nil {
+		t.Error("a later one took its place, or it is not named")
+	}
 }

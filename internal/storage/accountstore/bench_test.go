@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -17,11 +20,11 @@ func made(first, count int) (records []account.Record) {
 	return records
 }
 
-// BenchmarkNewAccount is all that one costs a store of 200,000: it is looked for and stored,
+// BenchmarkNewAccount is all that one costs a store of a million: it is looked for and stored,
 // and then each of six peers copies it, and shows it in its own feed.
 func BenchmarkNewAccount(b *testing.B) {
-	const old, together = 200_000, 25
-	s, err := Open(nil, b.TempDir())
+	const old, together = 1_000_000, 25
+	s, err := Open(nil, b.TempDir(), nil)
 	for n := 0; n < old && err == nil; n += old / 20 {
 		err = s.Commit(made(n, old/20), nil)
 	}
@@ -31,6 +34,7 @@ func BenchmarkNewAccount(b *testing.B) {
 			err = errors.Join(err, failure, unread)
 		}
 	}
+	before := written()
 	b.ResetTimer()
 	for n := old; n < old+b.N && err == nil; n += together {
 		look(made(n, together), nil)
@@ -43,5 +47,14 @@ func BenchmarkNewAccount(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	b.ReportMetric(float64(written()-before)/float64(b.N), "written-B/op")
 	_ = s.Close()
+}
+
+// written returns the bytes that this process has given the disk, if Linux tells.
+func written() (bytes int) {
+	counts, _ := os.ReadFile("/proc/self/io")
+	_, rest, _ := strings.Cut(string(counts), "\nwrite_bytes: ")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes
 }

@@ -15,13 +15,28 @@ func TestCacheKeepsARecordForAGenerationUnlessItChanges(t *testing.T) {
 		}
 	}
 	has := func(id string) bool { _, ok, _ := c.get(id); return ok }
+	isLocal := func(id string) bool { r, _, _ := c.get(id); return r.Local }
 	if fill(0, cachedRecords+1); !has("0") || !has("1") {
 		t.Error("a full cache forgets everything")
 	}
-	if c.drop([]account.Record{{ID: "0"}}); has("0") {
+	if c.end([]account.Record{{ID: "0", Local: true}}); !isLocal("0") {
 		t.Error("an older record outlives its change")
 	}
 	if fill(cachedRecords+1, 2*cachedRecords+1); has("1") {
 		t.Error("the cache has no bound")
+	}
+}
+
+func TestASlowReaderShowsNothingUnsyncedAndKeepsNothingStale(t *testing.T) {
+	var c cache
+	old, changed := account.Record{ID: "a"}, account.Record{ID: "a", Local: true}
+	_, _, commits := c.get("a")
+	if c.begin(map[string]account.Record{"a": old}); c.add(changed, commits).Local {
+		t.Error("it shows a record before that is synced")
+	}
+	c.end([]account.Record{changed})
+	c.add(old, commits)
+	if r, _, _ := c.get("a"); !r.Local {
+		t.Error("it has put an older record back")
 	}
 }

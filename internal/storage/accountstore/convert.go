@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,86 +15,165 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The tables of the first release that still matter.
+// OldFile is the B-tree in which earlier releases kept the accounts.
+const OldFile = "accounts.db"
+
+// Its tables. Each value follows the checksum of its key and itself.
 const (
-	releasedAccounts = "accounts" // thumbprint: 1 key deactivated contacts
-	releasedRelayed  = "relayed"  // thumbprint door(1): nothing; deactivated at another front door
+	recordTable  = "records" // thumbprint: record
+	cursorTable  = "cursors" // peer(1) 1: change(8) life(8); peer 0 marks that the feed has the endings too
+	feedTable    = "keys"    // change(8): life(8) thumbprint
+	endingsTable = "endings" // the same, for the keys that have ended
+)
+
+// The tables of the first release that still matter. They have no checksums.
+const (
+	firstAccounts = "accounts" // thumbprint: 1 key deactivated contacts
+	firstRelayed  = "relayed"  // thumbprint door(1): nothing; deactivated at another front door
 )
 
 const base64URL = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
 
-func (f *file) isReleased() (released bool) {
-	_ = f.view(func(tx *bbolt.Tx) error { // damage is remembered
-		released = tx.Bucket([]byte(releasedAccounts)) != nil
-		return nil
-	})
-	return released
-}
-
-// convert replaces a file of the first release. Each of its accounts may be the only
-// copy, so of a damaged file it takes what it can, and sets the rest aside.
-func convert(d disk.Disk, old *file) error {
-	return create(d, old.path, func(s *Store) error {
-		err := old.readReleased(func(records []account.Record) error { return errors.Join(s.Commit(records, nil), s.listEnded(records)) })
-		if errors.Is(err, ErrDamaged) {
-			return SetAside(d, filepath.Dir(old.path))
-		}
-		return err
-	})
-}
-
-func (s *Store) listEnded(records []account.Record) error {
-	return s.update(func(tx *bbolt.Tx) (err error) {
-		for _, r := range records {
-			if r.Old.HasEnded() {
-				err = cmp.Or(err, s.addLine(tx, endingsTable, r.ID))
-			}
-		}
-		return err
-	})
-}
-
-// OldEndings returns the thumbprints of the keys that earlier releases have ended.
-func (s *Store) OldEndings() (ids []string, err error) {
-	err = s.view(func(tx *bbolt.Tx) error {
-		for n := range tableIn(tx, endingsTable).Sequence() {
-			_, id := s.line(tx, endingsTable, n+1)
-			if id == "" {
-				panic("an account is missing")
-			}
-			ids = append(ids, id)
-		}
-		return nil
-	})
-	slices.Sort(ids)
-	return slices.Compact(ids), err
-}
-
-// feedOldEndings puts those keys in the feed, once. An earlier release may have listed their registrations nowhere else.
-func (s *Store) feedOldEndings() error {
-	if fed, err := s.Cursor(0); err != nil || fed.Change > 0 {
+// convert puts a store in the place of an old file. The file goes only once the store is whole, so a store
+// beside it is half made, and is made again. Of a damaged file it takes what it can, and sets that aside.
+func convert(d disk.Disk, dir string) error {
+	old, path := filepath.Join(dir, OldFile), filepath.Join(dir, Folder)
+	if _, err := os.Stat(old); errors.Is(err, os.ErrNotExist) {
+		return nil // Opening the store syncs dir, in case that was cut short.
+	} else if err != nil {
 		return err
 	}
-	ids, err := s.OldEndings()
-	if err != nil || len(ids) == 0 {
+	if err := os.RemoveAll(path); err != nil {
 		return err
 	}
-	return s.update(func(tx *bbolt.Tx) (err error) {
-		for _, id := range ids {
-			err = cmp.Or(err, s.addLine(tx, feedTable, id))
+	s, err := open(d, path, nil)
+	if err != nil {
+		return err
+	}
+	var next draft
+	var unwritten error
+	unread := readOld(old, func(add func(*draft)) error {
+		add(&next)
+		unwritten = next.commit(s.db)
+		return unwritten
+	})
+	switch err := errors.Join(unwritten, s.Close()); {
+	case err != nil:
+		return err
+	case errors.Is(unread, ErrDamaged):
+		return setAside(d, old)
+	case unread != nil:
+		return unread
+	}
+	return os.Remove(old)
+}
+
+// A keeper stores a part of an old file, which add puts in a commit.
+type keeper func(add func(*draft)) error
+
+// readOld gives keep all that can be read of an old file. It returns keep's first error, or else the first damage.
+func readOld(path string, keep keeper) error {
+	f, err := openBTree(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var isFirst bool
+	err = f.view(func(tx *bbolt.Tx) error {
+		isFirst = tx.Bucket([]byte(firstAccounts)) != nil
+		return nil
+	})
+	if err != nil {
+		return err
+	} else if isFirst {
+		return f.readFirstRelease(keep)
+	}
+	return f.readLaterRelease(keep)
+}
+
+// readLaterRelease stops at damage. The feeds number every record that was ever written, so one that damage has hidden is missed.
+// The feed keeps its numbers and lives, so peers go on from their cursors. This operator's own come last:
+// after damage it has none, and copies its peers' feeds again.
+func (f *btree) readLaterRelease(keep keeper) error {
+	var cursors map[int]account.Cursor
+	err := f.view(func(tx *bbolt.Tx) error {
+		cursors = map[int]account.Cursor{}
+		for peer := range 1 << 8 {
+			if value := f.get(tx, cursorTable, []byte{byte(peer), 1}); value != nil {
+				r := wire.NewReader(value)
+				cursors[peer] = account.Cursor{Change: r.U64(), Life: r.U64()}
+			}
 		}
-		return cmp.Or(err, s.putCursor(tx, 0, account.Cursor{Change: uint64(len(ids))}))
+		return f.checkFrame(tx)
+	})
+	_, endingsAreFed := cursors[0]
+	delete(cursors, 0)
+	newLife := rand.Uint64()
+	if err == nil {
+		err = f.readFeed(feedTable, keep, func(d *draft, l line) { d.addRecord(l.life, l.id, l.record) })
+	}
+	if err == nil {
+		err = f.readFeed(endingsTable, keep, func(d *draft, l line) {
+			if d.batch.Set([]byte(endedKind+l.id), nil); !endingsAreFed { // Its registration may be listed nowhere else.
+				d.addRecord(newLife, l.id, l.record)
+			}
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return keep(func(d *draft) {
+		for peer, c := range cursors {
+			d.setCursor(peer, c)
+		}
 	})
 }
 
-// readReleased gives keep, which may be nil, all the records that can be read, a part at
-// a time. It returns keep's first error, or else the first damage.
-func (f *file) readReleased(keep func([]account.Record) error) error {
+// A line is a change in a feed, with the record as it is now.
+type line struct {
+	life   uint64
+	id     string
+	record []byte
+}
+
+func (f *btree) readFeed(table string, keep keeper, add func(*draft, line)) error {
+	for n, ended := uint64(1), false; !ended; {
+		var lines []line
+		err := f.view(func(tx *bbolt.Tx) error {
+			for last := tableIn(tx, table).Sequence(); len(lines) < scrubStep; n++ {
+				r := wire.NewReader(f.get(tx, table, number(n)))
+				l := line{life: r.U64(), id: string(r.Raw(ending.IDSize))}
+				if ended = n > last; ended && l.id != "" {
+					panic("a feed is longer than its count")
+				} else if ended {
+					break
+				}
+				if l.record = bytes.Clone(f.get(tx, recordTable, []byte(l.id))); l.record == nil {
+					panic("an account is missing")
+				}
+				lines = append(lines, l)
+			}
+			return nil
+		})
+		if err = cmp.Or(keep(func(d *draft) {
+			for _, l := range lines {
+				add(d, l)
+			}
+		}), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFirstRelease reads on past damage, since each of that release's accounts may be the only copy.
+func (f *btree) readFirstRelease(keep keeper) error {
 	damage := f.view(func(tx *bbolt.Tx) error {
-		for _, table := range []string{releasedAccounts, releasedRelayed} {
+		for _, table := range []string{firstAccounts, firstRelayed} {
 			_ = tableIn(tx, table).ForEach(func(key, _ []byte) error { // it returns only this function's errors
 				if _, ok := ending.IDOf(ending.PathAccount + string(key[:ending.IDSize:len(key)])); !ok {
 					panic("a key is not a thumbprint")
@@ -104,7 +184,7 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 		return f.checkFrame(tx)
 	})
 	read := func(table string, prefix []byte, each func(key, value []byte)) {
-		f.damage.Store(nil) // one bad page need not spoil the next
+		f.damage = nil // one bad page need not spoil the next
 		damage = cmp.Or(damage, f.view(func(tx *bbolt.Tx) error {
 			c := tableIn(tx, table).Cursor()
 			for key, value := c.Seek(prefix); key != nil && bytes.Compare(key[:min(len(key), 1)], prefix) <= 0; key, value = c.Next() {
@@ -113,11 +193,12 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 			return nil
 		}))
 	}
+	life := rand.Uint64()
 	for _, first := range []byte(base64URL) {
 		var records []account.Record
-		read(releasedAccounts, []byte{first}, func(id, value []byte) { records = append(records, releasedRecord(id, value)) })
+		read(firstAccounts, []byte{first}, func(id, value []byte) { records = append(records, firstRecord(id, value)) })
 		known := len(records)
-		read(releasedRelayed, []byte{first}, func(key, _ []byte) {
+		read(firstRelayed, []byte{first}, func(key, _ []byte) {
 			id := string(key[:ending.IDSize:len(key)])
 			i, found := slices.BinarySearchFunc(records[:known], id, func(r account.Record, id string) int { return cmp.Compare(r.ID, id) })
 			if found {
@@ -126,11 +207,15 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 				records = append(records, account.Record{ID: id, Old: &account.Old{Closed: true}})
 			}
 		})
-		if keep == nil {
-			continue
-		}
 		for part := range slices.Chunk(records, scrubStep) {
-			if err := keep(part); err != nil {
+			err := keep(func(d *draft) {
+				for _, r := range part {
+					if d.addRecord(life, r.ID, r.Marshal()); r.Old.HasEnded() {
+						d.batch.Set([]byte(endedKind+r.ID), nil)
+					}
+				}
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -138,8 +223,8 @@ func (f *file) readReleased(keep func([]account.Record) error) error {
 	return damage
 }
 
-// releasedRecord panics for the guard.
-func releasedRecord(id, value []byte) account.Record {
+// firstRecord panics for the guard.
+func firstRecord(id, value []byte) account.Record {
 	in := wire.NewReader(value)
 	version := in.U8()
 	r := account.Record{ID: string(id), Key: slices.Clone(in.Bytes()), Contacts: account.Contacts{Revision: 1}, Local: true}
@@ -157,20 +242,25 @@ func releasedRecord(id, value []byte) account.Record {
 
 // HasEnded reports whether the store in a folder, of any release, has an earlier release's ending of a key. It changes nothing.
 func HasEnded(dir, id string) (ended bool, _ error) {
-	f, err := openFile(filepath.Join(dir, FileName), true)
+	isEnded := func(stored []byte) bool { return stored != nil && account.Unmarshal(stored).Old.HasEnded() }
+	f, err := openBTree(filepath.Join(dir, OldFile))
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		if _, err := os.Stat(filepath.Join(dir, Folder)); errors.Is(err, os.ErrNotExist) {
+			return false, nil
+		}
+		stored, err := kv.Peek(filepath.Join(dir, Folder), []byte(recordKind+id))
+		return isEnded(stored), err
 	} else if err != nil {
 		return false, err
 	}
 	defer f.Close()
 	err = f.view(func(tx *bbolt.Tx) error {
-		if accounts := tx.Bucket([]byte(releasedAccounts)); accounts == nil {
-			ended = f.readRecord(tx, id).Old.HasEnded()
-		} else if relayed, _ := tableIn(tx, releasedRelayed).Cursor().Seek([]byte(id)); bytes.HasPrefix(relayed, []byte(id)) {
+		if accounts := tx.Bucket([]byte(firstAccounts)); accounts == nil {
+			ended = isEnded(f.get(tx, recordTable, []byte(id)))
+		} else if relayed, _ := tableIn(tx, firstRelayed).Cursor().Seek([]byte(id)); bytes.HasPrefix(relayed, []byte(id)) {
 			ended = true
 		} else if value := accounts.Get([]byte(id)); value != nil {
-			ended = releasedRecord([]byte(id), value).Old.HasEnded()
+			ended = firstRecord([]byte(id), value).Old.HasEnded()
 		}
 		return nil
 	})

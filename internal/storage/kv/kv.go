@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	cacheSize, memTableSize = 64 << 20, 16 << 20
-	maxOpenFiles            = 128
-	formatVersion           = pebble.FormatWALSyncChunks
+	// usualMemory is two thirds cache, and two tables that are being written.
+	usualMemory   = 96 << 20
+	maxOpenFiles  = 128
+	formatVersion = pebble.FormatWALSyncChunks
 	// reopenPause is the least time between two tries at a failing disk.
 	reopenPause = time.Second
 )
@@ -35,8 +36,9 @@ const (
 // [wal.ErrDamaged], except that damage to the last writes before a power failure can look like an older copy.
 // Keys that begin with two bytes 0xff are its own.
 type DB struct {
-	disk disk.Disk
-	dir  string
+	disk   disk.Disk
+	dir    string
+	memory int // zero: the usual
 	// salvaging has it opened in spite of whatever damage can be made good, or loses only some keys.
 	salvaging bool
 	mended    func(damage error) // or nil
@@ -75,10 +77,15 @@ func (b *Batch) DeleteRange(from, end []byte) { _ = b.b.DeleteRange(from, end, n
 // It works on a full disk, for reading. Files with names that are not Pebble's are left alone.
 // mended, which may be nil, is told of each file that is made good. It must not call the DB.
 func Open(d disk.Disk, dir string, mended func(damage error)) (*DB, error) {
+	return OpenSized(d, dir, usualMemory, mended)
+}
+
+// OpenSized is [Open] for a map that may take about so many bytes of memory.
+func OpenSized(d disk.Disk, dir string, memory int, mended func(damage error)) (*DB, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil { // Pebble syncs its name.
 		return nil, err
 	}
-	db := &DB{disk: d, dir: dir, mended: mended}
+	db := &DB{disk: d, dir: dir, memory: memory, mended: mended}
 	if db.open(nil); errors.Is(db.down, wal.ErrDamaged) {
 		db.suspect = true
 		db.open(nil)
@@ -110,19 +117,20 @@ func (db *DB) open(failure error) {
 	if db.pebble, db.down, db.lastCommit = nil, err, nil; err != nil {
 		return
 	}
+	memory := int64(cmp.Or(db.memory, usualMemory))
 	o := &pebble.Options{
 		// Without its manifest's marker, Pebble would make a new map, and delete these files.
 		ErrorIfNotExists:        slices.ContainsFunc(names, holdsKeys),
 		DisableConsistencyCheck: db.salvaging, DisableTableStats: db.salvaging,
 
 		FS: db.fs, Logger: logger{}, FormatMajorVersion: formatVersion,
-		CacheSize: cacheSize + 2*memTableSize, MemTableSize: memTableSize, MaxOpenFiles: maxOpenFiles,
+		CacheSize: memory, MemTableSize: uint64(memory / 6), MaxOpenFiles: maxOpenFiles,
 		// A write would wait for ever if damage stopped the compactions.
 		L0StopWritesThreshold: math.MaxInt32,
 		EventListener:         &pebble.EventListener{DataCorruption: func(c pebble.DataCorruptionInfo) { db.fs.fail(damaged(c.Details)) }},
 	}
 	o.DisableAutomaticCompactions = failure != nil // They would go to memory.
-	o.Levels[0].FilterPolicy, o.TargetFileSizes[0] = bloom.FilterPolicy(10), memTableSize
+	o.Levels[0].FilterPolicy, o.TargetFileSizes[0] = bloom.FilterPolicy(10), memory/6
 	db.pebble, db.down = pebble.Open(db.dir, o)
 	if db.down != nil && !errors.As(db.down, new(*os.PathError)) || errors.Is(db.down, os.ErrNotExist) {
 		db.down = damaged(db.down)
@@ -301,4 +309,12 @@ func Check(dir string) (err error) {
 		}
 	}
 	return err
+}
+
+// Peek is [DB.Get] for a map that is not open. It changes nothing, and costs an opening.
+func Peek(dir string, key []byte) ([]byte, error) {
+	db := &DB{dir: dir}
+	defer db.Close()
+	db.open(errors.ErrUnsupported)
+	return db.Get(key)
 }

@@ -22,10 +22,10 @@ type Trial struct {
 // Strike runs new trials, in which the disk fails from its first call on, then
 // from its second, and so on. Either the power goes at that moment, or there is
 // no room, and the power goes once a second try at the work has succeeded.
-func Strike(t *testing.T, selfSynced []string, newTrial func(*testing.T) Trial) {
+func Strike(t *testing.T, newTrial func(*testing.T) Trial) {
 	for _, keepMetadata := range []bool{false, true} {
 		for _, full := range []bool{false, true} {
-			outage := volatile.Outage{KeepMetadata: keepMetadata, SelfSynced: selfSynced}
+			outage := volatile.Outage{KeepMetadata: keepMetadata}
 			for call, struck := 0, true; struck && !t.Failed(); call++ {
 				struck = false
 				t.Run(fmt.Sprintf("metadata=%v,full=%v,call=%d", keepMetadata, full, call), func(t *testing.T) {

@@ -17,8 +17,6 @@ const (
 	flagsOffset, countOffset, headerSize = 8, 10, 16
 	keySizeOffset, childOffset           = 4, 8 // after the key's distance from the element
 	elementSize                          = 16
-	overflowOffset                       = 12 // of the count of pages that continue this one
-	freelistOffset                       = 48 // in the first two pages
 	branchFlag                           = 1
 
 	// maxDepth is more than any file has: every branch has two children or more.
@@ -27,13 +25,13 @@ const (
 
 // tableFor returns a table in which key may be looked up. bbolt's search recurses with no bound,
 // and a stack overflow cannot be recovered, so this first takes the same path. It panics for the guard.
-func (f *file) tableFor(tx *bbolt.Tx, name string, key []byte) *bbolt.Bucket {
+func (f *btree) tableFor(tx *bbolt.Tx, name string, key []byte) *bbolt.Bucket {
 	table := tableIn(tx, name)
 	for depth, id := 0, uint64(table.Root()); id != 0; depth++ { // a small table has no page of its own
 		if depth == maxDepth {
 			panic("its pages form a loop")
 		}
-		page := f.boundedPage(tx, id)
+		page := f.page(id)
 		if binary.NativeEndian.Uint16(page[flagsOffset:]) != branchFlag {
 			break
 		}
@@ -42,27 +40,11 @@ func (f *file) tableFor(tx *bbolt.Tx, name string, key []byte) *bbolt.Bucket {
 	return table
 }
 
-// boundedPage returns a page that ends within the file. When bbolt frees one, it lists in memory every
-// page that the header says continues it, which may be billions. It panics for the guard.
-func (f *file) boundedPage(tx *bbolt.Tx, id uint64) []byte {
-	page := f.page(id)
-	if id+uint64(binary.NativeEndian.Uint32(page[overflowOffset:])) >= uint64(tx.Size())/uint64(f.pageSize) {
-		panic("a page runs past its end")
-	}
-	return page
-}
-
-// checkRewritten checks the two pages that every write frees: the root, and the list of free ones.
-func (f *file) checkRewritten(tx *bbolt.Tx) {
-	f.boundedPage(tx, uint64(tx.Cursor().Bucket().Root()))
-	f.boundedPage(tx, binary.NativeEndian.Uint64(f.page(uint64(tx.ID()-1) % 2)[freelistOffset:]))
-}
-
 // mappedSize is more than a file should grow to. It takes only addresses.
 const mappedSize = min(64<<30, math.MaxInt/8)
 
-// page must be called in a transaction, since Close waits for those. It panics or faults for the guard.
-func (f *file) page(id uint64) []byte {
+// page panics or faults for the guard.
+func (f *btree) page(id uint64) []byte {
 	if id < uint64(len(f.mapped)/f.pageSize) {
 		return f.mapped[int(id)*f.pageSize:][:f.pageSize:f.pageSize]
 	}
@@ -90,7 +72,7 @@ func childFor(page, key []byte) uint64 {
 type passingError struct{ error }
 
 // read panics for the guard.
-func (f *file) read(b []byte, offset int64) {
+func (f *btree) read(b []byte, offset int64) {
 	switch _, err := f.raw.ReadAt(b, offset); {
 	case err == nil:
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EINVAL), offset < 0:
