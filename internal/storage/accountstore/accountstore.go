@@ -73,7 +73,8 @@ func (s *Store) Close() error { return s.db.Close() }
 
 // Record implements [account.Records].
 func (s *Store) Record(id string) (account.Record, error) {
-	r, ok, commits := s.cache.get(id)
+	cached := s.cache.of(id)
+	r, ok, changes := cached.get(id)
 	if ok {
 		return r, nil
 	}
@@ -84,7 +85,7 @@ func (s *Store) Record(id string) (account.Record, error) {
 	if r = (account.Record{ID: id}); value != nil {
 		r = account.Unmarshal(value)
 	}
-	return s.cache.add(r, commits), nil
+	return cached.add(r, changes), nil
 }
 
 // Cursor implements [account.Storage].
@@ -129,24 +130,26 @@ func (s *Store) Commit(records []account.Record, cursors map[int]account.Cursor)
 		return nil
 	}
 	d := draft{last: s.last.Load()}
-	before, stored := map[string]account.Record{}, make([]account.Record, len(records))
+	stored := make([]account.Record, len(records))
 	for i, r := range records {
 		old, err := s.Record(r.ID)
 		if err != nil {
 			return err
 		}
+		s.cache.of(r.ID).beginChange(old)
 		value := r.Marshal()
-		before[r.ID], stored[i] = old, account.Unmarshal(value)
+		stored[i] = account.Unmarshal(value)
 		d.addRecord(s.life, r.ID, value)
 	}
 	for peer, c := range cursors {
 		d.setCursor(peer, c)
 	}
-	s.cache.begin(before)
 	if err := d.commit(s.db); err != nil {
 		return s.judge(err)
 	}
-	s.cache.end(stored)
+	for _, r := range stored {
+		s.cache.of(r.ID).endChange(r)
+	}
 	s.last.Store(d.last)
 	return nil
 }

@@ -140,7 +140,7 @@ func TestOnlyWhatIsSyncedIsShown(t *testing.T) {
 	if s.Commit(records, nil) == nil {
 		t.Fatal("a commit that was not synced has worked")
 	}
-	s.cache.recent, s.cache.older = nil, nil
+	s.cache.of(records[0].ID).recent = nil
 	if page, _, _ := s.Changes(account.Cursor{}); page != nil || must(s.Record(records[0].ID)).Key != nil {
 		t.Error("a power failure could take what is shown")
 	}

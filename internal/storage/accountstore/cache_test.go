@@ -8,10 +8,10 @@ import (
 )
 
 func TestCacheKeepsARecordForAGenerationUnlessItChanges(t *testing.T) {
-	var c cache
+	var c shard
 	fill := func(from, to int) {
 		for i := from; i < to; i++ {
-			c.add(account.Record{ID: strconv.Itoa(i)}, c.commits)
+			c.add(account.Record{ID: strconv.Itoa(i)}, c.changes)
 		}
 	}
 	has := func(id string) bool { _, ok, _ := c.get(id); return ok }
@@ -19,7 +19,7 @@ func TestCacheKeepsARecordForAGenerationUnlessItChanges(t *testing.T) {
 	if fill(0, cachedRecords+1); !has("0") || !has("1") {
 		t.Error("a full cache forgets everything")
 	}
-	if c.end([]account.Record{{ID: "0", Local: true}}); !isLocal("0") {
+	if c.endChange(account.Record{ID: "0", Local: true}); !isLocal("0") {
 		t.Error("an older record outlives its change")
 	}
 	if fill(cachedRecords+1, 2*cachedRecords+1); has("1") {
@@ -28,14 +28,14 @@ func TestCacheKeepsARecordForAGenerationUnlessItChanges(t *testing.T) {
 }
 
 func TestASlowReaderShowsNothingUnsyncedAndKeepsNothingStale(t *testing.T) {
-	var c cache
+	var c shard
 	old, changed := account.Record{ID: "a"}, account.Record{ID: "a", Local: true}
-	_, _, commits := c.get("a")
-	if c.begin(map[string]account.Record{"a": old}); c.add(changed, commits).Local {
+	_, _, changes := c.get("a")
+	if c.beginChange(old); c.add(changed, changes).Local {
 		t.Error("it shows a record before that is synced")
 	}
-	c.end([]account.Record{changed})
-	c.add(old, commits)
+	c.endChange(changed)
+	c.add(old, changes)
 	if r, _, _ := c.get("a"); !r.Local {
 		t.Error("it has put an older record back")
 	}

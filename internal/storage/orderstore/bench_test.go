@@ -55,7 +55,9 @@ func BenchmarkOrders(b *testing.B) {
 		for _, r := range s.shrinker.queue[:max(0, len(s.shrinker.queue)-unshrunk)] {
 			r.due = time.Time{}
 		}
-		s.cache.began = time.Time{}
+		for i := range s.cache {
+			s.cache[i].began = time.Time{}
+		}
 		for _, orders := range steps {
 			must(b, s.Commit(orders, nil))
 		}

@@ -169,10 +169,10 @@ func (s *Store) OrderIn(id mtc.Hash, batch uint64) (*order.Order, error) {
 }
 
 // Expect takes the ID of an order that has just been made up, so that nobody looks for it on the disk.
-func (s *Store) Expect(id mtc.Hash) { s.cache.keep(id, cached{}, nil) }
+func (s *Store) Expect(id mtc.Hash) { s.cache.of(id).keep(id, cached{}, nil) }
 
 func (s *Store) load(id mtc.Hash, shelves []shelf) (*order.Order, error) {
-	o, err := s.cache.get(id, func() (*order.Order, error) { return s.read(id, shelves) })
+	o, err := s.cache.of(id).get(id, func() (*order.Order, error) { return s.read(id, shelves) })
 	if o == nil && err == nil {
 		err = order.ErrUnknown
 	}

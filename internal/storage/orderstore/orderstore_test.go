@@ -246,7 +246,7 @@ func TestFailedCommitShowsNothingAndCanBeRepeated(t *testing.T) {
 	onFailingDisk(t, func(t *testing.T, s *Store, calls *atomic.Int64, cutPower func() *Store) {
 		o := placedIn(1)
 		for ; s.put(o) != nil; time.Sleep(time.Second) {
-			s.cache.recent = nil
+			s.cache.of(o.ID).recent = nil
 			_, err := s.Order(o.ID)
 			if ids, _ := s.List(o.Owner, 0, 10); len(ids) > 0 || err == nil {
 				t.Fatal("an order is shown that may not be on disk")
@@ -318,7 +318,7 @@ func TestWarmOrderIsReadWithoutTheDisk(t *testing.T) {
 	reads, o := 0, full()
 	for range 2 {
 		for range 2 {
-			_, _ = c.get(o.ID, func() (*order.Order, error) { reads++; return o, nil })
+			_, _ = c.of(o.ID).get(o.ID, func() (*order.Order, error) { reads++; return o, nil })
 		}
 		c.endCommit(nil, []mtc.Hash{o.ID})
 	}
@@ -331,8 +331,10 @@ func TestLongNamesCannotSwellTheCache(t *testing.T) {
 	var c cache
 	o := &order.Order{Terms: order.Terms{Names: slices.Repeat([]string{strings.Repeat("a", 253)}, 100)}}
 	for n := range 20_000 {
-		c.keep(mtc.Hash{byte(n), byte(n >> 8)}, cached{}, o)
-		if size := (len(c.recent) + len(c.older)) * 100 * 253; size > 48<<20 {
+		id := mtc.Hash{byte(n), byte(n >> 8)}
+		part := c.of(id)
+		part.keep(id, cached{}, o)
+		if size := shards * (len(part.recent) + len(part.older)) * 100 * 253; size > 48<<20 {
 			t.Fatalf("it has %d bytes of names", size)
 		}
 	}
@@ -348,7 +350,7 @@ func TestASlowReaderBringsBackNoOlderVersion(t *testing.T) {
 			}
 			return was, nil
 		}
-		if got, _ := c.get(newer.ID, read); got != newer {
+		if got, _ := c.of(newer.ID).get(newer.ID, read); got != newer {
 			t.Errorf("with %d shrunk, it has the older one", len(shrunk))
 		}
 	}
