@@ -69,7 +69,8 @@ func TestAParcelsKeysAreTestedTogether(t *testing.T) {
 		junk.Names = []string{"b.test"}
 		w.unfit.Store(true)
 		began := time.Now()
-		if unfit := w.operator(2).Desk.Prepare(append(orders, &junk)); time.Since(began) != keyTime || slices.Index(unfit, nil) != len(orders) {
+		unfit := w.operator(2).Desk.Prepare(append(orders, &junk))
+		if time.Since(began) != keyTime || len(unfit) != len(orders) || slices.ContainsFunc(orders, func(r *request.Request) bool { return unfit[r] == nil }) {
 			t.Errorf("after %v: %v", time.Since(began), unfit)
 		}
 		if v := w.verdictOf(2, orders[0]); v.Problem != request.BadPublicKey {

@@ -37,7 +37,9 @@ type endorser struct {
 	desks  [kinds]slicedriver.Desk
 	used   [kinds]bool
 	proofs map[*request.Request]error
-	unfit  map[*request.Request]request.Verdict // the orders whose keys have failed their test
+	tested map[*request.Request]error // the orders whose keys have had their slow test
+	// known has what the orders' desk has said of the task's orders, until Facts takes it.
+	known map[*request.Request]verdict.Facts
 }
 
 func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slicedriver.Desk {
@@ -46,6 +48,7 @@ func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slic
 	if t, ok := task.(*slicer.Examine); ok {
 		e.proveAll(t)
 		e.prepareOrders()
+		e.askAboutOrders(t)
 	}
 	return e
 }
@@ -82,11 +85,26 @@ func (e *endorser) prepareOrders() {
 			orders = append(orders, r)
 		}
 	}
-	e.unfit = map[*request.Request]request.Verdict{}
-	for i, err := range e.acme.Desk.Prepare(orders) {
-		if err != nil {
-			e.unfit[orders[i]] = request.Refusal(request.BadPublicKey, 0, err.Error())
+	e.tested = e.acme.Desk.Prepare(orders)
+}
+
+// askAboutOrders asks at once for all that Facts would ask the orders' desk. Of a request that comes twice, it takes the first.
+func (e *endorser) askAboutOrders(t *slicer.Examine) {
+	var items []seal.Item
+	e.known = map[*request.Request]verdict.Facts{}
+	for _, parcel := range t.Parcels {
+		for _, it := range parcel.Items {
+			_, repeated := e.known[it.Request]
+			if err, checked := e.proofs[it.Request]; checked && err == nil && !repeated && !t.OnlyHeld && e.kindOf(it) == orderKind {
+				items, e.known[it.Request] = append(items, it), verdict.Facts{}
+			}
 		}
+	}
+	if items == nil {
+		return
+	}
+	for i, f := range e.acme.Desk.FactsOfAll(items) {
+		e.known[items[i].Request] = f
 	}
 }
 
@@ -100,15 +118,14 @@ func (e *endorser) kindOf(it seal.Item) kind {
 	return nativeKind
 }
 
-// use returns an item's desk, for a change that Sync must cover.
-func (e *endorser) use(it seal.Item) slicedriver.Desk {
-	k := e.kindOf(it)
+// use returns a desk, for a change that Sync must cover.
+func (e *endorser) use(k kind) slicedriver.Desk {
 	e.used[k] = true
 	return e.desks[k]
 }
 
 func (e *endorser) Stamp(order *request.Request, batch uint64) uint64 {
-	return e.use(seal.Item{Request: order, ID: order.ID(e.policy)}).Stamp(order, batch)
+	return e.use(e.kindOf(seal.Item{Request: order, ID: order.ID(e.policy)})).Stamp(order, batch)
 }
 
 func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
@@ -121,10 +138,13 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	if countsRetiredKeys(p, it) { // Its sender makes another, from the approvals that still count.
 		return verdict.Facts{Proof: verdict.Of(request.Verdict{Problem: request.ServerInternal, Detail: "a key that approved the decision has been retired"})}
 	}
-	f := e.desks[k].Facts(p, it)
+	f, known := e.known[r]
+	if delete(e.known, r); !known || k != orderKind {
+		f = e.desks[k].Facts(p, it)
+	}
 	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
-		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit[r], refusalOfAccount(e.validator.Rules, e.acme.Accounts, r)))
+		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit(r), refusalOfAccount(e.validator.Rules, e.acme.Accounts, r)))
 	}
 	if revoke.NeedsNoAccount(r) {
 		f.Account = verdict.Of(request.Verdict{})
@@ -132,6 +152,13 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 		f.Account = e.acme.Accounts.Fact(r, r.Revocation == nil && it.Related.Count() > 0) // No yes comes unless the log has those entries.
 	}
 	return f
+}
+
+func (e *endorser) unfit(r *request.Request) request.Verdict {
+	if err := e.tested[r]; err != nil {
+		return request.Refusal(request.BadPublicKey, 0, err.Error())
+	}
+	return request.Verdict{}
 }
 
 // countsRetiredKeys reports whether a decision's proof fails in the batch that is to grant it. The
@@ -146,13 +173,43 @@ func countsRetiredKeys(p *policy.Policy, it seal.Item) bool {
 }
 
 func (e *endorser) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	return e.GrantAll([]verdict.Candidate{{Parcel: parcel, Item: it, Was: was}})[0]
+}
+
+func (e *endorser) GrantAll(candidates []verdict.Candidate) []request.Verdict {
+	verdicts := make([]request.Verdict, len(candidates))
+	var (
+		admitted [kinds][]verdict.Candidate
+		places   [kinds][]int // among all
+	)
+	for i, c := range candidates {
+		if verdicts[i] = e.admit(c.Parcel, c.Item, c.Was); verdicts[i].Yes() {
+			k := e.kindOf(c.Item)
+			failure, tested := e.tested[c.Item.Request]
+			c.KeysPassed = tested && failure == nil
+			admitted[k], places[k] = append(admitted[k], c), append(places[k], i)
+		}
+	}
+	for k, some := range admitted {
+		if some == nil {
+			continue
+		}
+		for n, v := range slicedriver.GrantAll(e.use(kind(k)), some) {
+			verdicts[places[k][n]] = v
+		}
+	}
+	return verdicts
+}
+
+// admit charges the ration.
+func (e *endorser) admit(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
 	if !it.Held && it.Request.Revocation != nil && order.CitesAnotherDoors(it.Request, parcel.Door, e.acme.Orders.Store) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: "it cannot be sure that the revocation cites only this front door's own orders"}
 	}
 	if !it.Held && !e.rations.Grant(parcel.Door, was.Door, it) {
 		return rationSpent
 	}
-	return e.use(it).Grant(parcel, it, was)
+	return request.Verdict{}
 }
 
 var rationSpent = request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"}

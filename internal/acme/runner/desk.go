@@ -31,8 +31,9 @@ type Desk struct {
 // Stamp returns an order's stamp, which is the given batch if it had none.
 func (d *Desk) Stamp(r *request.Request, batch uint64) (stamp uint64) {
 	c := d.caseOf(r)
-	d.change(c, func(m *order.Machine) {
+	d.orders.ahead(func(m *order.Machine) {
 		stamp, _ = m.Stamp(c, batch) // A door that cannot read its stamp is as one that has lost it: the endorsers have theirs.
+		d.awaitStored(m, c)
 	})
 	return stamp
 }
@@ -41,24 +42,30 @@ func (d *Desk) Stamp(r *request.Request, batch uint64) (stamp uint64) {
 const mostPrepared = 64
 
 // Prepare does the slow part of Facts and Grant for orders whose proofs hold, all at once, and returns what is wrong
-// with each one's keys. Those two are called for one item after another, and an RSA key's test waits for others to join it.
-func (d *Desk) Prepare(orders []*request.Request) []error {
+// with the keys of each that it has tested, or nil. An RSA key's test waits for others to join it.
+func (d *Desk) Prepare(orders []*request.Request) map[*request.Request]error {
 	var running errgroup.Group
 	running.SetLimit(mostPrepared)
-	unfit := make([]error, len(orders))
+	tested, unfit := make([]bool, len(orders)), make([]error, len(orders))
 	for i, r := range orders {
 		if !rules.IsRSA(r.Key) && !rules.IsRSA(r.Account) {
 			continue
 		}
 		running.Go(func() error {
-			if d.hasPassed(r) { // Junk must cost nothing.
+			if tested[i] = d.hasPassed(r); tested[i] { // Junk must cost nothing.
 				unfit[i] = d.testKeys(r)
 			}
 			return nil
 		})
 	}
 	_ = running.Wait() // None fails.
-	return unfit
+	results := map[*request.Request]error{}
+	for i, r := range orders {
+		if tested[i] {
+			results[r] = unfit[i]
+		}
+	}
+	return results
 }
 
 func (d *Desk) hasPassed(r *request.Request) bool {
@@ -68,31 +75,77 @@ func (d *Desk) hasPassed(r *request.Request) bool {
 }
 
 // Facts returns the Account, Pass and Order of an item whose proof holds.
-func (d *Desk) Facts(_ *policy.Policy, it seal.Item) (f verdict.Facts) {
+func (d *Desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
+	return d.FactsOfAll([]seal.Item{it})[0]
+}
+
+// FactsOfAll is [Desk.Facts] for each item.
+func (d *Desk) FactsOfAll(items []seal.Item) []verdict.Facts {
 	if d.orders.DiskFails() {
-		return verdict.Facts{Account: verdict.Of(notYet(ErrFailing))}
+		return slices.Repeat([]verdict.Facts{{Account: verdict.Of(notYet(ErrFailing))}}, len(items))
 	}
-	c := d.caseOf(it.Request)
-	c.Entered = it.Related.Count() > 0 && d.orders.HasEntry(it.ID)
-	d.orders.accounts.warm(c.Thumbprint)
-	d.orders.ahead(func(m *order.Machine) { f = m.Facts(c, it.Stamp) })
-	return f
+	cases, facts := make([]*order.Case, len(items)), make([]verdict.Facts, len(items))
+	d.inTurns(len(items), func(i int) {
+		it := items[i]
+		cases[i] = d.caseOf(it.Request)
+		cases[i].Entered = it.Related.Count() > 0 && d.orders.HasEntry(it.ID)
+		d.orders.accounts.warm(cases[i].Thumbprint)
+	}, func(m *order.Machine, i int) { facts[i] = m.Facts(cases[i], items[i].Stamp) })
+	return facts
+}
+
+// inTurns calls prepare, and then use with the machine, for each number below count. It takes the machine once
+// for many, since on a busy machine each taking costs a trip through the run queue.
+func (d *Desk) inTurns(count int, prepare func(int), use func(*order.Machine, int)) {
+	for first := 0; first < count; first += turn {
+		end := min(first+turn, count)
+		for i := first; i < end; i++ {
+			prepare(i)
+		}
+		d.orders.ahead(func(m *order.Machine) {
+			for i := first; i < end; i++ {
+				use(m, i)
+			}
+		})
+	}
 }
 
 // Grant binds the order to the item's key and stamp, and keeps the evidence that ties the request to its challenges.
 func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Verdict {
-	if err := cmp.Or(d.testKey(it.Request.Key), d.testKey(it.Request.Account)); err != nil {
-		return request.Refusal(request.BadPublicKey, 0, err.Error())
+	return d.GrantAll([]verdict.Candidate{{Parcel: parcel, Item: it}})[0]
+}
+
+// GrantAll is [Desk.Grant] for each candidate.
+func (d *Desk) GrantAll(candidates []verdict.Candidate) []request.Verdict {
+	count := len(candidates)
+	cases, grounds, verdicts := make([]*order.Case, count), make([]order.Grounds, count), make([]request.Verdict, count)
+	d.inTurns(count, func(i int) {
+		it := candidates[i].Item
+		if cases[i] = d.caseOf(it.Request); candidates[i].KeysPassed { // The memory of tests may have lost them since.
+			return
+		}
+		if err := cmp.Or(d.testKey(it.Request.Key), d.testKey(it.Request.Account)); err != nil {
+			verdicts[i] = request.Refusal(request.BadPublicKey, 0, err.Error())
+		}
+	}, func(m *order.Machine, i int) {
+		if !verdicts[i].Yes() {
+			return
+		}
+		var err error
+		if grounds[i], err = m.Grant(cases[i], candidates[i].Parcel.Door, candidates[i].Item); err != nil {
+			verdicts[i] = notYet(err) // Facts will say why, if it is for good.
+		}
+		d.awaitStored(m, cases[i])
+	})
+	for i, c := range candidates {
+		if verdicts[i].Yes() {
+			verdicts[i] = d.vouch(c.Parcel, c.Item, cases[i], grounds[i])
+		}
 	}
-	var (
-		c       = d.caseOf(it.Request)
-		grounds order.Grounds
-		err     error
-	)
-	d.change(c, func(m *order.Machine) { grounds, err = m.Grant(c, parcel.Door, it) })
-	if err != nil {
-		return notYet(err) // Facts will say why, if it is for good.
-	}
+	return verdicts
+}
+
+func (d *Desk) vouch(parcel seal.Ref, it seal.Item, c *order.Case, grounds order.Grounds) request.Verdict {
 	kept, said := newPromise(), request.Verdict{}
 	d.orders.Validator.Vouch(validate.Job{
 		ID: it.ID, Request: it.Request, Door: parcel.Door, Account: grounds.Account, Need: func() validate.Need { return validate.Urgent },
@@ -151,13 +204,11 @@ func (d *Desk) caseOf(r *request.Request) *order.Case {
 	return c
 }
 
-// change calls f with the machine, and has Sync wait for the order as it then is.
-func (d *Desk) change(c *order.Case, f func(*order.Machine)) {
-	d.orders.ahead(func(m *order.Machine) {
-		if f(m); !m.IsStored(c.Order) {
-			d.owe(d.orders.durable)
-		}
-	})
+// awaitStored has Sync wait for an order as it is now.
+func (d *Desk) awaitStored(m *order.Machine, c *order.Case) {
+	if !m.IsStored(c.Order) {
+		d.owe(d.orders.durable)
+	}
 }
 
 func (d *Desk) owe(write *promise) {

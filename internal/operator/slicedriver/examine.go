@@ -66,7 +66,10 @@ func (with Tools) held(id request.ID, batch uint64) (stamp uint64, held bool) {
 }
 
 func (with Tools) examine(t *slicer.Examine) error {
-	granted := false
+	var (
+		candidates []verdict.Candidate
+		settle     []func(request.Verdict) // for each
+	)
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
 			stamp, held := with.held(it.ID, parcel.Batch)
@@ -82,17 +85,24 @@ func (with Tools) examine(t *slicer.Examine) error {
 				return err
 			}
 			facts.HeldStamp, facts.Held = stamp, held
-			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
-			if v.Yes() && !it.IsEnding() {
-				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true
+			say := func(v request.Verdict) {
+				if t.Verdicts[i][j] = v; held && with.Judged != nil {
+					with.Judged(it, v)
+				}
 			}
-			if t.Verdicts[i][j] = v; held && with.Judged != nil {
-				with.Judged(it, v)
+			if v := verdict.Decide(t.Policy, parcel.Ref, it, facts); v.Yes() && !it.IsEnding() {
+				candidates, settle = append(candidates, verdict.Candidate{Parcel: parcel.Ref, Item: it, Was: facts.Order}), append(settle, say)
+			} else {
+				say(v)
 			}
 		}
 	}
+	granted := len(candidates) > 0
 	if !granted {
 		return nil
+	}
+	for n, v := range GrantAll(with.Desk, candidates) {
+		settle[n](v)
 	}
 	if err := with.Desk.Sync(); !errors.Is(err, verdict.ErrUnwritten) {
 		return err

@@ -11,8 +11,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -166,6 +168,10 @@ func (w world) Start(task slicer.Task) {
 type mortalDesk struct {
 	slicedriver.Desk
 	life context.Context
+}
+
+func (d mortalDesk) GrantAll(candidates []verdict.Candidate) []request.Verdict {
+	return slicedriver.GrantAll(d.Desk, candidates)
 }
 
 func (d mortalDesk) Sync() error {

@@ -112,3 +112,12 @@ func Related(entries []Entry) *revocation.List {
 	}
 	return revocation.New(ranges, nil)
 }
+
+// A Candidate is an item that its facts allow, and that has yet to be granted.
+type Candidate struct {
+	Parcel seal.Ref
+	Item   seal.Item
+	Was    Order // as in those facts
+	// KeysPassed says that this operator has just made the slow test of its keys.
+	KeysPassed bool
+}
