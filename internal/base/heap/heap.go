@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // The garbage that may build up between collections is the most of: a fixed
@@ -25,7 +27,7 @@ const (
 // collecting would cost much.
 const (
 	leastSeconds    = 1.5       // of allocation
-	maxLeast        = 512 << 20 // caps that
+	maxLeast        = 512 << 20 // caps that, on a small machine
 	leastPartOfLive = 3
 )
 
@@ -33,11 +35,23 @@ const (
 // fast allocation may claim as headroom.
 type Footprint struct {
 	aim, busyHeadroom uint64
-	hugePages         bool // which gain little unless the CPU goes on the heap, and not on signatures and sockets
+	fastHeadroom      uint64 // takes the place of maxLeast if it is more
+	hugePages         bool   // which gain little unless the CPU goes on the heap, and not on signatures and sockets
 }
 
-// besideHeap is what Go's limit does not count: the program itself (40 MiB), Pebble's cache and
-// memtables if cgo is on (100), and the pages of the accounts that are in use.
+// headroomPerCore is leastSeconds of what a core allocates when it is fully busy with orders.
+const headroomPerCore = 160 << 20
+
+// on returns the footprint for a machine. A large one allocates faster, so with a fixed headroom it would collect
+// several times a second. The aim stays: only fast allocation takes the memory, and never over a third of it.
+func (f Footprint) on(cores int, memory uint64) Footprint {
+	f.fastHeadroom = min(uint64(cores)*headroomPerCore, memory/3)
+	f.busyHeadroom = max(f.busyHeadroom, f.fastHeadroom)
+	return f
+}
+
+// besideHeap is what Go's limit does not count: the program itself (40 MiB), Pebble's caches and
+// memtables if cgo is on (120), and mapped files.
 const besideHeap = 256 << 20
 
 var (
@@ -56,7 +70,7 @@ func (f Footprint) headroom(rate uint64) uint64 {
 // memoryLimit returns the soft limit for a process that has a live heap, takes overhead
 // beside its heap's objects, and allocates at a rate.
 func (f Footprint) memoryLimit(live, overhead, rate uint64) uint64 {
-	least := max(min(uint64(float64(rate)*leastSeconds), maxLeast), live/leastPartOfLive, minHeadroom/2)
+	least := max(min(uint64(float64(rate)*leastSeconds), max(maxLeast, f.fastHeadroom)), live/leastPartOfLive, minHeadroom/2)
 	most := max(f.headroom(rate)*9/8, live)
 	return min(max(f.aim, overhead+live+least), overhead+live+most)
 }
@@ -74,6 +88,7 @@ func Pace(ctx context.Context, f Footprint) error {
 	}
 	given := debug.SetMemoryLimit(-1) // GOMEMLIMIT, or none
 	defer debug.SetMemoryLimit(given)
+	f = f.on(pace.Cores(), machineMemory(os.DirFS("/")))
 	if f.hugePages {
 		askForHugePages(min(f.aim, uint64(given)/2))
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 )
@@ -61,5 +62,35 @@ func TestCoreWithWorkersSpendsMemoryOnlyWhileItIsBusy(t *testing.T) {
 		if got := Core.memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
 			t.Errorf("%s: the limit is %d MiB, want %d", name, got, c.want)
 		}
+	}
+}
+
+func TestOnlyFastAllocationUsesALargeMachinesMemory(t *testing.T) {
+	for name, c := range map[string]struct{ cores, memory, rate, want uint64 }{ // in MiB
+		"a usual load keeps to the aim":   {cores: 16, memory: 32768, rate: 100, want: 768},
+		"a high one gets its 1.5 s":       {cores: 16, memory: 32768, rate: 1500, want: 550 + 2250},
+		"but only a third of the memory":  {cores: 16, memory: 3072, rate: 1500, want: 550 + 1024},
+		"and no more than its cores need": {cores: 2, memory: 32768, rate: 1500, want: 550 + 512},
+		"an unknown machine is small":     {cores: 16, rate: 1500, want: 550 + 512},
+	} {
+		if got := Operator.on(int(c.cores), c.memory<<20).memoryLimit(400<<20, 150<<20, c.rate<<20) >> 20; got != c.want {
+			t.Errorf("%s: the limit is %d MiB, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestMemoryIsTheLeastThatAnyGroupAllows(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/meminfo":     {Data: []byte("MemTotal:       8000 kB\nMemFree: 1 kB\n")},
+		"proc/self/cgroup": {Data: []byte("0::/a/b\n")},
+
+		"sys/fs/cgroup/a/b/memory.max": {Data: []byte("max\n")},
+	}
+	if got := machineMemory(root); got != 8000<<10 {
+		t.Errorf("with no limit it has %d bytes", got)
+	}
+	root["sys/fs/cgroup/a/memory.max"] = &fstest.MapFile{Data: []byte("5000\n")}
+	if got := machineMemory(root); got != 5000 {
+		t.Errorf("with a limit above its own group it has %d bytes", got)
 	}
 }
