@@ -26,7 +26,9 @@ const (
 	// within leastBudget and mostBudget. No change costs less than budgetUnit.
 	budgetUnit  = 256
 	leastBudget = 100_000
-	mostBudget  = 4_000_000
+	mostBudget  = 16_000_000 // about 1,700 new accounts a second at one door
+	// mostWhenLarge takes its place once the store is large or the disk is short. It bounds what liars add from then on.
+	mostWhenLarge = 4_000_000
 	// crampedShare is what the budgets are divided by while the disk is short.
 	crampedShare = 100
 	// maxForgeries is how many a peer may send before its contacts go unread.
@@ -46,6 +48,9 @@ type spending struct {
 
 func (m *Machine) allowance(of int, p purse) uint64 {
 	whole := budgetUnit * min(max(m.Policy.Capacity, leastBudget), mostBudget)
+	if m.Large || m.Cramped {
+		whole = min(whole, budgetUnit*mostWhenLarge)
+	}
 	if m.Cramped {
 		whole /= crampedShare
 	}
@@ -68,6 +73,7 @@ func (m *Machine) renewBudget() {
 		for p := range purses {
 			spent := &m.budget.spent[of][p]
 			if m.Large && !m.Cramped && p != forged {
+				*spent = min(*spent, m.allowance(of, p)) // which may have been larger
 				*spent -= min(*spent, m.allowance(of, p)/crampedShare)
 			} else {
 				*spent = 0
