@@ -6,3 +6,93 @@
 One machine of 32 cores is full at about 700 a second, so it cannot say. The last run at 3,100 had 44% of the small owners at one door, and too few machines for the owners.
 
 The least that answers it is two machines of eight cores for each operator, since eight is the most to be had, and ten for the owners: six were late at 3,100, and this goes beyond. That is 192 cores, for about 20 minutes.
+
+## The answer, for 7b0da848
+
+**It holds 1,550 a second, and gives way below 2,300.** Offered 2,300 it issued 965 a second, and offered 3,100 it issued 734. A run at 4,650 was therefore dropped. These are all the runs, one each. They took 54 core-hours.
+
+Each operator had its core and one worker on one virtual AMD EPYC machine, and two workers on another. Its sites and the network's tunnels ran there too. The load was that of `reissue.toml` with no outage, seven equal doors, seven providers, and a close in the middle.
+The programs were 7b0da848 with the commit that added [the script](../../scenarios/measure.py), which also samples waits for locks.
+
+**The hosts were busy.** They took up to 4.1 of a machine's 8 cores, and a P-256 check took 62 to 112 µs by machine. So an operator had 10 to 11 cores for itself, and its core's machine sometimes under 3. Quiet machines would give way later.
+
+| | 1,550 a second | 2,300 | 3,100 |
+|---|---|---|---|
+| **The job:** good owners, over how long | 279,000 in 180 s | 345,000 in 150 s | 558,000 in 180 s |
+| Served, by 45 s after that | 278,922. The other 78 had 86 names on average, and were still at them | 222,111 | 182,727 |
+| A second, once under way | 1,548 | 965 | 734 |
+| The least time that the operators' CPU could need | 11 s | 14 s | 23 s |
+| CPU of an operator for a certificate; the limit is 0.65 ms | 3.9 ms | 7.7 ms | 12 ms |
+| **A small account's order,** in seconds: median; p90; p99 | | | |
+| newAccount; the limit is 0.2 | 0.74; 1.05; 1.38 | 1.03; 2.3; 7.1 | 1.08; 2.5; 6.3 |
+| newOrder | 0.10; 0.28; 0.70 | 0.38; 2.1; 10 | 0.58; 2.8; 61 |
+| Challenges; the limit is 0.4 | 2.19; 4.17; 11.3 | 49; 91; 144 | 91; 146; 167 |
+| Finalize; the limit is 1.1 | 2.19; 2.83; 3.63 | 6.6; 12; 26 | 7.3; 18; 56 |
+| Download | 0.05; 0.18; 0.51 | 0.24; 0.71; 2.6 | 0.32; 1.6; 5.4 |
+| All of it; the limit is 1.7 | 5.30; 7.50; 14.5 | 61; never; never | never |
+| A provider's, all of it | 4.84; 6.59; 9.53 | 109; never; never | never |
+| **From a slice's date** until the fourth; sixth; last operator served it. The limit is 0.4 | | | |
+| The median slice | 0.48; 0.51; 0.53 | 0.61; 0.68; 0.79 | 0.63; 0.67; 0.74 |
+| p99 | 0.62; 0.65; 0.75 | 1.22; 1.36; 2.52 | 1.17; 1.22; 1.56 |
+| The close | 0.77; 0.79; 0.82 | 0.52; 0.58; 0.78 | 0.57; 0.78; 0.90 |
+| **An average operator's 16 cores** | | | |
+| Computing | 4.9 | 6.4 | 7.6 |
+| Sending and receiving, in system calls | 0.9 | 0.9 | 1.0 |
+| The disk: in system calls; idle for it | 0.23; 0.06 | 0.16; 0.04 | 0.15; 0.03 |
+| Not the product: sites; tunnels and the rest of the kernel | 1.7; 1.2 | 1.4; 1.4 | 1.0; 2.0 |
+| Waiting for the host's CPU | 2.6 | 3.1 | 2.2 |
+| Idle, waiting for clients, sites and peers | 4.4 | 2.5 | 1.9 |
+| Sent; written, in MB a second | 31; 67 | 34; 49 | 42; 47 |
+| A core's memory, at most | 1,914 MiB | 2,290 | 2,302 |
+| The owners' 80 cores: busy; idle. The lab's longest delay | 19; 42. 0.5 s | 32; 32. 0.6 s | 44; 18. 1.5 s |
+
+Of seven operators, half is the fourth, and 90% falls between the sixth and the last. The shares are from 30 s into the load until its end. Machines' counters give the totals, and CPU profiles split the product's part.
+The phases count only orders of up to ten names. An order that the end of the run cut off counts with the time that it had had. Slices were timed to 20 ms, by clocks that agree to some tens.
+
+**How the limits were counted.** They are estimates.
+
+- CPU is the sum of microbenchmarks of what the rules require: 450 µs at every operator, and a seventh of 1,375 more at the door. Sixteen cores could then issue 24,800 a second. The load is offered at a fixed rate, so no run could end sooner than it did.
+- A quorum takes the round trip to the fourth nearest peer, which is 0.19 s at the median operator. An account needs one. A challenge needs one, a look-up of 0.02 s and a visit of 0.15 s.
+- A slice needs four one-way trips. A finalize needs a quorum, half a tick and a slice.
+
+So at 1,550 the CPU is six times its limit, and the wait three times. Slices and closes are within twice theirs, and have almost no tail. The wait is mostly waiting: for the grace that the last two operators get, for steps and packings, and for clients that poll once a second. That split was not measured.
+
+| The CPU, in % | A core at 1,550 | At 3,100 | A worker at 1,550 | At 3,100 |
+|---|---|---|---|---|
+| Stores, with their system calls | 30 | 26 | | |
+| Orders and ACME | 15 | 22 | | |
+| Checks of sites and DNS | 11 | 7 | 13 | 6 |
+| Slices | 10 | 8 | | |
+| Sockets' system calls | 7 | 4 | 19 | 14 |
+| HTTP, and the links to workers | 12 | 12 | 14 | 13 |
+| Tests of RSA keys | 2 | 1 | 17 | 5 |
+| Signatures | 3 | 3 | 14 | 9 |
+| TLS handshakes | | | 13 | **38** |
+| The collector; the scheduler | 5; 4 | 13; 3 | 6; 5 | 12; 2 |
+
+## Why the last were last
+
+- **Slices at 1,550: distance.** Operator 6 was last for 113 of 148. Its fourth nearest peer is 280 ms away, the farthest of all.
+- **Slices at 2,300: a slower machine.** Operator 7 was last for 70 of 112, and its host took half of its core's machine.
+- **Orders at 1,550: more work.** Slow sites, and clients that take many names one by one.
+- **Orders beyond that: waiting for others.** This is the chain, from the metrics and the profiles of waits:
+
+1. An endorser took one order at a time, and took the orders' lock twice for each. On a full machine each taking costs a trip through the run queue. In 20 s at 2,300, the seven tasks of a healthy operator together waited under 1 s for that lock, and those of operators 3 and 7 waited 70 and 87 s.
+2. A seal needs five. Operators 1 and 7 soon gave no verdict in time. Doors with idle cores then finalized nothing for 10 to 20 s at a time. That a third endorser had fallen behind just then is inferred.
+3. Slow seals count as lag, which shuts the line. Doors then let in one order a second, for over a minute, while checks stood nearly idle.
+4. They still took every new order, until 30,000 to 40,000 waited at each. The polls of those, and their handshakes, took the CPU, so the endorsers stayed slow.
+
+At 3,100 the waits for locks in a core were 41% Pebble's block cache, for polled orders that had left the orders' cache, 19% that cache's own lock, and 11% the accounts' cache. In a worker, nearly half were the listener's budget.
+
+**Wrong guesses.** We expected the collector, bbolt, a slice's size or the orders' step to give way first. None did: the largest slice had 4,134 entries. The first reading of the shut line blamed the rule for room, but exactly one order a second is the probe that lag allows.
+[What was then changed](lifting-the-ceilings.md) is a file of its own.
+
+## How to repeat it
+
+Run this on every machine, with `tcp_tw_reuse` set and the ports from 17,000 to 65,000. Gather the `out` folders in one, and the second command prints the figures.
+
+```sh
+scenarios/measure.py play --bin bin --out out/$host --data /var/tmp/run --here $host --start $start --rate 1550 --length 180 \
+  --cores $seven --beside $seven_more --load $ten
+scenarios/measure.py table out
+```

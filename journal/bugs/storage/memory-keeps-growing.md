@@ -1,4 +1,4 @@
-# An operator's memory keeps growing (open in part)
+# An operator's memory keeps growing (fixed)
 
 **Found by** model-run loads. A core grew by about 20 MiB a minute in [the reissue](../../decisions/where-cpu-and-memory-go.md#memory), and took 1,063 MiB of 1,024 in `acme-hour`.
 
@@ -24,6 +24,6 @@ The name index has 4 bytes for each name of one batch, and the requests' index a
 **What failed.** We [unmapped the accounts' pages](../../experiments/shedding-the-accounts-pages.patch) after each 512 look-ups. With 400,000 accounts, 95 MiB were resident in place of 402.
 But an uncached read took 39 µs of CPU in place of 7.5, and the scrub 41 for each account in place of 6. That frees nothing which the kernel could not take, so it was not kept.
 
-**Tests.** `TestHeadroomGivesWayOnlyWhileThatIsCheap` has the aim. `TestKnownBugEveryAccountCountsAsResidentMemory` shows the growth.
+**Tests.** `TestHeadroomGivesWayOnlyWhileThatIsCheap` has the aim. The accounts have since [moved to Pebble](../../decisions/lifting-the-ceilings.md#accounts-in-pebble), which maps no file: `TestAccountsDoNotCountAsResidentMemory`.
 
 **Cost.** A busy operator collects more often, but still no more than once in 1.5 s of its average allocation.

@@ -1,0 +1,45 @@
+# Lifting the ceilings
+
+Estimates had named five things that stop an operator before 6,400 a second. [A run at full size](where-the-time-goes.md) showed that it gave way below 2,300, for a sixth. The benchmarks here shared two cores of a machine with a load average near 70, so trust their bytes more than their times.
+
+## The endorser and the orders' lock
+
+An endorser took the lock twice for each order. It now takes it once for the facts of 64, and once to grant 64. So `examine` decides all of a task's items before it grants any. That is safe, since a grant always had to refuse an order that had changed since its facts: other tasks run beside it.
+
+- A grant also tested each RSA key again. That is free while the memory of tests has the key, but that memory loses keys as the delay grows. Those tests, one after another, took up to 9 s in 20 of an operator's seven tasks. A key that the same task has passed is no longer tested again.
+- The caches of orders and of accounts each had one lock, for which the holder of the orders' lock sometimes waited. Each now has 64.
+- An earlier try examined 64 items at once, in goroutines, and [gained nothing](reissue-figures.md#acme-hourtoml-at-8ae4f6ed). It took the lock just as often.
+
+The orders' step is still one goroutine. It took 6% of a core's CPU at 1,550 a second, which is 85 µs a certificate, and so would be full near 11,000.
+
+## Accounts in Pebble
+
+| `BenchmarkNewAccount`: 25 in a commit, beside a million, and six peers copy each | bbolt, twice | Pebble, once |
+|---|---|---|
+| Written to the disk for each | 83 and 77 kB | 5.9 kB |
+| Time | 276 and 552 µs | 131 µs |
+| Disk for each, at rest | 507 bytes | 357, with twins |
+| Resident memory for each | about 1 kB | none; the store has 24 MiB |
+
+Part of bbolt's figure is its list of free pages, which the benchmark's bulk load had made long. A prototype's benchmark had 12 kB against 2.8.
+
+- **Pebble shows a batch before it is synced.** The cache holds what each commit replaces until then, and the feed ends at the last synced change.
+- **No scrub gates the start any more.** bbolt could hide an account without an error, so a copy did not count until all had been read. Pebble's checksums cannot. The scrub still runs once a period, to mend a file while its twin is good.
+- **What is lost:** bbolt's file was mapped, so a running operator saw at once that it had been cut short. Now it answers from memory, `lantern doctor` names the damage, and the next start sets the store aside.
+- **The conversion** copies the old file through its feeds, with their numbers, so peers keep their cursors. The file goes last, and a store beside it is made again. A million accounts took 27 s of CPU, in which the operator says yes to nothing, and need 360 MB of room.
+- The first try built the store under another name, and renamed it. The lab's power cut cannot follow a folder that is renamed, and the second way needs no rename.
+
+## The collector
+
+Its headroom was at most 512 MiB without workers. At an estimated 1.5 GB a second, that is three collections a second. Now fast allocation may have its 1.5 s, up to 160 MiB for each core and a third of the machine's or the control group's memory.
+The aim itself stays, so nothing changes below 340 MB a second, and a flood on a large machine gains little. **The gain was not measured:** the runs had workers, and the core that was looked at allocated at most 311 MB a second.
+
+## A door's allowances
+
+A door could register about 440 accounts a second, and registered about 300 at 3,100. It may now have 1,700. Two liars then reach the 24 GB at which the store counts as large in a quarter of the time. From there on the old amounts hold, so what they can add in all is the same but for twins.
+
+The allowance for orders, about 2,000 a second at one door, stays. Under one name, 6,400 a second with two operators out gives a door 1,600, with the bad ones.
+
+## A slice's 7 MiB stays
+
+It holds about 7,800 of this mix, and the largest slice at 3,100 had 4,134. A change must fit a message of 8 MiB, and the bounds on what liars can make others hold are multiples of that. So it should be split in pages rather than raised, once a run comes near it.
