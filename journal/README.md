@@ -102,6 +102,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [renewing-many-sites](decisions/renewing-many-sites.md) | Renewing many sites | Current |
 | [requests-index-in-segments](decisions/requests-index-in-segments.md) | Requests are found through segments, and Pebble is only for orders | Current |
 | [seconds-under-load](decisions/seconds-under-load.md) | Seconds under load, and what a parcel costs | Current |
+| [finding-entries](decisions/finding-entries.md) | An incident starts from a condition | Current |
 | [stolen-keys](decisions/stolen-keys.md) | A stolen key is one command | Current |
 | [telling-a-monitor](decisions/telling-a-monitor.md) | Telling a monitor | Current |
 | [the-last-day](decisions/the-last-day.md) | The last day, on the status page | Current |

@@ -16,18 +16,21 @@ import (
 
 func newRebuildCommand() *cobra.Command {
 	var (
-		source     logFlags
-		q          logsearch.Query
-		key        string
-		batch      uint64
-		standalone bool
+		source       logFlags
+		q            logsearch.Query
+		key          string
+		batch, entry uint64
+		standalone   bool
 	)
 	cmd := &cobra.Command{
-		Use:   "rebuild --policy FILE --key FILE",
+		Use:   "rebuild --policy FILE (--key FILE | --entry N)",
 		Short: "Rebuild a lost certificate from the log and your public key",
 		Long: `Search the log, newest batch first, for an entry with your key. Build its
 certificate, verify it, and write it to standard output as PEM. Give --name if you
 can: without it, the search may download the whole log.
+
+With --entry, get the certificate of any live entry, by the number that lantern watch
+prints. Only operators have its key, so that needs one among the sources.
 
 With --standalone, write the form that also has five validators' signatures. It is
 some 12 kB larger, and verifies with the policy file alone. It is the only form
@@ -37,8 +40,10 @@ until the entry's batch has closed.`,
   lantern rebuild --policy policy.toml --source https://mirror.example.net --key public.pem --name example.com`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if q.Key, err = userfile.Load(key, userfile.PublicKey); err != nil {
-				return err
+			if !cmd.Flags().Changed("entry") {
+				if q.Key, err = userfile.Load(key, userfile.PublicKey); err != nil {
+					return err
+				}
 			}
 			if cmd.Flags().Changed("name") {
 				if q.Name, err = userfile.Name(q.Name); err != nil {
@@ -54,7 +59,12 @@ until the entry's batch has closed.`,
 			}
 			progress := newProgress(cmd)
 			q.Progress = func(batch uint64) { progress("Searched back to batch %d.", batch) }
-			der, err := log.Rebuild(cmd.Context(), q)
+			var der []byte
+			if q.Key == nil {
+				der, err = log.Entry(cmd.Context(), entry)
+			} else {
+				der, err = log.Rebuild(cmd.Context(), q)
+			}
 			if err == nil && standalone {
 				der, err = source.standalone(cmd.Context(), der)
 			}
@@ -65,7 +75,7 @@ until the entry's batch has closed.`,
 			if err != nil {
 				return err
 			}
-			if q.Name == "" {
+			if q.Name == "" && q.Key != nil {
 				cmd.PrintErrf("It is for %s. Anyone can have your public key certified: if those are not your names, add --name.\n", strings.Join(cert.Names, " "))
 			}
 			return pem.Encode(cmd.OutOrStdout(), &pem.Block{Type: "CERTIFICATE", Bytes: der})
@@ -76,7 +86,11 @@ until the entry's batch has closed.`,
 	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover; it makes the search much quicker")
 	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: the open one, and every live one)")
 	cmd.Flags().BoolVar(&standalone, "standalone", false, "write the standalone form")
-	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	cmd.Flags().Uint64Var(&entry, "entry", 0, "the `number` of an entry, in place of a key")
+	cmd.MarkFlagsOneRequired("key", "entry")
+	for _, other := range []string{"key", "name", "batch"} {
+		cmd.MarkFlagsMutuallyExclusive("entry", other)
+	}
 	refuseEmpty(cmd)
 	return cmd
 }

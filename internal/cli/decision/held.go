@@ -91,14 +91,14 @@ func (h *held) firstWith(list *revocation.List) uint64 {
 }
 
 // firstSince returns the index of the first entry that was made at a time or later. Slices' times
-// are kept for only a few batches, and after that it is the first of that time's batch.
-func (h *held) firstSince(t time.Time) uint64 {
+// are kept for only a few batches. After that it is the first of that time's batch, and not exact.
+func (h *held) firstSince(t time.Time) (first uint64, exact bool) {
 	p := h.store.Policy()
 	n := max(p.OpenBatch(t), h.first)
 	if n > h.open() {
-		return h.batch(h.open()).End
+		return h.batch(h.open()).End, true
 	}
-	first := h.batch(n).Start
+	first = h.batch(n).Start
 	last, _ := h.origins.Last()
 	sort.Search(int(last)+1, func(number int) bool {
 		encoded, _ := h.origins.Head(uint64(number)) // One that is missing does not parse.
@@ -108,11 +108,11 @@ func (h *held) firstSince(t time.Time) uint64 {
 		}
 		before := time.UnixMilli(head.Time).Before(t)
 		if before {
-			first = max(first, head.Size)
+			first, exact = max(first, head.Size), true
 		}
 		return !before
 	})
-	return first
+	return first, exact || p.OpenBatch(t) < h.first
 }
 
 // withRepeats adds the other entries of each request that the list has one of.

@@ -62,7 +62,7 @@ func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (report
 		c := &census{list: h.withRepeats(d.List), revoked: h.revoked, accounts: accounts{origins: h.origins}, most: shown,
 			seed: maphash.MakeSeed(), names: map[uint64]bool{}, sites: map[uint64]standing{}}
 		if notice := noticeFor(d, h, data); notice != nil {
-			c.asked = h.firstSince(notice.RenewFrom)
+			c.asked, _ = h.firstSince(notice.RenewFrom)
 		}
 		if all {
 			c.most = -1

@@ -11,13 +11,16 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 // A Revocation is one run of `lantern revoke`. It has a Key or a Challenge, or is for a directory.
 type Revocation struct {
 	Options
-	Certificate string // a file; or, with Compromised alone, a site's directory
+	Certificate string  // a file; or, with Compromised alone, a site's directory
+	Entry       *uint64 // in place of Certificate
 	Key         string
 	Challenge   Challenge
 	Compromised bool
@@ -35,8 +38,10 @@ func revokeFile(ctx context.Context, job Revocation) (_ string, err error) {
 	if job.Key == "" && job.Challenge.ways() == 0 {
 		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
 	}
-	der, err := userfile.Load(job.Certificate, soleCertificate)
-	if err != nil {
+	der, err := job.certificate(ctx)
+	if errors.Is(err, verify.ErrRevoked) && !job.Compromised {
+		return fmt.Sprintf("Nothing to do: the operators have already revoked entry %d.", *job.Entry), nil
+	} else if err != nil {
 		return "", err
 	}
 	v := client.Revocation{Certificate: der, Compromised: job.Compromised, Operator: job.Operator}
@@ -73,6 +78,17 @@ func revokeFile(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", err
 	}
 	return fmt.Sprintf("Batch %d has revoked %s.", batch, strings.TrimSuffix(subject, ",")), nil
+}
+
+func (job Revocation) certificate(ctx context.Context) ([]byte, error) {
+	if job.Entry == nil {
+		return userfile.Load(job.Certificate, soleCertificate)
+	}
+	log, err := logsearch.Open(job.Policy, nil)
+	if err != nil {
+		return nil, err
+	}
+	return log.Entry(ctx, *job.Entry)
 }
 
 // soleCertificate returns a file's first certificate, unless another that follows is no mere chain.

@@ -93,18 +93,8 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 // fromOperator returns an entry's certificate as its request's status has it, or nil. Operators keep the signatures of earlier slices.
 func (l *Log) fromOperator(ctx context.Context, m match, q Query) []byte {
 	for _, s := range l.ordered() {
-		var origin api.Origin
-		var status api.Status
-		call, cancel := context.WithTimeout(ctx, hintTimeout)
-		get := func(path string, into any) bool {
-			_, err := s.Raw(call, path, api.MaxBodySize, func(data []byte) error { return json.Unmarshal(data, into) })
-			return err == nil
-		}
-		told := get(fmt.Sprintf("%s/%d", api.PathOrigins, m.Index), &origin) && get(api.PathRequests+"/"+origin.Request.String(), &status)
-		cancel()
-		if c, err := mtc.ParseCertificate(status.Certificate); told && err == nil && c.Index == m.Index &&
-			l.heads.Verifier().Verify(status.Certificate, q.Name, time.Now()) == nil {
-			return status.Certificate
+		if der, err := certificateAt(ctx, s, m.Index); err == nil && l.heads.Verifier().Verify(der, q.Name, time.Now()) == nil {
+			return der
 		}
 	}
 	return nil

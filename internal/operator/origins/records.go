@@ -37,6 +37,13 @@ func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ erro
 	return before, records, err
 }
 
+// RecordsBefore returns the records that are stored of the entries before an index, in the tile of the last.
+// That is where the tile, a batch or a slice ends.
+func (o *Origins) RecordsBefore(end uint64) (records []apply.Record, err error) {
+	_, records, err = o.tileUpTo(end)
+	return records, err
+}
+
 // tileUpTo is Tile for the entries before an index, in the tile of the last. That may be unfinished.
 func (o *Origins) tileUpTo(end uint64) (before mtc.Hash, records []apply.Record, err error) {
 	if before, records, err = o.Tile((end - 1) / bundle.Width); records != nil && records[0].Index%bundle.Width == 0 || err != nil {

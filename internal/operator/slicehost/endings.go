@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/storage/kv"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // endingStore is the [ending.Store].
@@ -42,6 +43,15 @@ func (h *Host) openEndings() (err error) {
 	}
 	h.endings, err = ending.Open(h.store.Policy(), endingStore{h.endingsDB})
 	return err
+}
+
+// EndingsIn returns the endings that a table on disk has, for a reader outside the operator.
+func EndingsIn(p *policy.Policy, db *kv.DB) (ending.Table, error) {
+	l, err := ending.Open(p, endingStore{db})
+	if err != nil {
+		return nil, err
+	}
+	return l.At(max(l.Whole(), l.Gap().To.Count)), nil
 }
 
 // Endings returns the endings of every slice that the stores have, and perhaps of later ones. If it cannot

@@ -55,6 +55,15 @@ func Open(d disk.Disk, dir string, mended func(damage error)) (*Store, error) {
 	return open(d, filepath.Join(dir, Folder), mended)
 }
 
+// OpenSnapshot opens the store in a folder as [kv.OpenSnapshot] does, to read its records.
+func OpenSnapshot(dir string) (_ *Store, err error) {
+	s := &Store{path: filepath.Join(dir, Folder)}
+	if s.db, err = kv.OpenSnapshot(s.path); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
 func open(d disk.Disk, path string, mended func(error)) (_ *Store, err error) {
 	s := &Store{path: path, life: rand.Uint64()}
 	if s.db, err = kv.OpenSized(d, path, memory, mended); err != nil {

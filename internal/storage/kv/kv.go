@@ -298,6 +298,16 @@ func (db *DB) Close() (err error) {
 	return err
 }
 
+// OpenSnapshot opens a map for reading, and changes nothing, so another process may have it open.
+// A call fails once that one has removed a file that it needs.
+func OpenSnapshot(dir string) (*DB, error) {
+	db := &DB{dir: dir}
+	if db.open(errors.ErrUnsupported); db.down != nil {
+		return nil, db.down
+	}
+	return db, nil
+}
+
 // Check reads the whole map in a directory. It changes nothing, so another process may have that open.
 func Check(dir string) (err error) {
 	for range 3 { // That one may remove a file meanwhile.

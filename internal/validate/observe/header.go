@@ -83,7 +83,7 @@ func settle(d disk.Disk, path string, size int64) error {
 		return err
 	}
 	frame := firstFrame(tail)
-	if _, err := scan(bytes.NewReader(frame), noMember); err != nil || frame == nil {
+	if _, err := scan(bytes.NewReader(frame), containing(noMember)); err != nil || frame == nil {
 		return nil // It is torn.
 	}
 	if err := f.Sync(); err != nil {

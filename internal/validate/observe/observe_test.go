@@ -253,9 +253,9 @@ func FuzzScan(f *testing.F) {
 	}
 	f.Add(encoder.EncodeAll([]byte(`{"name":"a.test"}`+"\n"), nil))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if found, _ := scan(bytes.NewReader(file), []byte("\n\n")); len(found) > 0 {
+		if found, _ := scan(bytes.NewReader(file), containing([]byte("\n\n"))); len(found) > 0 {
 			t.Fatal("a match spans lines")
 		}
-		_, _ = scan(bytes.NewReader(file), []byte(`"name"`))
+		_, _ = scan(bytes.NewReader(file), containing([]byte(`"name"`)))
 	})
 }

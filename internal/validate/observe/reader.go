@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -66,13 +67,39 @@ func Failures(dir string, limit int) (found []Observation, err error) {
 // search finds the lines that have a member. The same text inside a string
 // would have its quotes escaped, so a site cannot plant a match.
 func search(dir string, wanted func(batch uint64) bool, member string) ([]Observation, error) {
+	return searchFor(dir, wanted, containing([]byte(member)))
+}
+
+func containing(text []byte) func(line []byte) bool {
+	return func(line []byte) bool { return bytes.Contains(line, text) }
+}
+
+// Challenges visits the order and the method of each ACME challenge that has passed, among the orders of one batch.
+func Challenges(dir string, batch uint64, visit func(order mtc.Hash, method []byte)) error {
+	value := func(line []byte, key string) []byte {
+		_, rest, _ := bytes.Cut(line, []byte(key))
+		text, _, _ := bytes.Cut(rest, []byte(`"`))
+		return text
+	}
+	_, err := searchFor(dir, func(n uint64) bool { return n == batch }, func(line []byte) bool {
+		var order mtc.Hash
+		method := value(line, `"method":"`)
+		if len(method) > 0 && len(value(line, `"problem":"`)) == 0 && !bytes.Contains(line, []byte(`"caa_only":true`)) && order.UnmarshalText(value(line, `"order":"`)) == nil {
+			visit(order, method)
+		}
+		return false
+	})
+	return err
+}
+
+func searchFor(dir string, wanted func(batch uint64) bool, wants func(line []byte) bool) ([]Observation, error) {
 	files, err := listFiles(dir)
 	var found []Observation
 	for _, f := range files {
 		if !wanted(f.batch) {
 			continue
 		}
-		more, fileErr := f.search(dir, []byte(member))
+		more, fileErr := f.search(dir, wants)
 		found = append(found, more...)
 		if fileErr != nil && !errors.Is(fileErr, fs.ErrNotExist) {
 			err = errors.Join(err, fmt.Errorf("%s: %w", f.path(dir), fileErr))
@@ -82,7 +109,7 @@ func search(dir string, wanted func(batch uint64) bool, member string) ([]Observ
 	return found, err
 }
 
-func (f *file) search(dir string, member []byte) ([]Observation, error) {
+func (f *file) search(dir string, wants func(line []byte) bool) ([]Observation, error) {
 	in, err := os.Open(f.path(dir))
 	if err != nil {
 		return nil, err
@@ -96,14 +123,14 @@ func (f *file) search(dir string, member []byte) ([]Observation, error) {
 	if info.Size() < to && damage == nil {
 		damage = fmt.Errorf("the file is damaged: it had %d bytes, and has %d", to, info.Size())
 	}
-	found, err := scan(io.NewSectionReader(in, from, to-from), member)
-	more, endErr := scanUnmarked(io.NewSectionReader(in, to, max(info.Size()-to, 0)), member)
+	found, err := scan(io.NewSectionReader(in, from, to-from), wants)
+	more, endErr := scanUnmarked(io.NewSectionReader(in, to, max(info.Size()-to, 0)), wants)
 	return append(found, more...), cmp.Or(damage, err, endErr)
 }
 
 // scanUnmarked is scan for bytes that no mark vouches for. An end that a crash can have left is no error.
-func scanUnmarked(in *io.SectionReader, member []byte) ([]Observation, error) {
-	found, err := scan(in, member)
+func scanUnmarked(in *io.SectionReader, wants func(line []byte) bool) ([]Observation, error) {
+	found, err := scan(in, wants)
 	switch {
 	case errors.Is(err, errCut):
 		return found, checkTorn(in)
@@ -129,7 +156,7 @@ func onlyZerosLeft(in io.ReadSeeker) bool {
 
 // scan reads up to the first frame that fails. A line that it cannot read is an error,
 // and hides no other.
-func scan(in io.Reader, member []byte) ([]Observation, error) {
+func scan(in io.Reader, wants func(line []byte) bool) ([]Observation, error) {
 	file := &endWatch{Reader: in}
 	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
 	if err != nil {
@@ -152,7 +179,7 @@ func scan(in io.Reader, member []byte) ([]Observation, error) {
 			damage = errBadLine
 		case err != nil:
 			return found, fmt.Errorf("the file is damaged: %w", err)
-		case bytes.Contains(line, member):
+		case wants(line):
 			var o Observation
 			if json.Unmarshal(line, &o) == nil {
 				found = append(found, o)

@@ -44,7 +44,7 @@ func checkTorn(in *io.SectionReader) error {
 	}
 	// The last frame is torn, and an earlier one may be damaged as well.
 	before := io.NewSectionReader(in, 0, in.Size()-int64(len(frame)))
-	if _, err := scan(before, []byte(frameMagic)); errors.Is(err, errCut) {
+	if _, err := scan(before, containing([]byte(frameMagic))); errors.Is(err, errCut) {
 		return checkTorn(io.NewSectionReader(before, 0, before.Size()))
 	}
 	return nil

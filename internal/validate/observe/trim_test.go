@@ -108,7 +108,7 @@ func TestNoLineHidesLaterOnes(t *testing.T) {
 		found int
 	}{{long(200 << 10), 2}, {long(2 * maxLineSize), 1}, {`{"name":"a.test",`, 1}} {
 		file := encoder.EncodeAll([]byte(test.line+"\n"+long(1)+"\n"), nil)
-		if found, err := scan(bytes.NewReader(file), []byte(`"name":"a.test"`)); len(found) != test.found || (err == nil) != (test.found == 2) {
+		if found, err := scan(bytes.NewReader(file), containing([]byte(`"name":"a.test"`))); len(found) != test.found || (err == nil) != (test.found == 2) {
 			t.Errorf("after a line of %d bytes: found %d, %v", len(test.line), len(found), err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"errors"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -55,6 +56,21 @@ func Key(spki []byte) error {
 		return checkSize("ML-DSA-87", key, 2592)
 	}
 	return errors.New("the key's algorithm is not supported; use RSA (not RSA-PSS), P-256, P-384, Ed25519 or ML-DSA")
+}
+
+// KeyTypes lists what [KeyType] returns for a key that is fit.
+func KeyTypes() []string {
+	return []string{"rsa", "p256", "p384", "ed25519", "ml-dsa-44", "ml-dsa-65", "ml-dsa-87"}
+}
+
+// KeyType names the algorithm of a DER SubjectPublicKeyInfo.
+func KeyType(spki []byte) string {
+	algorithm, _, _ := splitKey(spki)
+	known := []string{algorithmRSA, algorithmP256, algorithmP384, algorithmEd25519, algorithmMLDSA44, algorithmMLDSA65, algorithmMLDSA87}
+	if i := slices.Index(known, algorithm); i >= 0 {
+		return KeyTypes()[i]
+	}
+	return "other"
 }
 
 func splitKey(input cryptobyte.String) (algorithm string, key []byte, ok bool) {

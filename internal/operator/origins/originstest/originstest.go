@@ -65,6 +65,17 @@ func (s *Script) Enter(r *request.Request) uint64 {
 	return index
 }
 
+// EnterAll publishes one slice with an entry for each record, which has its request, door and validators.
+func (s *Script) EnterAll(records ...apply.Record) (first uint64) {
+	first = s.State.Size()
+	for i := range records {
+		r := &records[i]
+		r.ID, r.Index, r.Stamp = r.Request.ID(s.Policy), first+uint64(i), s.State.Batch()
+	}
+	s.publish(records...)
+	return first
+}
+
 func (s *Script) note(id request.ID, index uint64) {
 	s.entries[id] = revocation.Merge(s.entries[id], revocation.New([]revocation.Range{revocation.One(index)}, nil))
 }
@@ -76,7 +87,11 @@ func (s *Script) Grant(r *request.Request) {
 
 func (s *Script) slice(r apply.Record) {
 	r.Door, r.Stamp, r.Validators = 1, s.State.Batch(), s.Policy.Members()
-	signed := s.step(s.State.Earliest(), r)
+	s.publish(r)
+}
+
+func (s *Script) publish(records ...apply.Record) {
+	signed := s.step(s.State.Earliest(), records...)
 	s.must(s.open.Append(s.State.Batch(), s.State.Frontier(), s.State.Entries()))
 	s.must(s.Store.PublishSlice(signed))
 }
