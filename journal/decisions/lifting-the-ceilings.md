@@ -43,3 +43,7 @@ The allowance for orders, about 2,000 a second at one door, stays. Under one nam
 ## A slice's 7 MiB stays
 
 It holds about 7,800 of this mix, and the largest slice at 3,100 had 4,134. A change must fit a message of 8 MiB, and the bounds on what liars can make others hold are multiples of that. So it should be split in pages rather than raised, once a run comes near it.
+
+## The question for more machines
+
+**Does the endorser's change by itself stop the fall at 2,300 a second, and what does d1b47349 issue at 3,100?** The fall needs full machines and a consortium at full size, so it takes the same 192 cores as the first table, for about 18 minutes.
