@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -88,21 +89,26 @@ func (e *endorser) prepareOrders() {
 	e.tested = e.acme.Desk.Prepare(orders)
 }
 
-// askAboutOrders asks at once for all that Facts would ask the orders' desk. Of a request that comes twice, it takes the first.
+// askAboutOrders asks at once for all that Facts would ask the orders' desk. Of an order that comes twice it takes only the first, since a grant may come between.
 func (e *endorser) askAboutOrders(t *slicer.Examine) {
 	var items []seal.Item
-	e.known = map[*request.Request]verdict.Facts{}
+	seen := map[mtc.Hash]bool{}
 	for _, parcel := range t.Parcels {
 		for _, it := range parcel.Items {
-			_, repeated := e.known[it.Request]
-			if err, checked := e.proofs[it.Request]; checked && err == nil && !repeated && !t.OnlyHeld && e.kindOf(it) == orderKind {
-				items, e.known[it.Request] = append(items, it), verdict.Facts{}
+			if err, checked := e.proofs[it.Request]; !checked || err != nil || !it.IsOrder() {
+				continue
 			}
+			id := it.Request.OrderID(t.Policy)
+			if !seen[id] && !t.OnlyHeld && e.kindOf(it) == orderKind {
+				items = append(items, it)
+			}
+			seen[id] = true
 		}
 	}
 	if items == nil {
 		return
 	}
+	e.known = make(map[*request.Request]verdict.Facts, len(items))
 	for i, f := range e.acme.Desk.FactsOfAll(items) {
 		e.known[items[i].Request] = f
 	}

@@ -4,7 +4,8 @@ Estimates had named five things that stop an operator before 6,400 a second. [A 
 
 ## The endorser and the orders' lock
 
-An endorser took the lock twice for each order. It now takes it once for the facts of 64, and once to grant 64. So `examine` decides all of a task's items before it grants any. That is safe, since a grant always had to refuse an order that had changed since its facts: other tasks run beside it.
+An endorser took the lock twice for each order. It now takes it once for the facts of 64, and once to grant 64. So `examine` puts its grants off, until the task ends or comes to one of their orders again.
+At first it had no such stop. Seed 67100125 then failed: the simulator's stand-in for the orders relies on a task's facts showing its own grants. The real machine checks again, but now each order's calls keep their old sequence.
 
 - A grant also tested each RSA key again. That is free while the memory of tests has the key, but that memory loses keys as the delay grows. Those tests, one after another, took up to 9 s in 20 of an operator's seven tasks. A key that the same task has passed is no longer tested again.
 - The caches of orders and of accounts each had one lock, for which the holder of the orders' lock sometimes waited. Each now has 64.

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -66,10 +67,7 @@ func (with Tools) held(id request.ID, batch uint64) (stamp uint64, held bool) {
 }
 
 func (with Tools) examine(t *slicer.Examine) error {
-	var (
-		candidates []verdict.Candidate
-		settle     []func(request.Verdict) // for each
-	)
+	grants := grants{desk: with.Desk, orders: map[mtc.Hash]bool{}}
 	for i, parcel := range t.Parcels {
 		for j, it := range parcel.Items {
 			stamp, held := with.held(it.ID, parcel.Batch)
@@ -79,6 +77,9 @@ func (with Tools) examine(t *slicer.Examine) error {
 			if held != it.Held && !it.IsOrder() && it.CountsIn(t.Policy, parcel.Batch) {
 				// Operators can differ on whether a request with no receipt was held. Each judges it as it knows it.
 				it.Stamp, it.Held = stamp, held
+			}
+			if it.IsOrder() {
+				grants.comeTo(it.Request.OrderID(t.Policy))
 			}
 			facts, err := with.facts(t, it)
 			if err != nil {
@@ -91,18 +92,15 @@ func (with Tools) examine(t *slicer.Examine) error {
 				}
 			}
 			if v := verdict.Decide(t.Policy, parcel.Ref, it, facts); v.Yes() && !it.IsEnding() {
-				candidates, settle = append(candidates, verdict.Candidate{Parcel: parcel.Ref, Item: it, Was: facts.Order}), append(settle, say)
+				grants.add(verdict.Candidate{Parcel: parcel.Ref, Item: it, Was: facts.Order}, say)
 			} else {
 				say(v)
 			}
 		}
 	}
-	granted := len(candidates) > 0
+	granted := grants.finish()
 	if !granted {
 		return nil
-	}
-	for n, v := range GrantAll(with.Desk, candidates) {
-		settle[n](v)
 	}
 	if err := with.Desk.Sync(); !errors.Is(err, verdict.ErrUnwritten) {
 		return err

@@ -3,6 +3,7 @@ package slicedriver_test
 import (
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -159,5 +160,35 @@ func TestAnOverdueBatchGivesAYesOnlyToAHeldRequest(t *testing.T) {
 				t.Errorf("overdue is %t, and held is %t: got %+v", overdue, it.ID == held.ID, v)
 			}
 		}
+	}
+}
+
+// A recorder notes the order of its calls.
+type recorder struct {
+	desk
+	calls *string
+}
+
+func (r recorder) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
+	*r.calls += "F"
+	return r.desk.Facts(p, it)
+}
+
+func (r recorder) GrantAll(candidates []verdict.Candidate) []request.Verdict {
+	*r.calls += strconv.Itoa(len(candidates))
+	return make([]request.Verdict, len(candidates))
+}
+
+func TestGrantsAreMadeTogetherButBeforeTheSameOrdersFacts(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	task, calls := &slicer.Examine{Policy: p}, ""
+	for _, name := range []string{"a.test", "b.test", "c.test", "a.test"} {
+		r := sealtest.Item(p, 0, 0).Request
+		r.Method, r.Names = request.ACME, []string{name}
+		task.Parcels = append(task.Parcels, seal.Pack(p, 1, 0, 0, []seal.Item{sealtest.Wrap(p, r)}, sealtest.Unsigned))
+		task.Verdicts = append(task.Verdicts, []request.Verdict{{}})
+	}
+	if err := (slicedriver.Tools{Origins: &index{}, Desk: recorder{calls: &calls}}).Perform(task); err != nil || calls != "FFF3F1" {
+		t.Errorf("the calls are %s; %v", calls, err)
 	}
 }

@@ -121,20 +121,3 @@ type Desk interface {
 	// Sync returns [verdict.ErrUnwritten] if all is on disk but what concerns ACME orders.
 	Sync() error
 }
-
-// A BulkDesk is a [Desk] to which many grants cost less together than one by one.
-type BulkDesk interface {
-	GrantAll([]verdict.Candidate) []request.Verdict
-}
-
-// GrantAll returns what a desk's Grant says of each candidate, in order.
-func GrantAll(d Desk, candidates []verdict.Candidate) []request.Verdict {
-	if bulk, ok := d.(BulkDesk); ok {
-		return bulk.GrantAll(candidates)
-	}
-	verdicts := make([]request.Verdict, len(candidates))
-	for i, c := range candidates {
-		verdicts[i] = d.Grant(c.Parcel, c.Item, c.Was)
-	}
-	return verdicts
-}
