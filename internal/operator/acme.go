@@ -23,7 +23,7 @@ const pollsPerCore = 1000
 func (o *Operator) openACME() (err error) {
 	o.acme, err = runner.Open(runner.Options{
 		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: o.parts.Disk, Keys: o.keys, Secret: o.member.identity.PassSecret(),
-		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
+		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load, Roomy: o.config.Workers.Listen != "",
 		Validator: watched{wrap[runner.Validator](o.parts.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk,
 		Held: o.upgrade, Logged: o.Logged, Entered: o.entered, HasEntry: o.hasEntry, Doubted: func() policy.Set { return o.view().Doubted },
 		Endings: o.Endings(), End: o.End, Current: o.confirmSlices, Signed: o.Current,

@@ -79,7 +79,7 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 		})
 	}
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
-		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Logger: o.Logger,
+		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Roomy: o.Roomy, Logger: o.Logger,
 		Begin: begin, Resume: func(o *order.Order) bool { return s.machine.Resume(o) },
 		Entered:  func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
 		HasEntry: func(batch uint64, id, key mtc.Hash) bool { return o.HasEntry(request.NewID(o.Policy, batch, id, key)) },

@@ -58,6 +58,8 @@ type Options struct {
 	// Dir is an existing folder for the accounts and orders.
 	Dir  string
 	Disk disk.Disk // may be nil
+	// Roomy is that of [orderstore.Options].
+	Roomy bool
 	// ShortOfDisk, which may be nil, says when to store far fewer accounts.
 	ShortOfDisk func() bool
 	// ManyAccounts, likewise, says when they have outgrown their part of the disk.

@@ -51,7 +51,7 @@ func (f Footprint) on(cores int, memory uint64) Footprint {
 }
 
 // besideHeap is what Go's limit does not count: the program itself (40 MiB), Pebble's caches and
-// memtables if cgo is on (120), and mapped files.
+// memtables if cgo is on (120, or up to 400 in a Core), and mapped files.
 const besideHeap = 256 << 20
 
 var (

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,35 +23,42 @@ func random(size int) []byte {
 func versionsOf(serial int, own bool) (versions []*order.Order) {
 	o := order.Order{ID: mtc.Hash(random(32)), Results: make([]order.Result, 1)}
 	o.Terms = order.Terms{Account: random(91), Salt: random(58), Names: []string{fmt.Sprintf("www.site%d.test", serial)}}
+	unsent := random(5200) // the mean of scenarios/reissue.toml
 	save := func() { versions = append(versions, new(o)) }
 	if own {
 		for o.Owner = rand.Text(); len(versions) <= int(order.Valid); save() {
 			o.Authzs = []order.Authz{{State: order.State(len(versions)), At: time.Now().Unix()}}
 		}
-		o.Unsent = random(1200)
+		o.Unsent = unsent
 	}
 	o.Results = []order.Result{{Tried: true, Verdict: request.Verdict{Checked: time.Now().Unix()}}}
 	save()
-	o.KeyHash, o.Passes, o.Stamped = o.ID, random(112), true
-	if save(); own {
-		o.Unsent = nil
-		save()
-	}
+	o.KeyHash, o.Passes, o.Stamped, o.Unsent = o.ID, random(112), true, unsent
+	save()
+	o.Unsent = nil
+	save()
 	return versions
 }
 
 // BenchmarkOrders is an operator that is the front door of three orders in ten, all in one batch.
 // Run it with -benchtime 5400000x for an hour at 1,500 a second.
 func BenchmarkOrders(b *testing.B) {
-	const together, unshrunk = 200, 7500
+	const together, unsent, unshrunk = 200, 3000, 7500
+	var last []*order.Order // versions, which come with the entry
+	before := bytesWritten()
 	s, _ := open(b, b.TempDir())
 	s.HasEntry = func(uint64, mtc.Hash, mtc.Hash) bool { return true }
 	for first := 0; first < b.N; first += together {
 		var steps [6][]*order.Order
 		for n := first; n < first+together; n++ {
-			for i, o := range versionsOf(n, n%10 < 3) {
+			versions := versionsOf(n, n%10 < 3)
+			for i, o := range versions[:len(versions)-1] {
 				steps[i] = append(steps[i], o)
 			}
+			last = append(last, versions[len(versions)-1])
+		}
+		if due := len(last) - unsent; due > 0 {
+			steps[0], last = append(steps[0], last[:due]...), last[due:]
 		}
 		for _, r := range s.shrinker.queue[:max(0, len(s.shrinker.queue)-unshrunk)] {
 			r.due = time.Time{}
@@ -63,6 +71,7 @@ func BenchmarkOrders(b *testing.B) {
 		}
 	}
 	b.StopTimer()
+	b.ReportMetric(float64(bytesWritten()-before)/float64(b.N), "written-B/op")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
@@ -72,4 +81,10 @@ func BenchmarkOrders(b *testing.B) {
 	b.ReportMetric(time.Since(began).Seconds(), "s/start")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB-of-heap")
 	b.ReportMetric(float64(sizeOf(b, s.Dir)/b.N), "disk-B/op")
+}
+
+func bytesWritten() int64 {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return u.Oublock * 512
 }

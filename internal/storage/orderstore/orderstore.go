@@ -25,6 +25,10 @@ import (
 // damagedSuffix ends the name of a folder that was set aside.
 const damagedSuffix = ".damaged"
 
+// roomyMemory keeps five seconds of writes out of the tables, at 1,500 orders a second. Most of
+// what is written is unsent requests, which are gone by then.
+const roomyMemory = 384 << 20
+
 // ErrUnsalvaged means that a store is damaged, and what is left of it could not be copied. It may be opened again.
 var ErrUnsalvaged = errors.New("they are damaged, and cannot be copied")
 
@@ -33,6 +37,8 @@ type Options struct {
 	Disk   disk.Disk // may be nil
 	Dir    string
 	Period time.Duration // of the policy
+	// Roomy lets the store take roomyMemory. It then writes about half as much under load, and takes a second to open.
+	Roomy bool
 	// Entered returns an order of a batch as the log has it, or [order.ErrUnknown], or [order.ErrUnsure].
 	Entered func(id mtc.Hash, batch uint64) (*order.Order, error)
 	// HasEntry reports whether Entered would find an order with the hash of that key.
@@ -89,7 +95,11 @@ func (s *Store) open() (unsent []*order.Order, _ error) {
 	if err := s.adoptSalvaged(); err != nil {
 		return nil, err
 	}
-	db, err := kv.Open(s.Disk, s.Dir, s.noteMended)
+	memory := 0 // the usual
+	if s.Roomy {
+		memory = roomyMemory
+	}
+	db, err := kv.OpenSized(s.Disk, s.Dir, memory, s.noteMended)
 	if err != nil {
 		return nil, err
 	}
