@@ -14,7 +14,7 @@ const (
 	// It is leastGap, and a millisecond more for each thing that the last step wrote,
 	// up to mostGap. An event on its own does not wait.
 	leastGap = 25 * time.Millisecond
-	mostGap  = 50 * time.Millisecond
+	mostGap  = 32 * time.Millisecond
 	// retryPause is the wait after a failed write.
 	retryPause = time.Second
 )
