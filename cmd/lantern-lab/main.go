@@ -19,7 +19,7 @@ import (
 
 // The scheduler's settings are the whole process's, so they are not left to the commands, which tests run side by side.
 func init() {
-	if len(os.Args) > 1 && (os.Args[1] == "operator") {
+	if len(os.Args) > 1 && (os.Args[1] == "operator" || os.Args[1] == "node") {
 		pace.SlackenTimers()
 		go pace.FitProcs()
 	}
