@@ -153,8 +153,10 @@ func TestTheImportIsNotDoneBeforeItsLastSliceIsSigned(t *testing.T) {
 		thief := &acmeclient.Account{Client: w.client(7), Key: oldKey("changed", 0).Signer(), URL: doorURL(7) + pathAccount + oldID("changed")}
 		w.refused(errorOf(thief.NewOrder(w.ctx, "a.test")), http.StatusServiceUnavailable, typeServerInternal, "last release")
 		w.endings.unsignedFor.Store(0)
-		time.Sleep(time.Minute)
-		w.checkOldAccounts(7)
+		time.Sleep(5 * time.Second)
+		w.refused(errorOf(thief.NewOrder(w.ctx, "a.test")), http.StatusBadRequest, typeMalformed)
+		owner := &acmeclient.Account{Client: thief.Client, Key: oldKey("changed", 2).Signer(), URL: thief.URL}
+		must(owner.NewOrder(w.ctx, "a.test"))
 	})
 }
 
