@@ -8,3 +8,5 @@
 `TestKnownBugAHungDoorTakesConnections` shows the cause.
 
 **Cost.** None in the code.
+
+**Since then** the shipped units have a watchdog, which [ends a hang after 10 s](../../decisions/stepping-aside.md#the-watchdog).
