@@ -56,7 +56,9 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 	monitor := serve.NewMonitor(log, metrics)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return heap.Pace(ctx, heap.Worker) })
-	g.Go(func() error { watchdog.Run(ctx, func() bool { return false }); return nil })
+	alive, exit := context.WithCancel(context.WithoutCancel(ctx)) // A stop can outlast the watchdog's patience.
+	defer exit()
+	go watchdog.Run(alive, func() bool { return false })
 	if c.Checks() {
 		transport := link.NewTransport(c.Core, own.TLS())
 		defer transport.CloseIdleConnections()

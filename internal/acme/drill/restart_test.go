@@ -13,12 +13,14 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
@@ -80,6 +82,37 @@ func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
 	signalPeers(syscall.SIGCONT)
 	check(t, life.Wait())
 	start()
+}
+
+// Nothing keeps its socket, and it does not come back.
+func TestADoorThatIsStoppedStepsAsideAndFinishesItsOrder(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, labtest.Options{Scenario: consortium(time.Hour)})
+	ctx, door, name, waiter := t.Context(), lab.Operator(1), "drained.test", &owner{T: t, lab: lab}
+	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, door.ACME)).Register(ctx, newKey()))
+	o := must(a.NewOrder(ctx, name))
+	token := must(a.Challenge(ctx, o.Authorizations[0], request.DNS01)).Token
+	check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(a.Key))))))))
+	stopped := make(chan error, 1)
+	go func() { stopped <- door.Stop() }()
+	waiter.eventually(func() error {
+		check(t, a.Poll(ctx, o))
+		if c := must(acmeclient.Dial(ctx, http.DefaultClient, door.URL+acme.PathConsortium)); strings.HasPrefix(c.Directory.NewOrder, door.URL) {
+			return errors.New("its directory names itself")
+		}
+		return nil
+	})
+	if health, _ := a.Send(ctx, http.MethodGet, door.URL+acme.PathHealth, nil); health == nil || health.Status != http.StatusServiceUnavailable {
+		t.Errorf("the name's health check gets %+v", health)
+	}
+	for range 8 { // longer than any call or connection would keep it
+		time.Sleep(time.Second)
+		check(t, a.Poll(ctx, o))
+	}
+	check(t, a.Validate(ctx, o, request.DNS01))
+	check(t, a.Finalize(ctx, o, newKey()))
+	must(a.Collect(ctx, o))
+	check(t, <-stopped)
 }
 
 // The door has no lease meanwhile, so it serves no call that an account has signed.

@@ -29,7 +29,7 @@ type Event struct {
 	When  Step              `toml:"when"`
 	// For is how long the fault lasts. Without it, an operator stays down,
 	// slow or cut off to the end, except that it restarts at once on an old or
-	// empty disk.
+	// empty disk. After a stop or a restart, it counts from the operator's exit.
 	For tomlfile.Duration `toml:"for"`
 
 	Delay  tomlfile.Duration `toml:"delay"`   // of SlowDisk and SlowValidation
