@@ -31,7 +31,7 @@ const (
 	// stall is how long a core may take no step. It sends no pulse meanwhile, so none is echoed.
 	stall = 5 * time.Second
 	// drainTime bounds the wait for orders under way at a stop. The units' TimeoutStopSec must cover it.
-	drainTime = 30 * time.Second
+	drainTime = 20 * time.Second
 )
 
 const (

@@ -37,11 +37,12 @@ A stop first waits for orders whose clients are calling. The door notes, for eac
 | Wait until no call has come for some seconds | A door's own URL may never be quiet, and an idle door would be slow to stop |
 | Wait for every open order | Most abandoned orders stay open for hours |
 | Refuse new orders meanwhile | dehydrated has read the directory already, and exits. They are taken, and the next process finishes them |
+| Wait for 30 s | That was built first. A busy door always has an order of a hundred names, so every stop took the whole bound, and three doors stood aside at once in an upgrade. 20 s and the last five still cover any call that was open at the signal |
 | Always give the DNS its 10 s | Only a door whose check has been asked lately needs to |
 
 At the old bug's script, which restarts a door twice at twice its capacity, 146 finalizes were slow at a stop, and none was lost. That was with the drain alone. What is still open at its end now gets a 307 or `badNonce` as well.
 
-**A wrong guess:** that the lab needed no change. An overdue restart held up all later events until the operator had exited, so the first run had no broken resolver and half a full disk, and reported 100%. A stop also used up the time for which its operator was to be away. Both are mended.
+**A wrong guess:** that the lab needed no change. An overdue restart held up all later events until the operator had exited, so the first run had no broken resolver and half a full disk, and reported 100%. A stop also used up the time for which its operator was to be away. And a second restart killed an operator that was still draining. All three are mended.
 
 **No call is held beyond 25 s.** Each wait had its own limit, and they added up: 20 s for the start, 20 s for the lease, and then 25 s for the disk or 11 s for a search. One deadline now ends them all, for registrations and calls about orders. dehydrated has no limit of its own, and is still kept for longer.
 

@@ -147,12 +147,15 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 		release() // An operator that stands still cannot stop cleanly.
 	}
 	if stops && len(e.Workers) == 0 {
-		announce() // It first finishes its orders, and no other event waits for that.
+		announce() // It first finishes its orders, and no other operator's event waits for that.
 	}
-	if len(e.Workers) > 0 {
+	if stops || len(e.Workers) > 0 {
 		before := time.Now()
 		defer c.awaitRestarts(e)()
 		began = began.Add(time.Since(before))
+	}
+	if e.Action == scenario.Restart && len(e.Workers) == 0 {
+		defer pace.For(ctx, time.Second) // until the new process can take a signal
 	}
 	var undo func() error
 	var err error
@@ -170,8 +173,8 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 	return c.undoAt(ctx, e, began.Add(e.For.Duration), undo)
 }
 
-// awaitRestarts waits while a worker of one of e's operators is being restarted, as its people would:
-// a worker may take long to stop. If e is a restart, later events then wait until done is called.
+// awaitRestarts waits while one of e's operators, or a worker of one, is being restarted, as its people would:
+// either may take long to stop. If e is a restart, later events then wait until done is called.
 func (c *Cluster) awaitRestarts(e scenario.Event) (done func()) {
 	cores := slices.DeleteFunc(slices.Clone(c.Operators), func(n *Node) bool { return !mayStrike(e, n.Number) })
 	for _, n := range cores {

@@ -43,7 +43,7 @@ type Node struct {
 
 	// cutting is held from a power cut until the disk is as that leaves it.
 	cutting sync.Mutex
-	// restarting is held while an event restarts some of an operator's workers.
+	// restarting is held while an event restarts an operator, or some of its workers.
 	restarting sync.Mutex
 
 	mu       sync.Mutex
