@@ -270,6 +270,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [a-bare-quorum-in-the-simulator](decisions/a-bare-quorum-in-the-simulator.md) | A bare quorum in the simulator | Current |
 | [one-simulator](decisions/one-simulator.md) | One simulator for ACME and the log | Current |
 | [owners-with-one-url](decisions/owners-with-one-url.md) | Owners who have only the consortium's URL | Current |
+| [the-names-dns](decisions/the-names-dns.md) | The name's DNS, and the drill with real clients | Current |
 | [good-orders-that-became-invalid](decisions/good-orders-that-became-invalid.md) | Why 309 good orders became invalid in a large run | Current |
 
 ## Reviews

@@ -61,4 +61,5 @@ The wrong guess was that 800 orders a second would fit because 400 take 12 cores
 
 `scenarios/ci/one-name.toml` has 700 good owners and takes 90 s. In eight runs on two to four cores, half of them on dae14858, it had 0 or 1 misses, and 10 to 24 owners lost with their door.
 Its bounds are counts: `known_misses = 5`, at first 15, and `lost_with_door = 50`. **`known_misses` must go** once a door steps aside and the directory stays under the name, and `lost_with_door` should then fall to about 30.
+It has gone, and CI now allows no miss. With both changes, five runs on four busy cores had none, and lost 43, 13, 24, 16 and 13 with their door. So that bound stays at 50. The model of the DNS has [changed a little](the-names-dns.md).
 Every fault in it ends. A first draft killed one operator for good while another was out, and an order stayed `processing` to the end, probably the known issue of an order that only five passed.

@@ -141,12 +141,8 @@ func (r *Report) checkFirstTry(b scenario.Bounds, v *Violations) {
 	allowed := int(math.Floor((1-b.FirstTry)*float64(r.WithOneURL-r.LostWithDoor) + rounding))
 	speed := Speed{"first_try", r.FirstTry, b.FirstTry, r.Missed <= allowed && r.FirstTry > 0}
 	r.Speed = append(r.Speed, speed)
-	switch {
-	case speed.Met:
-	case r.Missed <= allowed+b.KnownMisses && r.FirstTry > 0:
-		v.Addf(Slow, "%v", speed)
-	default:
-		v.Addf(OutOfBounds, "%v: %d good owners failed in their first run with no excuse, and %d may", speed, r.Missed, allowed+b.KnownMisses)
+	if !speed.Met {
+		v.Addf(OutOfBounds, "%v: %d good owners failed in their first run with no excuse, and %d may", speed, r.Missed, allowed)
 	}
 }
 

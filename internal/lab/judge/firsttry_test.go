@@ -74,8 +74,6 @@ func TestTheBoundsOnFirstTry(t *testing.T) {
 	}{
 		{"first_try = 0.9999", FirstRuns{Succeeded: 9998}, nil},
 		{"first_try = 0.9999", FirstRuns{Succeeded: 9997}, []Rule{OutOfBounds}},
-		{"first_try = 0.9999\nknown_misses = 5", FirstRuns{Succeeded: 9993}, []Rule{Slow}},
-		{"first_try = 0.9999\nknown_misses = 5", FirstRuns{Succeeded: 9992}, []Rule{OutOfBounds}},
 		{"first_try = 1\nlost_with_door = 7", struck(9993, 0, 100, 7), nil},
 		{"first_try = 1\nlost_with_door = 7", struck(9992, 0, 100, 8), []Rule{OutOfBounds}},
 		{"lost_with_door = 0", struck(9999, 0, 100, 1), []Rule{OutOfBounds}},

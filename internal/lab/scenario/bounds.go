@@ -63,8 +63,6 @@ type Bounds struct {
 	// fault excuses. LostWithDoor, if it is set, is the most that may be excused. Both need Load.OneName.
 	FirstTry     float64 `toml:"first_try"`
 	LostWithDoor *int    `toml:"lost_with_door"`
-	// KnownMisses is how many owners short of FirstTry are a known issue, and count only as a miss of speed.
-	KnownMisses int `toml:"known_misses"`
 
 	// These are no bounds if they are zero.
 	Calls        float64           `toml:"calls"`         // before its receipt, on average, for a native request that had to wait
@@ -105,7 +103,7 @@ func (b Bounds) check(batches int) error {
 		b.WaitP50.Duration, b.WaitP99.Duration, b.FinalizeP50.Duration, b.FinalizeP99.Duration, b.SmallWaitP99.Duration,
 		b.RecoveredP99.Duration, b.RecoveredAt.Duration, b.CatchUp.Duration, b.HeldUp.Duration)
 	switch {
-	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued, b.KnownMisses) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
+	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB, b.Rate) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	case outside(b.Overloaded, batches+1) || b.Goodput > 0 && len(b.Overloaded) == 0:
 		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches)

@@ -24,8 +24,8 @@ func (l *Load) HasStockClients() bool {
 
 func (s *Scenario) checkOneName() error {
 	switch b := s.Bounds; {
-	case !s.Load.OneName && (b.FirstTry > 0 || b.LostWithDoor != nil || b.KnownMisses > 0):
-		return errors.New("[bounds]: first_try, lost_with_door and known_misses need load.one_name")
+	case !s.Load.OneName && (b.FirstTry > 0 || b.LostWithDoor != nil):
+		return errors.New("[bounds]: first_try and lost_with_door need load.one_name")
 	case !s.Load.OneName:
 	case s.Load.ACME == 0 || !s.Load.HasStockClients() && s.Load.ACMEProviders.Count == 0:
 		return errors.New("[load]: one_name needs a share of acme, and acme_providers or clients other than prompt, which chooses its own doors")

@@ -102,7 +102,6 @@ func (s *Scenario) Scale(factor float64) error {
 	}
 	scale(&s.Load.ACMEProviders.Open)
 	scale(&s.Bounds.Issued)
-	scale(&s.Bounds.KnownMisses)
 	if s.Bounds.LostWithDoor != nil {
 		scale(s.Bounds.LostWithDoor)
 	}
