@@ -161,7 +161,9 @@ func (l *limits) byFinalized(account string, names []string) limit.Charge {
 	if !special {
 		own = Override{Account: account}
 	}
-	return l.charge(limit.NamesByAccount, own.holder()+" and finalized", own.PerHour, len(names))
+	c := l.charge(limit.NamesByAccount, own.holder(), own.PerHour, len(names))
+	c.Key = "finalized " + c.Key
+	return c
 }
 
 // failed counts a failed challenge.

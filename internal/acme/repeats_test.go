@@ -212,7 +212,7 @@ func TestALiarsRepeatsUseUpNoLimitOfTheirSigner(t *testing.T) {
 			w.finalized(a, "a.test")
 			w.finalized(a, "a.test")
 			dns.from = "198.51.100.8" // Nor do more addresses get the signer more certificates.
-			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 429, typeRateLimited, "and finalized")
+			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 429, typeRateLimited, "finalized names")
 		}
 		if payer := w.shutTill(false).Payer; !strings.HasSuffix(payer, path.Base(provider.URL)+" from 192.0.2.1") {
 			t.Errorf("the provider's disk is charged to %s", payer)
