@@ -51,7 +51,7 @@ func (d *desk) set(f func()) {
 	f()
 }
 
-func (d *desk) Join(_ line.Owner, _ []string, _ bool, turn func(bool)) func() bool {
+func (d *desk) Join(_ line.Owner, _ []string, _ request.Method, turn func(bool)) func() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.joins++; d.shut {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
+	"github.com/lantern-trust/lantern/request"
 )
 
 const (
@@ -22,14 +23,26 @@ const (
 )
 
 // Crowded reports whether some host or domain has more names than it takes, or
-// has lately throttled. If none has, every claim is granted at once.
-func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() }
-
-// A Target is a host, or the name servers of a domain.
-type Target struct {
-	Key  uint64
-	Host bool
+// has lately throttled, or sockets are short. If not, no request has any demands.
+func (v *Validator) Crowded() bool {
+	return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() || v.socketsShort()
 }
+
+// A Target is something that only some requests have to wait for.
+type Target struct {
+	Kind TargetKind
+	Key  uint64
+}
+
+// A TargetKind says what a Target is.
+type TargetKind uint8
+
+// The kinds of target.
+const (
+	NameServers TargetKind = iota // of a domain
+	Host                          // that serves a site
+	LongSockets                   // this operator's, for sites that linger
+)
 
 // A Demand is how many of a request's names a target would get.
 type Demand struct {
@@ -37,57 +50,72 @@ type Demand struct {
 	Names int
 }
 
-// Demands returns a request's demands on those of its hosts and name servers that are crowded.
-func (v *Validator) Demands(ctx context.Context, names []string, visited bool) (demands []Demand) {
+// Demands returns a request's demands on the targets that are crowded. That on the sockets, if any, is last.
+func (v *Validator) Demands(ctx context.Context, names []string, method request.Method) (demands []Demand) {
 	weights, firsts := make(map[Target]int, 1), make([]string, 0, 1)
 	for _, name := range names {
-		domain := Target{Key: v.domainKey(name)}
+		domain := Target{NameServers, v.domainKey(name)}
 		if weights[domain] == 0 && len(firsts) < maxClaimed {
 			firsts = append(firsts, strings.TrimPrefix(name, "*."))
 		}
 		weights[domain]++
 	}
-	if visited && v.prompt.visits.Crowded() {
-		for _, addresses := range v.locate(ctx, firsts) {
-			weights[Target{v.hostKey(v.route(addresses)), true}] += len(names) / len(firsts)
-		}
+	var sites map[string][]netip.Addr
+	short := v.socketsShort()
+	if !method.ByDNS() && (short || v.prompt.visits.Crowded()) {
+		sites = v.locate(ctx, firsts)
+	}
+	for _, addresses := range sites {
+		weights[Target{Host, v.hostKey(v.route(addresses))}] += len(names) / len(firsts)
 	}
 	for target, names := range weights {
 		if v.poolOf(target).Limits(target.Key) {
 			demands = append(demands, Demand{target, names})
 		}
 	}
+	if short && len(sites) > 0 && sites[firsts[0]] != nil && v.lingers(ctx, firsts[0], method, sites[firsts[0]]) {
+		demands = append(demands, Demand{Target{Kind: LongSockets}, len(names)})
+	}
 	return demands
 }
 
 // locate leaves out a name that cannot be found, which will cost no host anything.
-func (v *Validator) locate(ctx context.Context, names []string) (addresses [][]netip.Addr) {
-	found := make(chan *Result, len(names))
+func (v *Validator) locate(ctx context.Context, names []string) map[string][]netip.Addr {
+	type site struct {
+		name      string
+		addresses []netip.Addr
+	}
+	sites, found := make(map[string][]netip.Addr, len(names)), make(chan site, len(names))
 	ctx, cancel := context.WithTimeout(ctx, claimLookup)
 	defer cancel()
 	for _, name := range names {
-		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.policy.Period/16)}, whenDone(func(r *Result) { found <- r }))
+		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.policy.Period/16)}, whenDone(func(r *Result) { found <- site{name, r.Addresses} }))
 	}
 	for range names {
 		select {
-		case r := <-found:
-			if len(r.Addresses) > 0 {
-				addresses = append(addresses, r.Addresses)
+		case s := <-found:
+			if len(s.addresses) > 0 {
+				sites[s.name] = s.addresses
 			}
 		case <-ctx.Done():
 		}
 	}
-	return addresses
+	return sites
 }
 
-// Claim takes room at a target for names that have yet to come, and returns zero, if the target
-// will get to them within some time. Otherwise it returns how long to wait. It does not block.
-func (v *Validator) Claim(d Demand, within time.Duration) (wait time.Duration) {
-	return v.poolOf(d.Target).Claim(d.Key, d.Names, within)
+// Claim takes room at a target for names that have yet to come, if the target
+// will get to them within some time, and reports whether it has. It does not block.
+func (v *Validator) Claim(d Demand, within time.Duration) bool {
+	if d.Kind == LongSockets {
+		return v.claimSockets(d.Names)
+	}
+	return v.poolOf(d.Target).Claim(d.Key, d.Names, within) == 0
 }
 
 // Serves reports whether a target throttles, and yet is getting through its names.
-func (v *Validator) Serves(t Target) bool { return t.Host && v.service(t.Key) >= schedule.Serving }
+func (v *Validator) Serves(t Target) bool {
+	return t.Kind == Host && v.service(t.Key) >= schedule.Serving
+}
 
 // service looks back further than a minute, which is the usual window of a limit.
 func (v *Validator) service(host uint64) schedule.Service {
@@ -95,7 +123,7 @@ func (v *Validator) service(host uint64) schedule.Service {
 }
 
 func (v *Validator) poolOf(t Target) *schedule.Pool {
-	if t.Host {
+	if t.Kind == Host {
 		return v.prompt.visits
 	}
 	return v.prompt.lookups

@@ -55,10 +55,10 @@ func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
 }
 
 // mustWait reports whether a name's claim is refused, if seven doors are alike.
-func (w *world) mustWait(v *Validator, name string, visited bool, within time.Duration) bool {
-	return slices.ContainsFunc(v.Demands(w.Context(), []string{name}, visited), func(d Demand) bool {
+func (w *world) mustWait(v *Validator, name string, method request.Method, within time.Duration) bool {
+	return slices.ContainsFunc(v.Demands(w.Context(), []string{name}, method), func(d Demand) bool {
 		d.Names *= 7
-		return v.Claim(d, within) > 0
+		return !v.Claim(d, within)
 	})
 }
 
@@ -81,8 +81,8 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 		jobs = append(jobs, w.submit(v, r, urgent))
 	}
 	w.zone("elsewhere.test. A 192.0.2.2")
-	w.await("a claim is refused", func() bool { return w.mustWait(v, "tenant0.test", true, time.Second/3) })
-	if w.mustWait(v, "elsewhere.test", true, time.Second/3) || w.mustWait(v, "tenant0.test", false, time.Second/3) {
+	w.await("a claim is refused", func() bool { return w.mustWait(v, "tenant0.test", request.HTTP01, time.Second/3) })
+	if w.mustWait(v, "elsewhere.test", request.HTTP01, time.Second/3) || w.mustWait(v, "tenant0.test", request.DNS01, time.Second/3) {
 		t.Error("a name that will not be visited at that host was turned away")
 	}
 	limit.SetLimit(rate.Inf)

@@ -57,6 +57,7 @@ type Validator struct {
 	convoys      convoys
 	glances      *glances
 	fleets       fleets
+	lingering    lingering
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.

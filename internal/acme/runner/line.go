@@ -36,7 +36,7 @@ func (s *Orders) attend(m *order.Machine, o *order.Order, method request.Method,
 		p := &place{source: source}
 		s.places[o.ID] = p
 		p.gone = time.AfterFunc(clientGone, func() { s.endPlace(o.ID, p, false) })
-		p.leave = s.Line.Join(line.Owner{Source: source, Account: o.Owner}, o.Names, !method.ByDNS(),
+		p.leave = s.Line.Join(line.Owner{Source: source, Account: o.Owner}, o.Names, method,
 			func(granted bool) { s.endPlace(o.ID, p, granted) })
 	}
 }

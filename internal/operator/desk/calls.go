@@ -220,7 +220,7 @@ func (d *Desk) queue(s seat) {
 	r, p := e.Request, d.line.Find(e.Ticket)
 	known := p != nil
 	if !known {
-		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: !r.Method.ByDNS()}}
+		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, method: r.Method}}
 	}
 	w := &p.Value
 	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)
@@ -242,7 +242,7 @@ func (d *Desk) queue(s seat) {
 // admit has a request checked, if its source's allowance covers it, and reports whether it has. It needs a step.
 func (d *Desk) admit(p *place) bool {
 	w := &p.Value
-	a := &admitted{ticket: p.Ticket, owner: p.Owner, seats: w.seats}
+	a := &admitted{ticket: p.Ticket, owner: p.Owner, seats: w.seats, lingers: w.claims != nil && w.claims.lingers}
 	w.seats = nil
 	claim := d.claimOf(p.Owner, w.request)
 	if err := cmp.Or(d.checkTimeLeft(w), d.checkAllowance(claim)); err != nil {

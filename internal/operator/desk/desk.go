@@ -62,9 +62,10 @@ type Validator interface {
 	Sockets() int
 	Visits() line.Sockets
 	Crowded() bool
+	Timeout() time.Duration
 	Aside() int
-	Demands(_ context.Context, names []string, visited bool) []validate.Demand
-	Claim(_ validate.Demand, within time.Duration) time.Duration
+	Demands(_ context.Context, names []string, method request.Method) []validate.Demand
+	Claim(_ validate.Demand, within time.Duration) bool
 	Serves(validate.Target) bool
 	RegisteredDomain(name string) string
 }

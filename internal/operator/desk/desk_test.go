@@ -149,7 +149,7 @@ func TestOrdersHaveTurnsAsThereIsRoom(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		turns := make(chan string, 4)
 		join := func(name string) func() bool {
-			return o.Join(line.Owner{Source: name, Account: name}, []string{name, "www"}, true, func(bool) { turns <- name })
+			return o.Join(line.Owner{Source: name, Account: name}, []string{name, "www"}, request.HTTP01, func(bool) { turns <- name })
 		}
 		want := func(when string, want int) {
 			o.t.Helper()
@@ -180,7 +180,7 @@ func TestBothDoorsShareTheSocketsByStanding(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		turns := make(chan string, 4)
 		join := func(name string) {
-			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) { turns <- name })
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, request.HTTP01, func(bool) { turns <- name })
 		}
 		o.sockets = line.ByStanding{line.Passed: 100}
 		o.Note(line.Owner{Account: "regular"}, true)
@@ -211,7 +211,7 @@ func TestStrangersStepAsideSoonerAtABusyHost(t *testing.T) {
 		o.Note(line.Owner{Account: "good"}, true)
 		o.Note(line.Owner{Account: "bad"}, false)
 		for _, name := range []string{"bad", "new", "good"} {
-			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) {})
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, request.HTTP01, func(bool) {})
 			synctest.Wait()
 		}
 		if w := locked(o, &o.withins); len(w) != 3 || w[0] >= w[1] || w[1] >= w[2] {
@@ -224,7 +224,7 @@ func TestLineThatHasJustStoppedIsNotTakenToBeLong(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		owner := line.Owner{Source: "a", Account: "a"}
 		for range 100 {
-			o.Join(owner, []string{"a"}, true, func(bool) {})
+			o.Join(owner, []string{"a"}, request.HTTP01, func(bool) {})
 		}
 		time.Sleep(30 * time.Second)
 		early := o.Expect(owner)
@@ -242,7 +242,7 @@ func TestDeskIsBusyForAWhileAfterWorkHasHadToWait(t *testing.T) {
 				o.t.Errorf("%s: busy is %v", when, !want)
 			}
 		}
-		join := func() { o.Join(line.Owner{}, []string{"a.test"}, true, func(bool) {}) }
+		join := func() { o.Join(line.Owner{}, []string{"a.test"}, request.HTTP01, func(bool) {}) }
 		o.allow(1)
 		join()
 		want("with room", false)
@@ -288,7 +288,7 @@ func TestAnOrderHasItsTurnBeforeItsClientGivesUp(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		turns := make(chan string, 1000)
 		join := func(name string) {
-			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) { turns <- name })
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, request.HTTP01, func(bool) { turns <- name })
 			time.Sleep(time.Millisecond)
 		}
 		want := func(when string, after time.Duration, want int) {
@@ -333,7 +333,7 @@ func TestAnOrderThatFallsDueWhileItsTurnIsClaimedIsStillOverdue(t *testing.T) {
 		set(o, &o.queued, "crowded")
 		set(o, &o.claimTakes, 2*time.Second)
 		turns := make(chan bool, 1)
-		o.Join(line.Owner{}, []string{"crowded"}, true, func(granted bool) { turns <- granted })
+		o.Join(line.Owner{}, []string{"crowded"}, request.HTTP01, func(granted bool) { turns <- granted })
 		time.Sleep(line.Patience - time.Second)
 		o.allow(1)
 		if time.Sleep(10 * time.Second); len(turns) == 0 || !<-turns {

@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func (o *office) roomForChallenges(queued bool) (room line.ByDoor) {
@@ -55,7 +56,7 @@ func TestLagLeavesAnOrderASecond(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		var turns atomic.Int32
 		for i := range 100 {
-			o.Join(line.Owner{Account: fmt.Sprint(i)}, []string{"a"}, true, func(bool) { turns.Add(1) })
+			o.Join(line.Owner{Account: fmt.Sprint(i)}, []string{"a"}, request.HTTP01, func(bool) { turns.Add(1) })
 		}
 		o.Lag(1000)
 		o.allow(8)
@@ -73,7 +74,6 @@ func TestLagLeavesAnOrderASecond(t *testing.T) {
 
 func TestCallForARestingPlaceIsAnswered(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
-		o.hostsWait = 3 * time.Minute
 		set(o, &o.queued, "crowded")
 		o.allow(1)
 		o.want(o.call(o.t.Context(), time.Second, o.entries("crowded")), "[in line]", time.Second)

@@ -12,6 +12,7 @@ import (
 
 // One host that takes few checks would fill everyone's room. So a place whose host has a queue gives its turn back,
 // and waits in that host's own line, where it costs nothing. When the host has room for it, it has the next turn.
+// Sites that linger wait likewise, in one line for the sockets.
 
 // hostQueue is how long names may queue at a busy host once they have had their turns.
 const hostQueue = 2 * line.Span
@@ -25,6 +26,7 @@ type hostLine struct {
 // claims are the room that a place still needs at crowded targets.
 type claims struct {
 	demands []validate.Demand
+	lingers bool      // it had one on the sockets
 	at      *hostLine // that of the first, while the place waits there
 	standIn line.Place[*place]
 }
@@ -33,13 +35,13 @@ func (c *claims) waits() bool { return c != nil && c.standIn.Waiting() }
 
 // locate finds where the names of a place that has a turn would go.
 func (d *Desk) locate(ctx context.Context, p *place, names []string) {
-	demands := d.with.Validator.Demands(ctx, names, p.Value.visited)
+	demands := d.with.Validator.Demands(ctx, names, p.Value.method)
 	d.step(func() {
 		if len(demands) == 0 {
 			d.letIn(p)
 			return
 		}
-		p.Value.claims = &claims{demands: demands}
+		p.Value.claims = &claims{demands: demands, lingers: demands[len(demands)-1].Kind == validate.LongSockets}
 		d.claim(p)
 	})
 }
@@ -61,7 +63,7 @@ func (d *Desk) claimNext(p *place) bool {
 	c := p.Value.claims
 	demand := c.demands[0]
 	demand.Names *= d.checks.doorsLike(len(d.machine.Policy.Operators))
-	if d.with.Validator.Claim(demand, p.Standing().Part(d.mayQueue(p))) > 0 {
+	if !d.with.Validator.Claim(demand, p.Standing().Part(d.mayQueue(p))) {
 		return false
 	}
 	c.demands = slices.Delete(c.demands, 0, 1)

@@ -8,12 +8,13 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // joinCrowded puts so many of an account's orders in line for the host with a queue. Each says its account at its turn.
 func (o *office) joinCrowded(account string, count int, turns chan<- string) (leave []func() bool) {
 	for range count {
-		leave = append(leave, o.Join(line.Owner{Source: account, Account: account}, []string{"crowded"}, true, func(bool) { turns <- account }))
+		leave = append(leave, o.Join(line.Owner{Source: account, Account: account}, []string{"crowded"}, request.HTTP01, func(bool) { turns <- account }))
 	}
 	return leave
 }

@@ -34,6 +34,7 @@ type admitted struct {
 	finished     bool   // it is under way no longer
 	acknowledged bool
 	revokes      bool
+	lingers      bool // its site gave no answer to a preview
 	logged       bool // the log had it already, which outranks any noes
 	seats        seats
 
@@ -61,7 +62,7 @@ func (d *Desk) open(id request.ID, r *request.Request, a *admitted) bool {
 		d.attend(known, a.seats...)
 		return false
 	}
-	if !d.machine.Open(id, r) {
+	if a.lingers && !d.machine.Scout(id, r, 2*d.with.Validator.Timeout()) || !a.lingers && !d.machine.Open(id, r) {
 		d.with.Refused(1)
 		a.seats.end(errFull())
 		return false

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -33,10 +32,8 @@ import (
 // every request at once, and the log then has its certificate.
 type office struct {
 	*Desk
-	t      *testing.T
-	policy *policy.Policy
-	// hostsWait is how long a host with a queue puts a name off, if not two seconds.
-	hostsWait time.Duration
+	t         *testing.T
+	policy    *policy.Policy
 	names     int // that the operators have had room for
 	sockets   line.ByStanding
 	validator line.Validator
@@ -110,30 +107,29 @@ func (o *office) Sockets() int                        { return o.validator.Socke
 func (o *office) Visits() line.Sockets                { return o.visits }
 func (o *office) RegisteredDomain(name string) string { return name }
 
+func (o *office) Timeout() time.Duration      { return 30 * time.Second }
 func (o *office) Aside() int                  { return locked(o, &o.aside) }
 func (o *office) Serves(validate.Target) bool { return locked(o, &o.serves) }
 
-func (o *office) Demands(ctx context.Context, names []string, _ bool) []validate.Demand {
+func (o *office) Demands(ctx context.Context, names []string, _ request.Method) []validate.Demand {
 	pace.For(ctx, locked(o, &o.claimTakes))
 	o.lock.Lock()
 	defer o.lock.Unlock()
 	if o.located++; names[0] == o.queued {
-		return []validate.Demand{{Target: validate.Target{Host: true}, Names: 1}}
+		return []validate.Demand{{Target: validate.Target{Kind: validate.Host}, Names: 1}}
 	}
 	return []validate.Demand{{Names: 1}}
 }
 
-func (o *office) Claim(d validate.Demand, within time.Duration) time.Duration {
+func (o *office) Claim(d validate.Demand, within time.Duration) bool {
 	o.lock.Lock()
 	defer o.lock.Unlock()
-	if o.withins = append(o.withins, within); !d.Host || o.queued == "" {
-		return 0
+	if o.withins = append(o.withins, within); d.Kind != validate.Host || o.queued == "" {
+		return true
 	}
-	if o.hostRoom > 0 {
-		o.hostRoom--
-		return 0
-	}
-	return cmp.Or(o.hostsWait, 2*time.Second)
+	granted := o.hostRoom > 0
+	o.hostRoom = max(o.hostRoom-1, 0)
+	return granted
 }
 
 func (o *office) check(job validate.Job) {

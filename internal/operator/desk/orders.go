@@ -6,14 +6,15 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // busySpans outlasts the sockets that silent sites took while there was last room.
 const busySpans = 8
 
 // Join implements line.Orders.
-func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool) {
-	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, visited: visited, turn: turn}}
+func (d *Desk) Join(o line.Owner, names []string, method request.Method, turn func(granted bool)) (leave func() bool) {
+	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, method: method, turn: turn}}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.Value.due = time.AfterFunc(line.Patience, func() { d.fallDue(p) })

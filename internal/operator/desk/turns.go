@@ -23,9 +23,9 @@ type place = line.Place[waiter]
 
 // A waiter is what a desk keeps with a place.
 type waiter struct {
-	names   []string // while its owner is calling
-	visited bool
-	claims  *claims // once it has met a crowded host
+	names  []string // while its owner is calling
+	method request.Method
+	claims *claims // once it has met a crowded host
 
 	// For a native request:
 	request *request.Request // while its owner is calling

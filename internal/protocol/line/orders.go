@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // Patience, in line, and a challenge's own time are as long as Caddy waits.
@@ -15,12 +16,12 @@ const HostPatience = 10 * time.Minute
 // Orders is a front door's line, as its ACME server uses it. An order stands in it once,
 // before its first challenge. It is safe for concurrent use, and no method blocks.
 type Orders interface {
-	// Join takes a place for an order with names to check, whose hosts are visited
-	// unless the challenge is by DNS. turn is called at most once: with true when a quorum
+	// Join takes a place for an order with names to check, and the method
+	// of its first challenge. turn is called at most once: with true when a quorum
 	// has room for them or the order is overdue, or with false if a full line drops the place. It is called on
 	// another goroutine with no lock held, and must not block. leave gives the place up,
 	// and reports whether that was in time to stop the call.
-	Join(o Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool)
+	Join(o Owner, names []string, method request.Method, turn func(granted bool)) (leave func() bool)
 	// Expect returns how long an order of this owner would wait, if it joined now.
 	Expect(o Owner) time.Duration
 	// Standing returns how an owner's last requests fared.

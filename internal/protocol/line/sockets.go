@@ -38,3 +38,26 @@ func (s Sockets) Fit(own, doors int) (fit ByStanding) {
 	}
 	return fit
 }
+
+// Names whose sites are known to linger have turns up to a mark of their own, and the rest stays free
+// for prompt sites. They are sure of a part, however many prompt ones come. Both are in eighths.
+const lingerMark, lingerPart = 6, 2
+
+// Lingering admits the names whose sites linger. The zero value has admitted none.
+type Lingering struct {
+	coming Recent    // those that may not have reached the validator yet
+	sureAt time.Time // when their sure part next has room
+}
+
+// Admit reports whether so many more may come, each of which may keep a socket for a time-out.
+func (l *Lingering) Admit(now time.Time, s Sockets, names int, timeout time.Duration) bool {
+	l.coming.Span = time.Second
+	if !now.Before(l.sureAt) {
+		const slack = time.Second / 4 // between two calls
+		l.sureAt = now.Add(max(l.sureAt.Sub(now), -slack) + timeout*time.Duration(names)/time.Duration(max(s.All*lingerPart/8, 1)))
+	} else if s.Wanted+l.coming.Sum(now) >= s.All*lingerMark/8 {
+		return false
+	}
+	l.coming.Add(now, names)
+	return true
+}

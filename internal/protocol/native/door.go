@@ -41,6 +41,10 @@ type inquiry struct {
 	count passes.Count
 	noes  []slicer.Reason // each operator's last, unless it has passed since
 
+	// spared are not asked until followAt, or until the scouts show that it is needed.
+	spared   policy.Set
+	followAt time.Duration
+
 	began, nextAsk time.Duration
 	// lagsAt is a span after this operator passed it, or after a quorum did. It is zero before.
 	lagsAt   time.Duration
@@ -70,7 +74,9 @@ func newDoor() door {
 
 // Open starts on a request whose proof is good, unless that has been done. It reports false if
 // the door has no room. Requests that are failing make way, or junk could keep it full.
-func (m *Machine) Open(id request.ID, r *request.Request) bool {
+func (m *Machine) Open(id request.ID, r *request.Request) bool { return m.open(id, r, 0, 0) }
+
+func (m *Machine) open(id request.ID, r *request.Request, spared policy.Set, patience time.Duration) bool {
 	if m.inquiries[id] != nil {
 		return true
 	}
@@ -83,11 +89,11 @@ func (m *Machine) Open(id request.ID, r *request.Request) bool {
 	}
 	m.spent[price.part] += price.bytes
 	m.unlogged++
-	in := &inquiry{Ask: Ask{id, r}, began: m.now, nextAsk: m.now + minAskGap, due: m.now + minAskGap}
+	in := &inquiry{Ask: Ask{id, r}, began: m.now, nextAsk: m.now + minAskGap, due: m.now + minAskGap, spared: spared, followAt: m.now + patience}
 	m.inquiries[id] = in
 	delete(m.rejected, id)
 	heap.Push(&m.timers, in)
-	m.send(m.peers(), in.Ask)
+	m.send(m.peers()&^spared, in.Ask)
 	return true
 }
 
@@ -115,6 +121,7 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 	if m.decide(in) {
 		m.schedule(in)
+		m.follow(in)
 	}
 }
 
@@ -224,13 +231,15 @@ func (m *Machine) review(in *inquiry) {
 	}
 	var whom policy.Set
 	if m.now >= in.nextAsk {
-		in.nextAsk, whom = m.now+m.askGap(in), m.peers()&^in.answered()
+		in.nextAsk, whom = m.now+m.askGap(in), m.peers()&^(in.answered()|in.spared)
 		if overdue && in.stage != checking && (in.stage == issuing || m.Policy.At(m.Batch).Instant || m.Batch > in.batch) {
 			whom |= in.count.Passed // One that has restarted has no pass to endorse with.
 		}
 	}
 	m.schedule(in)
-	m.send(whom&m.Up, in.Ask)
+	if m.send(whom&m.Up, in.Ask); m.inquiries[in.ID] == in { // Its own answer may have ended it.
+		m.follow(in)
+	}
 }
 
 func (m *Machine) askGap(in *inquiry) time.Duration {

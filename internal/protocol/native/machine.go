@@ -4,6 +4,7 @@
 // asks again of an operator that has.
 //
 //	door.go     a front door's wait for the answers, and for the log
+//	scouts.go   the few that it asks first about a site that may be silent
 //	report.go   what its owner is told
 //	checker.go  an operator's checks, and their results
 //	message.go  what passes between the two

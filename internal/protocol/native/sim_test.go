@@ -127,7 +127,12 @@ func (s *sim) call(a Ask, door int) {
 	if _, ok := s.told[a.ID]; ok {
 		return
 	}
-	if s.machines[door].Open(a.ID, a.Request); s.IntN(4) == 0 {
+	if a.ID[len(a.ID)-3]%3 == 0 {
+		s.machines[door].Scout(a.ID, a.Request, 10*time.Second)
+	} else {
+		s.machines[door].Open(a.ID, a.Request)
+	}
+	if s.IntN(4) == 0 {
 		door = s.anyHonest()
 	}
 	s.within(40, func() { s.call(a, door) })

@@ -21,16 +21,17 @@ type Pool struct {
 	wake    signal
 	crowded atomic.Bool // some gate has a limit
 
-	mu       sync.Mutex
-	size     Size
-	arrivals triage
-	gates    map[uint64]*gate
-	ready    []*gate // those with room and a queue, which take turns
-	watched  []*gate // those that have had a queue or a refusal, and are measured
-	running  int     // turns that have not ended
-	ahead    int     // those of them that have not begun
-	aside    int     // as in State
-	young    []*Turn // oldest first: those that may yet linger
+	mu        sync.Mutex
+	size      Size
+	arrivals  triage
+	gates     map[uint64]*gate
+	ready     []*gate // those with room and a queue, which take turns
+	watched   []*gate // those that have had a queue or a refusal, and are measured
+	running   int     // turns that have not ended
+	ahead     int     // those of them that have not begun
+	lingering int     // as in State
+	aside     int     // likewise
+	young     []*Turn // oldest first: those that may yet linger
 
 	arrivalNext bool // and not a task at a gate
 	swept       time.Time
@@ -108,6 +109,7 @@ func (p *Pool) Resize(s Size) { p.update(func() { p.size = s }) }
 type State struct {
 	Slots, Running int
 	Waiting        int // the weight of the tasks that have yet to be given a turn, or sent to their target's queue
+	Lingering      int // those running whose targets have been silent for the time of Limits.Linger
 	Aside          int // the weight of those that wait for their first turn at a target that throttles
 	// Tasks are waiting for a slot; for those ahead of them to begin; for their targets.
 	Full, Behind, Crowded bool
@@ -118,7 +120,7 @@ func (p *Pool) State() State {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work := p.hasWork()
-	return State{p.size.Slots, p.running, p.arrivals.weight(), p.aside, work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
+	return State{p.size.Slots, p.running, p.arrivals.weight(), p.lingering, p.aside, work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
 }
 
 // update makes a change under the lock, and has Run start whatever it has made possible.
@@ -192,7 +194,9 @@ func (t *Turn) End(signal Signal) {
 	p, g := t.pool, t.gate
 	p.update(func() {
 		t.gate = nil
-		p.running--
+		if p.running--; t.lingering {
+			p.lingering--
+		}
 		signal = p.interpret(g, signal)
 		g.leave(signal, time.Since(t.began), t.lingering, &p.limits)
 		switch {
@@ -210,6 +214,7 @@ func (p *Pool) tick(now time.Time) {
 	for ; len(p.young) > 0 && now.Sub(p.young[0].began) >= p.limits.Linger; p.young = p.young[1:] {
 		if t := p.young[0]; t.gate != nil {
 			t.lingering = true
+			p.lingering++
 			t.gate.linger(&p.limits)
 			p.enlist(t.gate)
 		}
