@@ -84,7 +84,7 @@ func TestARequestIsNotPutOffForItsCallsOtherCertificates(t *testing.T) {
 		set(o, &o.queued, "crowded")
 		result := o.call(o.t.Context(), 4*time.Second, o.entries("crowded", "other"))
 		o.allow(2)
-		time.Sleep(1900 * time.Millisecond)
+		time.Sleep(1910 * time.Millisecond) // not at the instant when the host's line is served
 		set(o, &o.queued, "")
 		o.want(result, "[certificate certificate]", 100*time.Millisecond)
 	})
