@@ -48,3 +48,18 @@ It holds about 7,800 of this mix, and the largest slice at 3,100 had 4,134. A ch
 ## The question for more machines
 
 **Does the endorser's change by itself stop the fall at 2,300 a second, and what does d1b47349 issue at 3,100?** The fall needs full machines and a consortium at full size, so it takes the same 192 cores as the first table, for about 18 minutes.
+
+## The answer
+
+**No gain in the rate was shown for the endorser's change by itself.** Both ran once at 2,300 a second, one after the other on the same machines.
+
+| | d1b47349 | The same without that commit |
+|---|---|---|
+| Issued a second | 1,090 | 1,132 |
+| Finalize, in seconds: median; p99 | 3.3; 8.3 | 3.5; 7.3 |
+| Endorsers' waits in 280 s of profiles: for the orders' lock; for keys that were tested again | 38 s; under 3 | 48 s; 13 |
+
+Both had the shards and the door's new forecast, which probably keeps machines from filling. So the waits that the change is for had already gone: at 7b0da848 they were 425 s. What set the rate was three machines whose hosts took 4.3 to 5.3 of their 8 cores.
+The change stays for a machine that is full for other reasons, where it takes the lock a 64th as often. That was not measured, nor were the shards by themselves.
+
+With those three replaced, a later commit issued [2,064 a second](where-the-time-goes.md#again-for-c8a1e0e5), and wrote 26 kB for each where 7b0da848 wrote 43. Other changes share that gain. The four runs took 68 core-hours.

@@ -14,7 +14,7 @@ The least that answers it is two machines of eight cores for each operator, sinc
 Each operator had its core and one worker on one virtual AMD EPYC machine, and two workers on another. Its sites and the network's tunnels ran there too. The load was that of `reissue.toml` with no outage, seven equal doors, seven providers, and a close in the middle.
 The programs were 7b0da848 with the commit that added [the script](../../scenarios/measure.py), which also samples waits for locks.
 
-**The hosts were busy.** They took up to 4.1 of a machine's 8 cores, and a P-256 check took 62 to 112 µs by machine. So an operator had 10 to 11 cores for itself, and its core's machine sometimes under 3. Quiet machines would give way later.
+**The hosts were busy.** They took up to 4.1 of a machine's 8 cores, and a P-256 check took 62 to 112 µs by machine. So an operator had 10 to 11 cores for itself, and its core's machine sometimes under 3. Quiet machines would probably give way later.
 
 | | 1,550 a second | 2,300 | 3,100 |
 |---|---|---|---|
@@ -86,6 +86,48 @@ At 3,100 the waits for locks in a core were 41% Pebble's block cache, for polled
 
 **Wrong guesses.** We expected the collector, bbolt, a slice's size or the orders' step to give way first. None did: the largest slice had 4,134 entries. The first reading of the shut line blamed the rule for room, but exactly one order a second is the probe that lag allows.
 [What was then changed](lifting-the-ceilings.md) is a file of its own.
+
+## Again, for c8a1e0e5
+
+That has the door's forecast, the first cuts in cost, and [the lifted ceilings](lifting-the-ceilings.md). **It issues about 2,000 a second, and no longer falls far below that. It misses 3,100.**
+These were other machines. Three whose hosts took over half of their CPU had been replaced after [two runs](lifting-the-ceilings.md#the-answer), which flatters the comparison. Each ran once, for 150 s.
+
+| | 2,300 a second, at the operators' own URLs | 3,100, through the consortium's name |
+|---|---|---|
+| Served, by 45 s after the load | 314,037 of 345,000 | 342,892 of 465,000 |
+| A second, once under way; 7b0da848's | 2,064; 965 | 1,759; 734, at own URLs |
+| The least time that the CPU could need | 14 s | 19 s |
+| CPU of an operator for a certificate | 3.2 ms | 4.2 ms |
+| **A small account's order:** median; p90; p99 | | |
+| The directory | | 0.15; 7.5; 36 |
+| newAccount | 0.78; 1.9; 61 | 0.86; 14; 26 |
+| newOrder | 0.14; 0.53; 61 | 4.0; 17; 32 |
+| Challenges | 3.0; 5.5; 17 | 3.4; 5.7; 16 |
+| Finalize | 2.4; 3.2; 4.5 | 2.8; 3.7; 5.1 |
+| Download | 0.09; 0.24; 0.55 | 0.14; 0.42; 1.1 |
+| All of it | 6.9; 33; never | 18; 38; never |
+| A provider's, all of it | 6.7; never; never | never |
+| **Fourth; sixth; last operator:** the median slice | 0.59; 0.62; 0.74 | 0.59; 0.62; 0.69 |
+| p99 | 0.93; 0.94; 1.41 | 1.12; 1.15; 1.73 |
+| The close | 0.49; 0.55; 0.69 | 0.46; 0.51; 0.63 |
+| **Of 16 cores:** computing; sending; disk | 5.5; 1.0; 0.2 | 6.3; 1.0; 0.2 |
+| Sites; tunnels and the kernel | 1.7; 1.5 | 1.5; 1.9 |
+| Waiting for the host; idle | 1.9; 4.3 | 1.7; 3.4 |
+| Sent; written, in MB a second | 41; 53 | 43; 48 |
+| A core's memory, at most | 2,475 MiB | 2,491 |
+| The lab's longest delay | 1.0 s | 2.2 s, so it shares the blame |
+
+Owners now wait before their orders exist, and an order that is taken stays quick. Operator 7 was last for 80 of 118 slices and 58 of 117, and its host took 3.4 and 2.5 cores of its core's machine.
+At 2,300 the two other doors that were looked at refused no order, and operator 7's machines sent half as much as theirs. The second run ended with 1,338 finalized orders unsettled. Their examples are downloads that timed out, probably at the run's end.
+
+**What stands in the way.**
+
+- **The core's machine.** It also has a worker and sites, and had 0.7 to 2.3 of 8 cores idle. Stores are over a quarter of a core's CPU.
+- **Doors refuse with a fifth of the cores idle.** A door takes more than it has finished only while its timers are under 3 ms late. Eight busy threads lost almost nothing to these hosts, so what they take seems to be delay in waking. Both links are guesses.
+- **Waiting costs handshakes.** They were 15% of the workers' CPU at 2,300, and 32% at 3,100.
+- **Endorsers now wait for workers:** 44% of their time for tests of keys and for proofs, in the run of d1b47349. A slow worker so slows its operator's seals.
+
+No run had an outage or lasted 20 minutes, and 6,400 a second was not tried.
 
 ## How to repeat it
 
