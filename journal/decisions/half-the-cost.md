@@ -73,9 +73,10 @@ By the busiest and the least busy operators, an order costs its door about 6.7 m
 | 3 | Door | TLS handshakes 8% | Fewer connections for each order. A faster X25519 is 2% | 2 to 4% |
 | 4 | All | Owners' signatures 7%; CSRs 2% | Eight checks at once, called for a whole parcel | 3 to 4% |
 | 5 | All | Fermat 10% | See above | 2.5% |
-| 6 | All | The link to workers 10%, before it sent less often | Frames on plain TLS in place of Connect over HTTP/2; no report that a step has begun; fewer copies of a request | 3% |
-| 7 | All | Visits 9%; DNS 5% | Most is the kernel's TCP and UDP | 1% |
-| 8 | All | Allocation and collection 11% | A core copies each request about six times | 2% |
+| 6 | All | Reading accounts, 3% at c8a1e0e5 and 2,300 a second. That is 7.5% of a core, where bbolt took 4.2% | A filter in front for accounts that are absent, as the orders have, and more cache where there are workers | 2% |
+| 7 | All | The link to workers 10%, before it sent less often | Frames on plain TLS in place of Connect over HTTP/2; no report that a step has begun; fewer copies of a request | 3% |
+| 8 | All | Visits 9%; DNS 5% | Most is the kernel's TCP and UDP | 1% |
+| 9 | All | Allocation and collection 11% | A core copies each request about six times | 2% |
 
 Those come to about 0.7 of dae14858. Half needs fewer calls and checks for each order, or no workers, which add a quarter.
 
