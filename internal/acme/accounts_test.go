@@ -3,6 +3,7 @@ package acme
 import (
 	"crypto"
 	"encoding/json"
+	"errors"
 	"os"
 	"path"
 	"path/filepath"
@@ -168,6 +169,27 @@ func TestDamagedAccountsAreNamedAndFetchedAgain(t *testing.T) {
 			}
 		}
 		w.ok(runner.Check(w.dirs[3]))
+	})
+}
+
+func TestAnEarlierReleasesDamagedAccountsAreNamedUntilTheyAreFetchedAgain(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		for n := 1; n <= 4; n++ {
+			w.stop(n)
+		}
+		w.dirs[1] = t.TempDir()
+		w.ok(os.WriteFile(filepath.Join(w.dirs[1], accountstore.OldFile), nil, 0o600))
+		w.start(1)
+		time.Sleep(time.Second)
+		if err := w.operator(1).Damage(); !errors.Is(err, accountstore.ErrDamaged) {
+			t.Errorf("its health says %v", err)
+		}
+		w.start(2)
+		w.start(3)
+		time.Sleep(time.Minute)
+		w.ok(w.operator(1).Damage())
+		must(a.NewOrder(w.ctx, "a.test"))
 	})
 }
 

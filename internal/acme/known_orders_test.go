@@ -1,7 +1,9 @@
 package acme
 
 import (
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -112,7 +114,7 @@ func TestAnOrderEndsByItsStampOnlyIfThreePeersBesideItsDoorHaveThat(t *testing.T
 	}
 }
 
-// No disk has the order, so nothing can give it a certificate. docs/design/threat-model.md states that limit.
+// No disk has the order, so no honest operator packs it again. docs/design/threat-model.md states that limit.
 func TestAnOrderWithNoEntryIsGoneForGoodOnceAllDisksAreLost(t *testing.T) {
 	inInstantWorld(t, func(w *world) {
 		a := w.owner()
@@ -134,6 +136,22 @@ func TestAnOrderWithNoEntryIsGoneForGoodOnceAllDisksAreLost(t *testing.T) {
 			t.Errorf("it has got an entry: %+v", status)
 		}
 		must(a.Collect(w.ctx, w.finalized(a, "a.test")))
+	})
+}
+
+// The request has the owner's signature and the operators' own passes, so it needs no disk.
+func TestALyingDoorThatKeptARequestCanStillEnterAnOrderThatIsGone(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		o, r := w.finalizedWithout(a, 5)
+		for n := range w.policy.Members().All() {
+			w.restartFrom(n, t.TempDir())
+			time.Sleep(time.Minute)
+		}
+		w.refused(errorOf(w.pollAt(2, a, o)), 404, typeUnauthorized)
+		if passer, other := w.verdictOf(2, r), w.verdictOf(6, r); !passer.Yes() || other.Yes() {
+			t.Errorf("an operator that passed it says %+v, and one that did not %+v", passer, other)
+		}
 	})
 }
 
@@ -228,6 +246,43 @@ func TestARebuiltDoorDoesNotTakeInvalidBack(t *testing.T) {
 
 // Operators 4 to 7 have the stamp, and the rest only the key. Operator 7 loses its disk while one of the other three is away.
 func TestARebuiltPeerDoesNotTakeInvalidBack(t *testing.T) {
+	loseStampOfInvalidOrder(t, func(w *world) { w.restartFrom(7, w.t.TempDir()) })
+}
+
+// The same, but operator 7 loses the stamp to damage, and does not restart.
+func TestAPeerThatSalvagesItsOrdersDoesNotTakeInvalidBack(t *testing.T) {
+	loseStampOfInvalidOrder(t, func(w *world) { w.salvageWithout(7, "*sst") })
+}
+
+// salvageWithout has a running operator find that some files of its orders are gone.
+func (w *world) salvageWithout(n int, pattern string) {
+	dir := filepath.Join(w.dirs[n], "orders")
+	for _, file := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+		w.ok(os.Remove(file))
+	}
+	w.damaged.Store(&dir)
+	w.ready(w.owner(), "other.test")
+}
+
+func TestARepeatedCallDoesNotReopenAnOrderThatDamageHasTaken(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		a := w.owner()
+		call := must(a.Sign(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
+		place := func() *acmeclient.Order {
+			return &acmeclient.Order{URL: must(a.Send(w.ctx, http.MethodPost, a.Directory.NewOrder, call)).Header.Get("Location")}
+		}
+		o := place()
+		w.ok(a.Poll(w.ctx, o))
+		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.salvageWithout(1, "*log")
+		w.refused(a.Poll(w.ctx, o), 404, typeUnauthorized)
+		if place(); a.Poll(w.ctx, o) == nil {
+			t.Errorf("it was invalid, and is %s", o.Status)
+		}
+	})
+}
+
+func loseStampOfInvalidOrder(t *testing.T, lose func(*world)) {
 	inInstantWorld(t, func(w *world) {
 		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
@@ -241,13 +296,15 @@ func TestARebuiltPeerDoesNotTakeInvalidBack(t *testing.T) {
 				return m.Adopt(order.Found{Order: stamped.ID, Terms: stamped.Terms, Binding: order.Binding{KeyHash: stamped.KeyHash}})
 			}))
 		}
+		w.restartFrom(7, w.dirs[7]) // The order is now in a table.
+		time.Sleep(time.Second)
 		w.nextBatch()
 		w.nextBatch()
 		if status := must(w.pollAt(7, a, o)); status != statusInvalid {
 			t.Fatalf("its two batches are over, and it is %s", status)
 		}
 		w.stop(6)
-		w.restartFrom(7, t.TempDir())
+		lose(w)
 		time.Sleep(time.Minute)
 		if status := must(w.pollAt(7, a, o)); status != mayHaveEnded {
 			t.Errorf("it was invalid, and is %s", status)

@@ -70,7 +70,7 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) outcome {
 
 // view returns what this operator knows of any order, without a look at its entries.
 func (s *Server) view() order.View {
-	return order.View{Policy: s.newest(), Self: s.Self, Knows: s.Orders.Knows(), Next: s.published(), StartedIn: s.Accounts.StartedIn()}
+	return order.View{Policy: s.newest(), Self: s.Self, Knows: s.Orders.Knows(), Next: s.published(), WholeSince: s.Orders.WholeSince()}
 }
 
 func loggedAs(status *api.Status, err error) order.Logged {

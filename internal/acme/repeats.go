@@ -41,7 +41,7 @@ type callID [sha256.Size]byte
 // idOf covers only what the client has signed. Anyone can respell the rest, and an ECDSA signature too.
 func (s *Server) idOf(c *call) (id callID) {
 	m, mac := c.message, hmac.New(sha256.New, s.runKey[:])
-	var fields []byte
+	fields := binary.AppendUvarint(nil, s.Orders.Salvages()) // An order that damage has taken must not be made afresh.
 	for _, field := range []string{m.Account, string(m.Key), m.Nonce, m.URL} {
 		fields = append(binary.AppendUvarint(fields, uint64(len(field))), field...)
 	}

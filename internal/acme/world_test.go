@@ -36,6 +36,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -69,6 +70,7 @@ type world struct {
 	unproved                          atomic.Pointer[error]           // and every path in the log
 	staying                           atomic.Pointer[context.Context] // door 1's, if it is set
 	full                              atomic.Bool                     // every disk, for orders
+	damaged                           atomic.Pointer[string]          // the folder whose next write of orders meets damage
 	evidenceTime, sealTime, sliceTime atomic.Int64
 	// sealGap is the least time from one seal to the next.
 	sealGap  time.Duration
@@ -217,14 +219,15 @@ func (disbelieving) Signed(*policy.Policy, int, []byte, []byte) bool { return fa
 func (w *world) open(path string, flag int, perm fs.FileMode) (disk.File, error) {
 	f, err := disk.Disk(nil).Open(path, flag, perm)
 	if err == nil && filepath.Base(filepath.Dir(path)) == "orders" {
-		f = orderFile{f, w}
+		f = orderFile{f, w, filepath.Dir(path)}
 	}
 	return f, err
 }
 
 type orderFile struct {
 	disk.File
-	w *world
+	w   *world
+	dir string
 }
 
 func (f orderFile) WriteAt(b []byte, at int64) (int, error) {
@@ -233,6 +236,9 @@ func (f orderFile) WriteAt(b []byte, at int64) (int, error) {
 	}
 	if f.w.full.Load() {
 		return 0, syscall.ENOSPC
+	}
+	if dir := f.w.damaged.Load(); dir != nil && *dir == f.dir && f.w.damaged.CompareAndSwap(dir, nil) {
+		return 0, wal.ErrDamaged
 	}
 	return f.File.WriteAt(b, at)
 }

@@ -239,6 +239,13 @@ func (a *Accounts) damaged() error {
 	return a.damage
 }
 
+func (a *Accounts) noteDamage(err error) {
+	a.Logger.Error("setting the ACME accounts aside, to fetch them again from the other operators", "error", err)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.damage = err
+}
+
 // run starts again with an empty store whenever it finds one damaged.
 func (a *Accounts) run(ctx context.Context) {
 	for {
@@ -246,13 +253,13 @@ func (a *Accounts) run(ctx context.Context) {
 			a.Logger.Error("making a damaged file of the ACME accounts good from its twin", "error", damage)
 		})
 		if err == nil {
+			if store.OldDamage != nil {
+				a.noteDamage(store.OldDamage)
+			}
 			err = a.serve(ctx, store)
 		}
 		if errors.Is(err, accountstore.ErrDamaged) {
-			a.Logger.Error("setting the ACME accounts aside, to fetch them again from the other operators", "error", err)
-			a.mu.Lock()
-			a.damage = err
-			a.mu.Unlock()
+			a.noteDamage(err)
 			err = accountstore.SetAside(a.Disk, a.Dir)
 		}
 		if err != nil {

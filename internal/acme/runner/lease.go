@@ -49,8 +49,8 @@ func (a *Accounts) IsCurrentFor(moment time.Time) bool {
 // IsCurrent implements [account.Keeper].
 func (a *Accounts) IsCurrent() bool { return a.IsCurrentFor(time.Now()) }
 
-// StartedIn is that of [order.View]: the first batch that was unpublished when this operator first had its lease.
-func (a *Accounts) StartedIn() uint64 {
+// firstLeasedIn returns the first batch that was unpublished when this operator first had its lease.
+func (a *Accounts) firstLeasedIn() uint64 {
 	if batch := a.startedIn.Load(); batch != nil {
 		return *batch
 	}

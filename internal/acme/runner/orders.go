@@ -42,6 +42,8 @@ type Orders struct {
 	thisRun    uint64 // see [order.Machine.Run]
 	knows      atomic.Bool
 	writing    atomic.Pointer[time.Time] // since when, if the loop is
+	// salvages counts the times that damage may have taken orders in this run. salvagedIn was the first unpublished batch at the last.
+	salvages, salvagedIn atomic.Uint64
 	// earlierWindow saves [Orders.Made] a read of the log.
 	earlierWindow atomic.Pointer[window.Signed]
 
@@ -80,7 +82,7 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	}
 	s.Store, s.unsent, err = orderstore.Open(orderstore.Options{
 		Disk: o.Disk, Dir: filepath.Join(o.Dir, ordersFolder), Period: o.Policy.Period, Roomy: o.Roomy, Logger: o.Logger,
-		Begin: begin, Resume: func(o *order.Order) bool { return s.machine.Resume(o) },
+		Salvaged: s.noteSalvage, Begin: begin, Resume: func(o *order.Order) bool { return s.machine.Resume(o) },
 		Entered:  func(id mtc.Hash, batch uint64) (*order.Order, error) { return s.loggedIn(id, batch, batch) },
 		HasEntry: func(batch uint64, id, key mtc.Hash) bool { return o.HasEntry(request.NewID(o.Policy, batch, id, key)) },
 	})
@@ -91,6 +93,17 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 	s.posted.drained, s.clients.enter = s.flush, s.enter
 	return s, nil
 }
+
+func (s *Orders) noteSalvage() {
+	s.salvages.Add(1)
+	s.salvagedIn.Store(order.NextBatch(s.Log))
+}
+
+// Salvages returns how often damage may have taken orders in this run.
+func (s *Orders) Salvages() uint64 { return s.salvages.Load() }
+
+// WholeSince is that of [order.View].
+func (s *Orders) WholeSince() uint64 { return max(s.accounts.firstLeasedIn(), s.salvagedIn.Load()) }
 
 // warm brings an order, or that there is none, into the cache, for a caller that is about to read it under the lock.
 func (s *Orders) warm(id mtc.Hash) *order.Order {

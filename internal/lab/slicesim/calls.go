@@ -142,7 +142,7 @@ func (l *life) showFound(s *site, o *order.Order, since time.Duration, then func
 }
 
 func (l *life) view() order.View {
-	return order.View{Policy: l.given(), Self: l.number, Knows: l.orderer.Knows(), Next: order.NextBatch(windows{l.process}), StartedIn: l.startedIn}
+	return order.View{Policy: l.given(), Self: l.number, Knows: l.orderer.Knows(), Next: order.NextBatch(windows{l.process}), WholeSince: l.startedIn}
 }
 
 // loggedAs is what package slicehost reads from the real stores, for the made-up ones.

@@ -45,9 +45,9 @@ type View struct {
 	Knows bool
 	// Next is the first batch that is not published. It must be read before the log is.
 	Next uint64
-	// StartedIn is no earlier than the Next that it had when it last stopped.
-	StartedIn uint64
-	Logged    Logged
+	// WholeSince is no earlier than the Next that it had when it last stopped, or lost orders to damage.
+	WholeSince uint64
+	Logged     Logged
 	// Ended says that the time for which its owner may fetch its certificate is over.
 	Ended bool
 	// PeersShareStamp is what a [Machine.Survey] has found. It matters only if [Order.NeedsSurvey] says so.
@@ -78,9 +78,9 @@ func (o *Order) MayHaveEnded(v View) bool {
 }
 
 // mayHaveLostItsStamp reports whether an order has no entry, and this operator may have ended it by a stamp that it has
-// lost with its disk. That was in an earlier run, or else at the order's front door, where no peer need have the stamp.
+// lost with its disk. That was before [View.WholeSince], or else at the order's front door, where no peer need have the stamp.
 func (o *Order) mayHaveLostItsStamp(v View) bool {
-	mayHaveEnded := min(v.StartedIn, v.Next) > o.Batch+1 || o.door() == v.Self && o.Expired(v.Policy, v.Next)
+	mayHaveEnded := min(v.WholeSince, v.Next) > o.Batch+1 || o.door() == v.Self && o.Expired(v.Policy, v.Next)
 	return v.Logged == LoggedAbsent && !o.IsOwn() && !o.Stamped && mayHaveEnded
 }
 

@@ -38,6 +38,9 @@ func after(kind string) []byte     { return []byte{kind[0] + 1} }
 
 // A Store is an [account.Storage]. One goroutine may write to it while any number read. They see only what is synced.
 type Store struct {
+	// OldDamage, unless it is nil, kept [Open] from converting all of an earlier release's file.
+	OldDamage error
+
 	path   string
 	db     *kv.DB
 	life   uint64
@@ -49,10 +52,15 @@ type Store struct {
 // Open opens the store in a folder. It creates one if there is none, and converts that of an earlier release.
 // mended is that of [kv.Open]. If the error is [ErrDamaged], see [SetAside].
 func Open(d disk.Disk, dir string, mended func(damage error)) (*Store, error) {
-	if err := convert(d, dir); err != nil {
+	damage, err := convert(d, dir)
+	if err != nil {
 		return nil, fmt.Errorf("converting %s: %w", filepath.Join(dir, OldFile), err)
 	}
-	return open(d, filepath.Join(dir, Folder), mended)
+	s, err := open(d, filepath.Join(dir, Folder), mended)
+	if err == nil {
+		s.OldDamage = damage
+	}
+	return s, err
 }
 
 // OpenSnapshot opens the store in a folder as [kv.OpenSnapshot] does, to read its records.

@@ -39,20 +39,20 @@ const (
 const base64URL = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
 
 // convert puts a store in the place of an old file. The file goes only once the store is whole, so a store
-// beside it is half made, and is made again. Of a damaged file it takes what it can, and sets that aside.
-func convert(d disk.Disk, dir string) error {
+// beside it is half made, and is made again. Of a damaged file it takes what it can, sets that aside, and returns the damage.
+func convert(d disk.Disk, dir string) (damage, _ error) {
 	old, path := filepath.Join(dir, OldFile), filepath.Join(dir, Folder)
 	if _, err := os.Stat(old); errors.Is(err, os.ErrNotExist) {
-		return nil // Opening the store syncs dir, in case that was cut short.
+		return nil, nil // Opening the store syncs dir, in case that was cut short.
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.RemoveAll(path); err != nil {
-		return err
+		return nil, err
 	}
 	s, err := open(d, path, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var next draft
 	var unwritten error
@@ -63,13 +63,13 @@ func convert(d disk.Disk, dir string) error {
 	})
 	switch err := errors.Join(unwritten, s.Close()); {
 	case err != nil:
-		return err
+		return nil, err
 	case errors.Is(unread, ErrDamaged):
-		return setAside(d, old)
+		return unread, setAside(d, old)
 	case unread != nil:
-		return unread
+		return nil, unread
 	}
-	return os.Remove(old)
+	return nil, os.Remove(old)
 }
 
 // A keeper stores a part of an old file, which add puts in a commit.

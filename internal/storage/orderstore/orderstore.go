@@ -39,6 +39,8 @@ type Options struct {
 	Period time.Duration // of the policy
 	// Roomy lets the store take roomyMemory. It then writes about half as much under load, and takes a second to open.
 	Roomy bool
+	// Salvaged, which may be nil, is called once a damaged folder is no longer read, and before any order can seem absent for that.
+	Salvaged func()
 	// Entered returns an order of a batch as the log has it, or [order.ErrUnknown], or [order.ErrUnsure].
 	Entered func(id mtc.Hash, batch uint64) (*order.Order, error)
 	// HasEntry reports whether Entered would find an order with the hash of that key.

@@ -38,7 +38,9 @@ func (s *Store) setAside(cause error) (unsent []*order.Order, _ error) {
 			return nil, err
 		}
 	}
-	s.cache.forget()
+	if s.cache.forget(); s.Salvaged != nil {
+		s.Salvaged()
+	}
 	s.shrinker = shrinker{}
 	unsent, err := s.open()
 	if err == nil {

@@ -29,3 +29,12 @@ So an operator with no stamp cannot tell only if its run began after that, and i
 | 503 only after the peers have shown that the disk is old | They cannot show that to an operator that has made no order since its backup |
 
 The cost: after a plain restart, an order with no entry and no stamp at three peers gets 503 there for the rest of its `lifetime`, which is one batch by default.
+
+## Without a restart
+
+A store that is salvaged loses orders within a run. That had two effects, both fixed:
+
+| What happened | The fix | Test |
+|---|---|---|
+| An operator lost the stamp by which it had said `invalid`, and said `processing` | A salvage counts as a start, for the rule above | `TestAPeerThatSalvagesItsOrdersDoesNotTakeInvalidBack` |
+| A repeat of the call that made a lost order made it afresh under the same URL, so `invalid` became `pending` | The MAC that gives the salt covers the count of salvages | `TestARepeatedCallDoesNotReopenAnOrderThatDamageHasTaken` |

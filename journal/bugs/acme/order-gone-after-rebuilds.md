@@ -37,6 +37,9 @@ Meanwhile, the order was promised nothing, and either answer ends its client.
 **Looked at again.** That trial's code was not kept, and it was not written again. A push is no smaller: the reminders of deactivations carry 4 kB a second, so the 100,000 orders that an overload can leave without an entry would take over an hour a round, and need a new mark in the store.
 What was false in the 404 was its reason, which said that the order was too old or not finalized. It now names a lost disk too. The status remains.
 
-**The answer is true.** The order was never acknowledged, no disk has its terms, and so nothing can give it an entry. "There is no such order" is then a fact, and the reason names its cause.
+**The answer is true.** The order was never acknowledged, no disk has its terms, and so no honest operator packs it again. "There is no such order" is then a fact, and the reason names its cause.
 Every failed order gets the same 404 one batch after it expires, and so does an open one at a restored door. A copy at each rebuild would put that off by hours, and not if five disks go at once.
 `TestAnOrderWithNoEntryIsGoneForGoodOnceAllDisksAreLost` pins that all seven say so, that it gets no entry, and that the owner can order again.
+
+This page first said that nothing could give it an entry. A lying door that has kept the request can, within its lifetime, since operators know their own passes without a disk:
+`TestALyingDoorThatKeptARequestCanStillEnterAnOrderThatIsGone`. The certificate is the one that the owner asked for. A 404 was never final: any order gets one at other doors until it is finalized.
