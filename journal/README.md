@@ -314,6 +314,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-the-stores-fixes](reviews/review-of-the-stores-fixes.md) | A second reading of the stores' fixes | Current |
 | [review-of-accounts-in-the-log](reviews/review-of-accounts-in-the-log.md) | Accounts in the log | Current |
 | [review-of-restored-doors](reviews/review-of-restored-doors.md) | Restored doors, and revocations that end no order | Current |
+| [review-of-one-name-and-bulk-grants](reviews/review-of-one-name-and-bulk-grants.md) | Bulk grants, the last wrong answers, repeats, and the accounts in Pebble | Current |
 
 ## Speed
 

@@ -215,3 +215,37 @@ func BenchmarkDialer(b *testing.B) {
 		}
 	}
 }
+
+func TestADialerRefusesAGoodCertificateThatIsMisused(t *testing.T) {
+	w := newWeb(t)
+	check(t, w.updater.Refresh(t.Context()))
+	ordinary, stranger := w.ordinary.Issue(t, site), sitetest.NewCA(t).Issue(t, site)
+	chain := func(of tls.Certificate, ders ...[]byte) tls.Certificate {
+		return tls.Certificate{Certificate: ders, PrivateKey: of.PrivateKey}
+	}
+	for name, c := range map[string]struct {
+		certificate tls.Certificate
+		host        string
+	}{
+		"Lantern's, without its key":       {chain(stranger, w.lantern.Certificate...), site},
+		"an ordinary one, without it":      {chain(stranger, ordinary.Certificate...), site},
+		"Lantern's, behind a stranger's":   {chain(stranger, stranger.Certificate[0], w.lantern.Certificate[0]), site},
+		"Lantern's, for an address":        {w.lantern, "192.0.2.1"},
+		"Lantern's, for an IPv6 address":   {w.lantern, "2001:db8::1"},
+		"Lantern's, for no name":           {w.lantern, ""},
+		"Lantern's, for the root":          {w.lantern, "."},
+		"an ordinary one, for no name":     {ordinary, ""},
+		"an ordinary one, for the root":    {ordinary, "."},
+		"Lantern's, for a name beneath it": {w.lantern, "www." + site},
+	} {
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			server := presenting(c.certificate)
+			server.MaxVersion = version
+			conn, err := w.serve(server, new(tls.Config), echo).DialContext(t.Context(), "tcp", net.JoinHostPort(c.host, "443"))
+			if err == nil {
+				t.Errorf("it accepts %s, in %s", name, tls.VersionName(version))
+				check(t, conn.Close())
+			}
+		}
+	}
+}
