@@ -50,3 +50,18 @@ At the old bug's script, which restarts a door twice at twice its capacity, 146 
 
 systemd's, through `sd_notify`. A process that has stopped altogether cannot kill itself, and one mechanism then does for a stuck core too. That gets a minute, since an overloaded core can take 10 s for a step, and a kill would lose its calls.
 A disk that hangs is left alone: the process could not even die, and it still serves the log. The units were not run under systemd. A test plays its part on a socket.
+
+## What it gives
+
+`one-name.toml` at a twentieth of its load, on four cores, with `drain = "150s"`. These are both runs. The full size was not run here.
+
+| | Seed 21: **void** | Seed 22 |
+|---|---|---|
+| `first_try`, of 12,200 | 99.992% | **99.984%**, for a target of 99.99% |
+| Missed | 1 | 2 |
+| `lost_with_door` | 47 | 44 |
+| The wait: median; p99 | 4.2; 44 s | 4.4; **36 s**, for a target of 30 |
+
+In seed 21 the lab killed a draining operator, which then stayed down. Nobody missed for a dead door, a full disk, a restart or the 15 s without a quorum.
+All three misses were lego's orders of 100 names, which take minutes. Two operators had each been out for some earlier name, lego had taken those responses down, and a third was dead by the end. The same five must pass every name, so no door can mend that.
+Such orders are 0.4% of the load, so the target is out of reach until an entry can have different validators for different names, or the order has more spares.

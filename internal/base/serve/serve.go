@@ -166,7 +166,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	// already accepted, and some clients do not try again.
 	l.budget.stopping.Store(true)
 	sharing.Wait()
-	_, _ = l.Close(), parent.returned.Close()
+	_ = l.Close() // That of parked calls stays open, since one may just have been told that its connection is kept.
 	<-failed
 	l.budget.spareAll()
 	defer time.AfterFunc(lastCall, l.budget.unreserveAll).Stop()
