@@ -51,7 +51,7 @@ type forecast struct {
 	spareStep int
 	// keepsUp takes a trip through the door's queues, and reports whether those for other operators' work are short.
 	keepsUp func() bool
-	// full says that a small account would have to wait, and sheds that it is half way to a refusal, as of the last look.
+	// full says that a small account would have to wait, and sheds that it is near a refusal, as of the last look.
 	full, sheds atomic.Bool
 
 	mu              sync.Mutex
@@ -73,10 +73,10 @@ type progressOf struct {
 	begun bool // its client has asked for a challenge
 }
 
-// A spell is the time for which some of a rank have been waiting.
+// A spell is the time for which some of a rank have had to wait. A moment with no queue does not end it.
 type spell struct {
-	began   time.Time
-	waiting int
+	began, last time.Time // of the calls that have joined it
+	waiting     int
 }
 
 // An applicant is a call that would start something.
@@ -140,9 +140,10 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 		return nil, true
 	}
 	s := f.spells[a.rank]
-	if s.waiting == 0 && !a.repeated {
+	if s.waiting == 0 && now.Sub(s.last) >= holdPoll {
 		s.began = now
 	}
+	s.last = now
 	if wait, most := f.outlook(now, a.Owner, a.rank); wait > most && !a.repeated {
 		return f.refuse(now, a, false), true
 	}
@@ -286,7 +287,7 @@ func (f *forecast) report(now time.Time) {
 	for _, rank := range [...]line.Rank{returning, newcomers} {
 		if f.spells[rank].waiting > 0 {
 			wait, most := f.outlook(now, line.Owner{}, rank)
-			full, sheds = full || wait >= fullAt, sheds || wait >= most/2
+			full, sheds = full || wait >= fullAt, sheds || wait >= most-holdPoll*2/3
 		}
 	}
 	f.crowded = false

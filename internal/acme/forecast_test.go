@@ -127,6 +127,7 @@ func TestADoorWithTimeToSpareTakesABurstThatItHasYetToFinish(t *testing.T) {
 }
 
 // crowd has owners come at a rate. It counts those that were served, and those that were refused before they had an order.
+// longest is the time in which each of the former had its order.
 func (w *world) crowd(rate, seconds int, owner func() (*acmeclient.Account, error)) (served, refused int64, longest time.Duration) {
 	var (
 		owners sync.WaitGroup
@@ -141,6 +142,7 @@ func (w *world) crowd(rate, seconds int, owner func() (*acmeclient.Account, erro
 			if err == nil {
 				o, err = a.NewOrder(w.ctx, fmt.Sprintf("site%d.test", i))
 			}
+			took := time.Since(began)
 			if err == nil {
 				if err := errors.Join(a.Validate(w.ctx, o, request.DNS01), a.Finalize(w.ctx, o, newKey())); err != nil {
 					w.t.Errorf("an order was taken, and then: %v", err)
@@ -153,7 +155,7 @@ func (w *world) crowd(rate, seconds int, owner func() (*acmeclient.Account, erro
 			if err != nil {
 				refused++
 			} else {
-				served, longest = served+1, max(longest, time.Since(began))
+				served, longest = served+1, max(longest, took)
 			}
 		})
 	}
@@ -171,7 +173,7 @@ func TestADoorThatSealsSlowlyRefusesOnlyBeforeAnOrderExists(t *testing.T) {
 		w.operator(1).server.forecast.spareStep = sparePerCore
 		began := time.Now()
 		served, refused, longest := w.crowd(12, 60, w.newcomer)
-		if rate := float64(served) / time.Since(began).Seconds(); rate < 3.6 || refused == 0 || longest > 80*time.Second {
+		if rate := float64(served) / time.Since(began).Seconds(); rate < 3.6 || refused == 0 || longest > burstTime {
 			t.Errorf("%d were served, at %.1f a second and within %v, and %d refused", served, rate, longest, refused)
 		}
 	})
@@ -208,7 +210,7 @@ func TestInAProvidersRushOnlyItWaits(t *testing.T) {
 				t.Error("the door says that it is full")
 			}
 		})
-		if _, refused, longest := w.crowd(6, 30, w.newcomer); refused > 0 || longest > 30*time.Second {
+		if _, refused, longest := w.crowd(6, 30, w.newcomer); refused > 0 || longest > 5*time.Second {
 			t.Errorf("%d small accounts were refused, and one waited for %v", refused, longest)
 		}
 	})

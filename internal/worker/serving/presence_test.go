@@ -25,6 +25,8 @@ func TestAWorkerStepsAsideWithItsCoreOrWithoutIt(t *testing.T) {
 	says(http.StatusServiceUnavailable, "it is starting")
 	r.Announce(serve.Shared{Hosts: hosts}, "")
 	says(http.StatusOK, "ok")
+	r.Announce(serve.Shared{Hosts: hosts, Busy: true}, "")
+	r.await("the worker sheds", func() bool { return w.Shared().Busy })
 	w.unlink()
 	says(http.StatusServiceUnavailable, unlinked)
 	w.connect()
