@@ -28,7 +28,7 @@ const (
 	// lookEvery is how often a door with a queue looks whether it has time to spare.
 	lookEvery = 50 * time.Millisecond
 	// sparePerCore is how many more orders it then takes.
-	sparePerCore = 4
+	sparePerCore = 8
 	// promptLook is how late those looks are, on average, while the CPU keeps up.
 	promptLook = 3 * time.Millisecond
 

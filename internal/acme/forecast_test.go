@@ -170,7 +170,6 @@ var noLimits = Limits{NewAccounts: 1e6, Source: 1e6, Account: 1e6}
 func TestADoorThatSealsSlowlyRefusesOnlyBeforeAnOrderExists(t *testing.T) {
 	inWorld(t, Config{Limits: noLimits}, func(w *world) {
 		w.sealGap = time.Second / 4
-		w.operator(1).server.forecast.spareStep = sparePerCore
 		began := time.Now()
 		served, refused, longest := w.crowd(12, 60, w.newcomer)
 		if rate := float64(served) / time.Since(began).Seconds(); rate < 3.6 || refused == 0 || longest > burstTime {
