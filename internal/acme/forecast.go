@@ -266,7 +266,8 @@ func (f *forecast) take(now time.Time, key string) {
 
 // wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.
 func (f *forecast) wait(now time.Time, o line.Owner, rank line.Rank) time.Duration {
-	return paceSpan * time.Duration(f.waiting.Ahead(o, rank)) / time.Duration(max(f.taken.Sum(now), f.finished.Sum(now)*int(paceSpan/orderTime))+1)
+	ahead, span := time.Duration(f.waiting.Ahead(o, rank)), min(now.Sub(f.spells[rank].began), paceSpan)
+	return min(span*ahead/time.Duration(f.taken.Sum(now)+1), orderTime*ahead/time.Duration(f.finished.Sum(now)+1))
 }
 
 // outlook returns how long an owner would wait, and how long it may. A door that has been idle
@@ -287,7 +288,7 @@ func (f *forecast) report(now time.Time) {
 	for _, rank := range [...]line.Rank{returning, newcomers} {
 		if f.spells[rank].waiting > 0 {
 			wait, most := f.outlook(now, line.Owner{}, rank)
-			full, sheds = full || wait >= fullAt, sheds || wait >= most-holdPoll*2/3
+			full, sheds = full || wait >= fullAt, sheds || f.wait(now, line.Owner{}, rank) >= most-holdPoll*2/3
 		}
 	}
 	f.crowded = false

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // To refuse a client in words takes a handshake and three calls, which is a fifth of what it takes to serve it.
@@ -15,17 +17,21 @@ import (
 const (
 	// queued is how many seconds of handshakes the kernel keeps for a server that sheds, and leastQueued how many at least.
 	queued, leastQueued = 5, 16
+	// leastPace is the connections a second, for each core, with which it begins again.
+	leastPace = 2
 	// shedding is how long a server goes on so after it was last busy or kept a connection waiting, and how far back it looks for its pace.
 	shedding = 10 * time.Second
 )
 
 // A valve paces the connections of a shared name while its server is busy. It is safe for concurrent use.
 type valve struct {
-	mu          sync.Mutex
-	busyAt      time.Time
-	limited     bool
-	taken, most int     // since the last look
-	pace        float64 // connections a second
+	mu      sync.Mutex
+	busyAt  time.Time
+	limited bool
+	taken   int     // since the last look
+	refused bool    // the last that asked since then
+	credit  float64 // connections
+	pace    float64 // connections a second
 }
 
 // wait returns when a connection may be taken.
@@ -38,10 +44,10 @@ func (v *valve) wait() {
 func (v *valve) take() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.limited && v.taken >= v.most {
+	if v.refused = v.limited && v.credit < 1; v.refused {
 		return false
 	}
-	v.taken++
+	v.taken, v.credit = v.taken+1, max(v.credit-1, 0)
 	return true
 }
 
@@ -51,11 +57,12 @@ func (v *valve) look(now time.Time, busy bool) (backlog int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.pace += (float64(v.taken) - v.pace*followPause.Seconds()) / shedding.Seconds()
-	if busy || v.limited && v.taken >= v.most {
+	if busy || v.limited && v.refused {
 		v.busyAt = now
 	}
-	if v.taken, v.most = 0, int(2*v.pace*followPause.Seconds())+2; busy {
-		v.most = 0
+	step := (2*v.pace + float64(leastPace*pace.Cores())) * followPause.Seconds()
+	if v.taken, v.refused, v.credit = 0, false, min(v.credit, 1)+step; busy {
+		v.credit = 0
 	}
 	if v.limited = now.Sub(v.busyAt) < shedding; !v.limited {
 		return math.MaxInt32 // The kernel has a limit of its own.

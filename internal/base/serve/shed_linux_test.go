@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 func TestABusyServerLeavesTheSharedNamesClientsToTheKernel(t *testing.T) {
@@ -59,7 +61,7 @@ func TestAValveOpensAtTwiceItsPaceUntilNobodyWaits(t *testing.T) {
 	if got := offer(1000, time.Second, true); got > 0 || backlog < 400 || backlog > 500 {
 		t.Errorf("while busy it took %d, with a queue of %d", got, backlog)
 	}
-	if got := offer(1000, time.Second, false); got < 150 || got > 250 {
+	if got := offer(1000, time.Second, false); got < 150 || got > 250+leastPace*pace.Cores()*2 {
 		t.Errorf("with room again it took %d in a second", got)
 	}
 	if offer(1000, shedding, false); backlog == math.MaxInt32 {
