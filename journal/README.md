@@ -86,7 +86,8 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | Entry | About | State |
 |---|---|---|
 | [a-cheaper-lab](decisions/a-cheaper-lab.md) | A cheaper lab, and one that knows when it is late | Current |
-| [a-door-in-a-burst](decisions/a-door-in-a-burst.md) | A door in a burst, and past its limit | Current |
+| [a-door-in-a-burst](decisions/a-door-in-a-burst.md) | A door in a burst, and past its limit | Its fall past the limit is cured by [one-forecast](decisions/one-forecast.md) |
+| [one-forecast](decisions/one-forecast.md) | A door takes only the orders that it can finish | Current |
 | [a-lease-on-the-accounts](superseded/a-lease-on-the-accounts.md) | A lease on the accounts | Superseded by [accounts-from-the-log](decisions/accounts-from-the-log.md) |
 | [choosing-a-source](decisions/choosing-a-source.md) | One way to choose a source | Current |
 | [dns-persist](decisions/dns-persist.md) | dns-persist-01 | Current |
