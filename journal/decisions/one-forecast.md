@@ -29,8 +29,8 @@ The lab's owners have certbot's, lego's, Caddy's and dehydrated's habits, TLS an
 | Ten times, at operators of 0.08 of a core, which gave 19 with 30 offered | Not run | 17 |
 | Largest operator | 581 MiB | 408 to 529 MiB |
 | Three times at the operators' own URLs, with all seven up | 26, where 78 were sustained | 70, with 159 offered. That run measured 53 as sustained |
-| `ci/acme-overload`: owners lost after their order was taken, of 4,300 | 482 | 0; 275 were refused or dropped before |
-| `ci/providers-rush`: small accounts' p99 | Not run | 23.6 s, and none refused |
+| `ci/acme-overload`: owners lost after their order was taken, of 4,300 | 482 | 0 in two runs. 275 and 478 were refused or dropped before they had one |
+| `ci/providers-rush`: small accounts' p99 | Not run | 23.6 to 26.3 s in three runs, and none refused |
 | `ci/acme-burst`: 15 s of work in 5 s | Not run | Nobody lost, in three runs; p99 17 to 21 s |
 | The mix of `reissue` at 40 a second, side by side: median; p99 | 3.52; 9.3 s | 3.59; 8.7 s, with the 64 cut to 8 so that the rule could bind |
 
