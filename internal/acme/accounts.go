@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -163,7 +164,9 @@ func (s *Server) newAccount(c *call) (response, error) {
 	r, err := s.contactsOf(c, len(c.account.Changes) > 0)
 	out := s.showAccount(c, http.StatusOK, r.Contacts.URLs)
 	// Its first try may have been at another door, and a change to the key may have overtaken it.
-	if c.account.ID == thumbprint && (c.acted || bytes.Equal(r.Contacts.Signed, c.signed)) {
+	// Without contacts nothing shows that, but certbot registers only a key that it has just made, and exits at a 200.
+	newKey := !in.OnlyReturnExisting && strings.Contains(c.UserAgent(), "CertbotACMEClient/")
+	if c.account.ID == thumbprint && (c.acted || newKey || bytes.Equal(r.Contacts.Signed, c.signed)) {
 		out.status = http.StatusCreated
 	}
 	if err == nil && c.customer != nil {

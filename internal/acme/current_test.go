@@ -28,6 +28,9 @@ func (c *core) Service() Service {
 	if c.Closed() != nil || staying.Err() != nil {
 		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
 	}
+	if c.outdone.Load() {
+		return Service{Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
+	}
 	return Service{Staying: staying}
 }
 

@@ -2,9 +2,12 @@ package acme
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -13,28 +16,33 @@ import (
 
 // Clients reach a door that has stepped aside for as long as they keep its address. An order made there would wait,
 // or die with it. So a new account or order under the consortium's name is redirected to its own URL, on a new connection.
+// If it comes back, as it does through a proxy, it is redirected to a door that serves.
 
-// movePause lets the name's DNS drop the door within the ten redirects that clients follow, and their 30 s.
+// movePause gives the name's DNS time to drop the door, and its own addresses time to refuse.
 const movePause = 2 * time.Second
 
-// followsRedirects reports whether a client is known to send a call again after a 307: certbot, lego and Traefik, Caddy, mod_md and acme.sh.
+// followsRedirects reports whether a client is known to send a call again after a 307: certbot, lego and Traefik, Caddy and acme.sh.
 func followsRedirects(agent string) bool {
-	return slices.ContainsFunc([]string{"CertbotACMEClient/", "xenolf-acme/", "acmez", "mod_md/", "acme.sh/"}, func(name string) bool { return strings.Contains(agent, name) })
+	return slices.ContainsFunc([]string{"CertbotACMEClient/", "xenolf-acme/", "acmez", "acme.sh/"}, func(name string) bool { return strings.Contains(agent, name) })
 }
 
 // movable is for the calls that begin something, and may do so at any door.
 func (s *Server) movable(h func(*call) (response, error)) func(*call) (response, error) {
 	return func(c *call) (response, error) {
-		if !c.shared || !followsRedirects(c.UserAgent()) {
+		// One at this door's own URL was sent by another door. It stays, or it could go round them all.
+		if !c.shared || !followsRedirects(c.UserAgent()) || strings.EqualFold(hostOf(c.Host), hostOf(s.base())) {
 			return h(c)
 		}
 		staying := s.Issuer.Service().Staying
 		if staying.Err() != nil {
+			if s.moved.has(s.idOf(c)) {
+				return response{}, s.toOtherDoor(c)
+			}
 			pace.For(c.Context(), movePause)
 			staying = s.Issuer.Service().Staying
 		}
 		if staying.Err() != nil {
-			return response{}, moved()
+			return response{}, s.toName(c)
 		}
 		request := c.Request
 		ctx, cancel := context.WithCancel(c.Context())
@@ -43,14 +51,45 @@ func (s *Server) movable(h func(*call) (response, error)) func(*call) (response,
 		c.Request = request.WithContext(ctx)
 		out, err := h(c)
 		if c.Request = request; staying.Err() != nil && mayPass(err) {
-			return response{}, moved()
+			return response{}, s.toName(c)
+		}
+		// A door that runs short of disk refuses orders some seconds before it may step aside.
+		if p, ok := errors.AsType[*problem](err); ok && p.unpaid && s.Issuer.Service().Instead != 0 {
+			return response{}, s.toOtherDoor(c)
 		}
 		return out, err
 	}
 }
 
-func moved() *problem {
+func (s *Server) toName(c *call) *problem {
+	s.moved.add(s.idOf(c))
 	return redirect("this operator takes no new orders just now; send the call again, on a new connection")
+}
+
+// toOtherDoor relies on each door taking a call that is signed for the name, whatever its Host.
+func (s *Server) toOtherDoor(c *call) *problem {
+	p := redirect("this operator takes no new orders just now; send the call to another")
+	p.location = s.healthyBase() + c.URL.RequestURI()
+	return p
+}
+
+// recentCalls is a set of fixed size, which strangers cannot grow. A call that it forgets only goes round once more.
+// It is safe for concurrent use.
+type recentCalls [1 << 14]atomic.Uint64
+
+func (r *recentCalls) slot(id callID) (*atomic.Uint64, uint64) {
+	tag := binary.BigEndian.Uint64(id[:])
+	return &r[tag%uint64(len(r))], tag
+}
+
+func (r *recentCalls) add(id callID) {
+	slot, tag := r.slot(id)
+	slot.Store(tag)
+}
+
+func (r *recentCalls) has(id callID) bool {
+	slot, tag := r.slot(id)
+	return slot.Load() == tag
 }
 
 func redirect(reason string) *problem {

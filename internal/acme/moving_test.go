@@ -47,7 +47,7 @@ func TestADoorThatHasSteppedAsideKeepsNoClientAndGivesNoneToOneDoorForGood(t *te
 		}
 		ctx := acmeclient.With(w.ctx, caddy)
 		a := must(must(acmeclient.Dial(ctx, through, sharedName+PathConsortium)).Register(ctx, newKey()))
-		if o := must(a.NewOrder(ctx, "a.test")); a.Directory.NewOrder != sharedName+pathNewOrder || !strings.HasPrefix(o.URL, doorURL(2)) {
+		if o := must(a.NewOrder(ctx, "a.test")); a.Directory.NewOrder != sharedName+pathNewOrder || strings.HasPrefix(o.URL, doorURL(1)) || strings.HasPrefix(o.URL, sharedName) {
 			t.Errorf("Caddy orders at %s, and gets %s", a.Directory.NewOrder, o.URL)
 		}
 	})
@@ -146,5 +146,55 @@ func TestAStopWaitsOnlyForOrdersWhoseClientsAreCalling(t *testing.T) {
 		w.nextBatch()
 		must(a.Collect(w.ctx, o))
 		want(0, late, "after its download")
+	})
+}
+
+// A proxy keeps its clients' connections open, and a resolver may keep an answer for too long.
+func TestACallThatComesBackToADoorThatHasSteppedAsideIsSentToAnother(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		through := &http.Client{Transport: dns.stepAside(0, time.Hour)}
+		for _, manner := range []acmeclient.Manner{caddy, {Agent: "CertbotACMEClient/2.1.0", Redirects: time.Minute}} {
+			ctx, began := acmeclient.With(w.ctx, manner), time.Now()
+			a := must(must(acmeclient.Dial(ctx, through, sharedName+PathConsortium)).Register(ctx, newKey()))
+			o := must(a.NewOrder(ctx, "a.test"))
+			if took := time.Since(began); !strings.HasPrefix(a.URL, sharedName) || strings.HasPrefix(o.URL, doorURL(1)) || took >= dnsDelay {
+				t.Errorf("%s has the account %s and the order %s after %v", manner.Agent, a.URL, o.URL, took)
+			}
+			w.ok(a.Validate(w.ctx, o, request.DNS01))
+		}
+	})
+}
+
+// If all doors are cut off, each would send it on, until its client gave up with no reason.
+func TestACallThatAnotherDoorHasSentIsNotSentOn(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		signed := must(dns.owner().Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
+		dns.stepAside(0, time.Hour)
+		if got := w.serveAs(w.ctx, caddy.Agent, doorURL(1)+pathNewOrder, signed, 0); got != http.StatusCreated {
+			t.Errorf("it got %d", got)
+		}
+	})
+}
+
+func TestADoorThatIsAboutToStepAsideSendsOnAnOrderThatItsDiskCannotTake(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		signed := must(dns.owner().Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
+		w.shutTill(true)
+		for unfit, want := range map[bool]int{false: http.StatusTooManyRequests, true: http.StatusTemporaryRedirect} {
+			if w.outdone.Store(unfit); w.serveAs(w.ctx, caddy.Agent, sharedName+pathNewOrder, signed, 0) != want {
+				t.Errorf("if the door is unfit (%t), the order does not get %d", unfit, want)
+			}
+		}
+	})
+}
+
+// It follows no redirect, and calls its account's URL before each order.
+func TestModMDOrdersElsewhereAndKeepsItsAccountUnderTheName(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		ctx := acmeclient.With(w.ctx, acmeclient.Manner{Agent: "Apache/2.4.62 mod_md/2.4.26", NoRedirects: true})
+		a := must(must(acmeclient.Dial(ctx, &http.Client{Transport: dns.stepAside(0, time.Hour)}, sharedName+PathConsortium)).Register(ctx, newKey()))
+		if o := must(a.NewOrder(ctx, "a.test")); !strings.HasPrefix(a.URL, sharedName) || strings.HasPrefix(o.URL, doorURL(1)) {
+			t.Errorf("it has the account %s and the order %s", a.URL, o.URL)
+		}
 	})
 }

@@ -40,6 +40,7 @@ type problem struct {
 	location   string
 	retryAfter time.Duration
 	final      bool // a repeat of the call would fare no better
+	unpaid     bool // the door has no disk for it
 }
 
 func (p *problem) Error() string { return p.Detail }

@@ -64,6 +64,7 @@ func (s *Server) pay(c *call, claim ration.Claim) (refund func(), _ error) {
 	if retry, ok := errors.AsType[*api.RetryError](err); ok {
 		p := newProblem(http.StatusTooManyRequests, typeRateLimited, "%s", retry.Reason)
 		p.retryAfter = retry.After + time.Second // Retry-After has whole seconds
+		p.unpaid = true
 		return nil, p
 	}
 	return refund, err

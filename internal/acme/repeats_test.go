@@ -249,3 +249,20 @@ func TestRepeatsUnderAURLThatThePolicyLacksUseUpNoLimitEither(t *testing.T) {
 		w.finalized(a, "a.test")
 	})
 }
+
+// certbot exits if the key that it has just made has an account.
+func TestCertbotsRegistrationWithoutContactsIsCreatedAtItsSecondDoorToo(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		ctx := acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0"})
+		a := &acmeclient.Account{Client: dns.client(ctx), Key: newKey()}
+		signed := must(a.Sign(ctx, a.Directory.NewAccount, struct{}{}))
+		for dns.door = 1; dns.door <= 2; dns.door++ {
+			if got := must(a.Send(ctx, http.MethodPost, a.Directory.NewAccount, signed)).Status; got != http.StatusCreated {
+				t.Errorf("door %d answers %d", dns.door, got)
+			}
+		}
+		if got := must(a.Post(ctx, a.Directory.NewAccount, map[string]bool{"onlyReturnExisting": true}, nil)).Status; got != http.StatusOK {
+			t.Errorf("its look-up gets %d", got)
+		}
+	})
+}

@@ -125,6 +125,7 @@ type Server struct {
 	gates       gates
 	outage      outage
 	encores     encores
+	moved       recentCalls // those that were sent back to the name
 	underWay    underWay
 }
 

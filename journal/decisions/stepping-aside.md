@@ -18,7 +18,7 @@ An orderly restart in a burst gave 233 of 376 slow finalizes 503. Of nine stock 
 
 **Clients that keep the directory get the name's from any door.** The design had a door that stands aside name another door. A Caddy that started in those seconds would then be tied to that door for months, which is the fault that the name is there to cure.
 So clients that are known to follow a 307 get the name, and their new account or order is redirected to its own URL, with `Connection: close`. Each redirect waits 2 s, since clients follow ten and the DNS needs up to 10 s.
-A redirect to another door's own URL would need no DNS, but the call's signed URL would no longer be the one that it is sent to.
+A call that comes back all the same is redirected to another door's own URL, although it is signed for the name. [A proxy needs that](../reviews/one-url-tried.md).
 
 **A poll still gets 503 in three cases,** because an unfinished status could be false in each. Without a lease, the door cannot tell whether the key has been replaced, and a former key must read nothing. After a restart, it cannot tell whether its disk is old.
 And an authorization that has failed is shown only once five have stored that. All three hold the call for 20 s, so 15 s without a quorum costs only time.

@@ -105,7 +105,7 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 	return c, json.Unmarshal(resp.Body, &c.Directory)
 }
 
-// follow makes a call, and again while it is redirected. A server redirects only to the same URL.
+// follow makes a call, and again while it is redirected.
 func (c *Client) follow(ctx context.Context, method, url string, body []byte) (*Response, error) {
 	client, manner := *c.http, mannerOf(ctx)
 	if manner.NoRedirects {
@@ -118,8 +118,12 @@ func (c *Client) follow(ctx context.Context, method, url string, body []byte) (*
 	defer cancel()
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	for range maxRedirects {
-		if resp, err := exchange(ctx, &client, method, url, body); err != nil || resp.Status != http.StatusTemporaryRedirect {
+		resp, err := exchange(ctx, &client, method, url, body)
+		if err != nil || resp.Status != http.StatusTemporaryRedirect {
 			return resp, err
+		}
+		if next := resp.Header.Get("Location"); strings.Contains(next, "://") { // A relative one leads to the same URL.
+			url = next
 		}
 	}
 	return nil, errors.New("too many redirects")
