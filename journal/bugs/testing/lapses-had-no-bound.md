@@ -22,3 +22,14 @@ Both are open, and pull opposite ways: fewer turns mean fewer lapses, and fewer 
 
 Neither change was kept. The first does not end the lapses, and misses the other bound. The second's gain is within the noise.
 A door cannot know at a turn that the CPU is about to go: `TestKnownBugARequestLapsesWhileItsFifthValidatorIsStarved`. The burst's figure is what one CPU-second of the host can do, so no test on a simulated clock shows it.
+
+## A third attempt
+
+A door's state, twice a second, shows two limits in `ci/idle-burst`. For the first eight seconds `hasEnough` holds it to about 30 requests beyond those just finished, and a request takes 5 to 8 s, most of it after its passes.
+Later there is room, but few of the owners in line are calling. The CPU is spent throughout: 30% on HTTP calls, most of which get no turn, and 18% on checks.
+
+[Counting the crawl over the time that a request has left](../../experiments/a-crawl-for-the-time-left.patch) issued 835, 872 and 833, against 578, 728 and 717. But `ci/room-liars` then had 526 lapses, over its bound, against 116 and 83.
+It was not kept. What remains to try is to have a starved door run its core before it reads new calls.
+
+**Bounds.** `cpu-collapse` had 26, 53 and 79 lapses of 9,000, two of those runs on cores that were shared, so its bound went from 10% to 5%.
+`crash-all`, `long-pause` and `window-roll` had none in two such runs each, so their `lapsed_in_outage` is about halved. `room-liars` had 116, 192 and 452, and keeps its 5%. The default stays at 1%.
