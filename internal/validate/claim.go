@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// claimLookup bounds what a claim can add to a wait in line.
-	claimLookup = time.Second
+	// claimLookup bounds what a site's name servers can add to a turn. A name that they are slower with gets past its host's line.
+	claimLookup = 2 * time.Second
 	// maxClaimed is how many of a request's domains are looked up.
 	maxClaimed = 4
 	// wholeEvery is how often a name that is refused at a paced host tries all its addresses, since another may serve it.
@@ -86,10 +86,10 @@ func (v *Validator) locate(ctx context.Context, names []string) map[string][]net
 		addresses []netip.Addr
 	}
 	sites, found := make(map[string][]netip.Addr, len(names)), make(chan site, len(names))
-	ctx, cancel := context.WithTimeout(ctx, claimLookup)
+	ctx, cancel := context.WithTimeout(ctx, v.Timeout()) // A checker that is behind must not let a crowded host's names past.
 	defer cancel()
 	for _, name := range names {
-		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.policy.Period/16)}, whenDone(func(r *Result) { found <- site{name, r.Addresses} }))
+		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.Timeout()/2)}, whenDone(func(r *Result) { found <- site{name, r.Addresses} }))
 	}
 	for range names {
 		select {

@@ -94,3 +94,24 @@ func TestASiteThatAlwaysRefusesIsToldSoInTime(t *testing.T) {
 		}
 	}
 }
+
+// behind is a limitedHost whose checker takes some time to get to a Locate.
+type behind struct{ limitedHost }
+
+func (h behind) Take(s *Step, caller Caller) {
+	if s.Kind == Locate {
+		time.AfterFunc(5*time.Second, func() { h.limitedHost.Take(s, caller) })
+	} else {
+		h.limitedHost.Take(s, caller)
+	}
+}
+
+func TestABusyCheckerLetsNoNamePastItsHostsLine(t *testing.T) {
+	withChecker(t, behind{limitedHost{allow: rate.NewLimiter(16, 16).Allow}}, func(w *world, v *Validator) {
+		all := w.challenges(v, 500, "a.test")
+		if time.Sleep(5 * time.Second); !w.mustWait(v, "b.test", request.HTTP01, time.Second) {
+			t.Error("it joins the host's queue")
+		}
+		countNoes(all)
+	})
+}
