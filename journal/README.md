@@ -170,6 +170,9 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [validation-cost](decisions/validation-cost.md) | `http.Transport` against a lean fetch | Current |
 | [validation-plumbing](decisions/validation-plumbing.md) | Our own DNS and HTTP code, against libraries | Current |
 | [one-check-in-several-turns](decisions/one-check-in-several-turns.md) | One check that waits in several doors' turns | Current |
+| [faults-of-a-fleet](decisions/faults-of-a-fleet.md) | Rare faults in an order of many names | Current |
+| [hosts-that-throttle](decisions/hosts-that-throttle.md) | A host that throttles slows only its own orders | Current |
+| [previews](decisions/previews.md) | Only sites that linger wait for sockets | Current |
 
 ## ACME
 
@@ -197,6 +200,10 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [a-restored-door-knows](decisions/a-restored-door-knows.md) | How a door notices that its disk is old | Current |
 | [revocation-ends-no-order](decisions/revocation-ends-no-order.md) | Revocation ends certificates, and never orders | Current |
 | [what-ordering-accounts-cost](decisions/what-ordering-accounts-cost.md) | What ordering accounts cost | Current |
+| [held-polls](decisions/held-polls.md) | Held polls, and a door that crashes | Current |
+| [one-name](decisions/one-name.md) | One name, and nonces that any door takes | Current |
+| [order-urls-at-home](decisions/order-urls-at-home.md) | An order's URLs name its home | Current |
+| [stepping-aside](decisions/stepping-aside.md) | Stepping aside | Current |
 
 ## Workers
 
@@ -316,6 +323,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-accounts-in-the-log](reviews/review-of-accounts-in-the-log.md) | Accounts in the log | Current |
 | [review-of-restored-doors](reviews/review-of-restored-doors.md) | Restored doors, and revocations that end no order | Current |
 | [review-of-one-name-and-bulk-grants](reviews/review-of-one-name-and-bulk-grants.md) | Bulk grants, the last wrong answers, repeats, and the accounts in Pebble | Current |
+| [one-url-tried](reviews/one-url-tried.md) | The promises of one URL, tried | Current |
 
 ## Speed
 
@@ -331,3 +339,6 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [figures-before-slices](superseded/figures-before-slices.md) | The last figures of the core before slices | Superseded |
 | [what-slices-cost](decisions/what-slices-cost.md) | Where an overload's CPU and turns went, and the runs behind [Performance](../docs/design/performance.md) | Current |
 | [intermittent-failures](decisions/intermittent-failures.md) | An acknowledgement with no receipt, a taken port, a batch that was not full, and a door that starved the close | Current |
+| [half-the-cost](decisions/half-the-cost.md) | Half the cost of a certificate: the first half of the work | Current |
+| [lifting-the-ceilings](decisions/lifting-the-ceilings.md) | Lifting the ceilings | Current |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | Where the time goes | Current |

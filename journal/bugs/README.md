@@ -7,22 +7,18 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 ## Open, wholly or in part
 
 - [A hung operator fails the clients that the consortium's name leads to it](acme/a-hung-door-at-the-consortiums-name.md)
-- [A rebuilt door took `invalid` back](acme/a-rebuilt-door-took-invalid-back.md)
 - [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
 - [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
 - [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
 - [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
 - [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
-- [mod_md never renewed once its door had forgotten its order](acme/mod-md-kept-a-forgotten-order.md)
 - [One damaged block lost all of a door's unfinalized orders](acme/one-damaged-block-lost-all-orders.md)
 - [An issued order was 404 at its door, after disks were rebuilt in turn](acme/order-gone-after-rebuilds.md)
 - [With two operators out, a few orders stay `processing`](acme/processing-with-two-out.md)
-- [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
 - [A name was valid while a healthy operator was still visiting its site](acme/valid-with-too-few-passers.md)
 - [Four delays that tests had been moved off](acme/waits-that-tests-were-moved-off.md)
 - [A door that had had its part of the batch took ACME orders that it could not finish](doors/a-spent-door-took-orders.md)
-- [An orderly stop can close a connection whose call has just begun](doors/stop-closes-a-call-that-has-just-begun.md)
 - [An orderly stop cuts a call that is on its way](doors/stop-cuts-a-call-on-its-way.md)
 - [`TestRenewMany` fails on a slow machine](owners/many-renewals-on-a-slow-disk.md)
 - [A close ended orders that five had endorsed](protocol/a-close-ended-sealed-orders.md)
@@ -31,7 +27,6 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [Go's TLS client cannot parse a certificate of draft 9 (open)](relying-parties/go-cannot-parse-draft-9.md)
 - [One address can spend a door's saved room for compromised keys (open)](revocation/one-address-spends-the-room-for-keys.md)
 - [A lost or damaged table lost its orders, and stopped the door's writes](storage/a-lost-table-lost-its-orders.md)
-- [An operator's memory keeps growing (open in part)](storage/memory-keeps-growing.md)
 - [A tenth of a core varied from run to run](testing/a-tenth-of-a-core-varied.md)
 - [Three kinds of gate were still eased](testing/gates-that-were-still-eased.md)
 - [Any number of requests could expire after their turn](testing/lapses-had-no-bound.md)
@@ -185,6 +180,15 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A valid order was `processing` again, with a `Retry-After` of up to an hour](acme/valid-order-goes-back.md)
 - [A finalize whose seal was voided waited, and was called endorsed](acme/voided-seal-was-called-endorsed.md)
 - [Orders waited for a spare passer that could not come, and not for one that could](acme/waiting-for-a-spare-that-cannot-come.md)
+- [A lying door holds back contacts](acme/a-door-holds-back-contacts.md)
+- [A rebuilt door took `invalid` back](acme/a-rebuilt-door-took-invalid-back.md)
+- [A rebuilt peer's word still counted](acme/a-rebuilt-peers-word-still-counted.md)
+- [A registration met a key change](acme/a-registration-met-a-key-change.md)
+- [A second replacement is taken at another door](acme/a-second-replacement-at-another-door.md)
+- [mod_md never renewed once its door had forgotten its order](acme/mod-md-kept-a-forgotten-order.md)
+- [One operator planted contacts](acme/one-operator-planted-contacts.md)
+- [The native API took a certificate back](acme/the-native-api-took-a-certificate-back.md)
+- [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
 
 ## Front doors
 
@@ -229,6 +233,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [Unread answers to submissions held three times the listener's budget](doors/unread-submissions-passed-the-budget.md)
 - [An unused connection kept a stopping worker alive for 32 s](doors/unused-connection-keeps-worker.md)
 - [A withdrawn request stayed in memory while its door could not pack](doors/withdrawn-request-stayed-listed.md)
+- [An orderly stop can close a connection whose call has just begun](doors/stop-closes-a-call-that-has-just-begun.md)
 
 ## The log and mirrors
 
@@ -745,6 +750,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A door could store twice its credit](storage/the-credit-left-out-the-twins.md)
 - [A table's twin was never synced or remade](storage/twins-were-never-synced-or-remade.md)
 - [An operator restored from a live backup never recovered, and `doctor` saw no damage](storage/wal-without-its-snapshot.md)
+- [An operator's memory keeps growing (fixed)](storage/memory-keeps-growing.md)
 
 ## Testing
 
@@ -808,6 +814,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [After an upgrade's pause, overdue batches closed without what was promised for them](upgrades/overdue-batches-close-empty.md)
 - [A rebuilt operator checked a rejected request again, and rewrote its verdict](upgrades/rebuild-rewrites-a-rejection.md)
 - [A held request was rejected with seven yeses, and ACME blamed its key](upgrades/rejected-with-seven-yeses.md)
+- [A revocation from before the upgrade was `expired`](upgrades/an-old-revocation-was-expired.md)
 
 ## Validation
 
