@@ -97,23 +97,20 @@ func (s *Server) persistIssuers() []string { return offered(s.identities()) }
 func offered(identities []string) []string { return identities[:min(len(identities), 10)] }
 
 func (s *Server) directory(r *http.Request) (response, error) {
+	base := s.base()
 	if r.Pattern == PathConsortium {
-		return response{body: consortiumDirectory(r.UserAgent(), s.sharedBase(), s.base(), s.healthyBase(), s.Config, s.identities())}, nil
+		base = directoryBase(r.UserAgent(), s.sharedBase(), base, s.healthyBase())
 	}
-	return response{body: directoryAt(s.base(), s.Config, s.identities())}, s.checkPostAsGet(r)
+	return response{body: directoryAt(base, s.Config, s.identities())}, s.checkPostAsGet(r)
 }
 
-// consortiumDirectory chooses between the consortium's name, which may be "", and the door that is best for a new order.
+// directoryBase chooses between the consortium's name, which may be "", and the door that is best for a new order.
 // Some clients keep the directory for months, so those that can be moved later get the name from any door.
-func consortiumDirectory(agent, shared, own, best string, c Config, identities []string) directory {
+func directoryBase(agent, shared, own, best string) string {
 	if shared != "" && !needsOneDoor(agent) && (best == own || followsRedirects(agent)) {
-		return directoryAt(shared, c, identities)
+		return shared
 	}
-	d := directoryAt(best, c, identities)
-	if shared != "" && strings.Contains(agent, "mod_md/") { // It calls its account's URL before each order, for good.
-		d.NewAccount = shared + pathNewAccount
-	}
-	return d
+	return best
 }
 
 // needsOneDoor reports whether a client connects anew for a nonce before every call, so that under the
@@ -124,7 +121,7 @@ func needsOneDoor(agent string) bool {
 
 // Elsewhere returns the consortium's directory, to be sent as JSON, at an operator that has no Server yet.
 func Elsewhere(p *policy.Policy, self int, c Config, agent string) any {
-	return consortiumDirectory(agent, p.SharedURL, "", otherBase(p, self, 0), c, p.CAAIdentities)
+	return directoryAt(directoryBase(agent, p.SharedURL, "", otherBase(p, self, 0)), c, p.CAAIdentities)
 }
 
 func directoryAt(base string, c Config, identities []string) directory {

@@ -188,12 +188,11 @@ func TestADoorThatIsAboutToStepAsideSendsOnAnOrderThatItsDiskCannotTake(t *testi
 	})
 }
 
-// It follows no redirect, and calls its account's URL before each order.
-func TestModMDOrdersElsewhereAndKeepsItsAccountUnderTheName(t *testing.T) {
+func TestModMDWhichFollowsNoRedirectIsGivenAnotherDoor(t *testing.T) {
 	byName(t, Config{}, func(w *world, dns *sharedDNS) {
 		ctx := acmeclient.With(w.ctx, acmeclient.Manner{Agent: "Apache/2.4.62 mod_md/2.4.26", NoRedirects: true})
 		a := must(must(acmeclient.Dial(ctx, &http.Client{Transport: dns.stepAside(0, time.Hour)}, sharedName+PathConsortium)).Register(ctx, newKey()))
-		if o := must(a.NewOrder(ctx, "a.test")); !strings.HasPrefix(a.URL, sharedName) || strings.HasPrefix(o.URL, doorURL(1)) {
+		if o := must(a.NewOrder(ctx, "a.test")); strings.HasPrefix(a.URL, doorURL(1)) || strings.HasPrefix(o.URL, doorURL(1)) {
 			t.Errorf("it has the account %s and the order %s", a.URL, o.URL)
 		}
 	})
