@@ -172,6 +172,30 @@ func TestDamagedAccountsAreNamedAndFetchedAgain(t *testing.T) {
 	})
 }
 
+// No call needs the account in the damaged table, and nothing is written.
+func TestAStartFindsDamageToAccountsThatNobodyReads(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.restartFrom(1, w.dirs[1]) // An opening makes a table of the log.
+		w.owner()
+		time.Sleep(time.Minute)
+		w.stop(1)
+		oldest := must(filepath.Glob(filepath.Join(w.dirs[1], accountstore.Folder, "0*.sst")))[0]
+		data := must(os.ReadFile(oldest))
+		data[20] ^= 1
+		w.ok(os.WriteFile(oldest, data, 0o600))
+		if runner.Check(w.dirs[1]) == nil {
+			t.Fatal("the change is no damage")
+		}
+		w.start(1)
+		time.Sleep(10 * time.Second)
+		if err := runner.Check(w.dirs[1]); !w.operator(1).Accounts.IsCopied() || err != nil {
+			t.Errorf("it has all accounts (%t), and the check says %v", w.operator(1).Accounts.IsCopied(), err)
+		}
+		must(a.NewOrder(w.ctx, "a.test"))
+	})
+}
+
 func TestAnEarlierReleasesDamagedAccountsAreNamedUntilTheyAreFetchedAgain(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()

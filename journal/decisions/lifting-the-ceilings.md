@@ -25,7 +25,7 @@ The orders' step is still one goroutine. It took 6% of a core's CPU at 1,550 a s
 Part of bbolt's figure is its list of free pages, which the benchmark's bulk load had made long. A prototype's benchmark had 12 kB against 2.8.
 
 - **Pebble shows a batch before it is synced.** The cache holds what each commit replaces until then, and the feed ends at the last synced change.
-- **No scrub gates the start any more.** bbolt could hide an account without an error, so a copy did not count until all had been read. Pebble's checksums cannot. The scrub still runs once a period, to mend a file while its twin is good.
+- **No scrub gated the start, at first.** bbolt could hide an account without an error, so a copy did not count until all had been read. Pebble's checksums cannot. The scrub still runs once a period, to mend a file while its twin is good. [A review](../reviews/review-of-one-name-and-bulk-grants.md) undid this, since damage then went unseen for a period after each start.
 - **What is lost:** bbolt's file was mapped, so a running operator saw at once that it had been cut short. Now it answers from memory, `lantern doctor` names the damage, and the next start sets the store aside.
 - **The conversion** copies the old file through its feeds, with their numbers, so peers keep their cursors. The file goes last, and a store beside it is made again. A million accounts took 27 s of CPU, in which the operator says yes to nothing, and need 360 MB of room.
 - The first try built the store under another name, and renamed it. The lab's power cut cannot follow a folder that is renamed, and the second way needs no rename.

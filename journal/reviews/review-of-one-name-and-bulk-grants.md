@@ -10,6 +10,7 @@ It found no way to a forged certificate, to two heads, or to lost data.
 | An operator that [salvaged its orders within a run](../bugs/acme/a-rebuilt-door-took-invalid-back.md#without-a-restart) said `processing` after `invalid` | `TestAPeerThatSalvagesItsOrdersDoesNotTakeInvalidBack` |
 | After such a salvage, a repeated call made a lost order afresh, so `invalid` became `pending` | `TestARepeatedCallDoesNotReopenAnOrderThatDamageHasTaken` |
 | The conversion set a damaged `accounts.db` aside with no word in the log or in health. Only the doctor told | `TestAnEarlierReleasesDamagedAccountsAreNamedUntilTheyAreFetchedAgain` |
+| The accounts' first scrub came a period after the start. Until then an operator with a damaged table did not call itself forgetful, and if it was idle, Pebble repeated a failing compaction without pause. The scrub is at the start again | `TestAStartFindsDamageToAccountsThatNobodyReads`. Its first draft, which also changed a twin, spun for ten minutes |
 
 ## Answers that were moved out of "Wrong answers"
 
@@ -33,13 +34,16 @@ It found no way to a forged certificate, to two heads, or to lost data.
 | The key behind an agent | Each signature is verified, the guard wraps it as it does a file's key, and nothing derives from the unused seed |
 | The dialer | `TestADialerRefusesAGoodCertificateThatIsMisused` adds ten cases, in both versions of TLS. All were refused |
 
-The changed tests are as strict as before. The fixture's `LoneCopies` keeps the older tests on the path where a peer can have the most stored, and three new tests cover the other.
+The planted bug `account-no-sync` is back, in Pebble's terms. `TestDamagedAccountsAreNamedAndFetchedAgain` stays weaker: see below. The other changed tests are as strict as before. The fixture's `LoneCopies` keeps the older tests on the path where a peer can have the most stored, and three new tests cover the other.
 The import's test now judges one account, but by real calls and within 5 s. The tests that demanded `badNonce` for a repeat now demand the repeat's own answer, or an old nonce.
 
 The simulator passed 70 new seeds each plain, with amendments and revocations, and with outages.
 
 ## Left
 
+- Files of accounts that are cut short under a running operator are found only by the doctor, or at the next start. Pebble does not read its log again, as bbolt read its mapped file, and it answers truly from memory meanwhile.
+- Pebble still repeats a compaction that meets damage, until the store's next write or scrub mends it. That costs an idle operator CPU.
+- An `accounts.db` that is restored by hand replaces a newer store beside it. The operator is then as one with an old disk, and copies the rest from its peers.
 - A lying door can hold back contacts without dating a nonce ahead, if the owner then sends the stored ones again, since unchanged contacts are not stored. The stated limit has the same effect.
 - A replayed order with `replaces` can get its owner a true `alreadyReplaced` at another door, for an order with other names.
 - A native client that has not heard of an amendment would count twice a survivor that answers under a removed operator's name. It trusts that operator anyway, which is a stated limit. This was not staged.

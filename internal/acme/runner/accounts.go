@@ -282,16 +282,20 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
+	var scrubbed atomic.Bool
 	go func() {
-		for pace.For(ctx, max(a.Policy.Period, time.Minute)) {
-			_ = store.Scrub() // The store remembers damage.
-			a.poke()
+		for pause := time.Duration(0); store.Damage() == nil && pace.For(ctx, pause); a.poke() {
+			if pause = retryPause; store.Scrub() == nil {
+				scrubbed.Store(true)
+				pause = max(a.Policy.Period, time.Minute)
+			}
 		}
+		a.poke()
 	}()
 	var importing sync.WaitGroup
 	importing.Go(func() { a.importOld(ctx, store) })
 	a.repeat(ctx, func() (int, time.Duration) {
-		ready := a.step(ctx, store)
+		ready := a.step(ctx, store, scrubbed.Load())
 		if store.Damage() != nil {
 			end()
 		}
@@ -311,7 +315,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	return errors.Join(store.Damage(), store.Close())
 }
 
-func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.Ready {
+func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
 	a.mu.Lock()
 	a.tick()
 	a.follow()
@@ -338,14 +342,14 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.
 		a.out.add(m.To, m.Message)
 	}
 	a.out.flush()
-	for _, call := range a.settle(&ready) {
+	for _, call := range a.settle(&ready, scrubbed) {
 		call()
 	}
 	return ready
 }
 
 // settle ends the waits that a Ready ends, and returns what is worth trying again.
-func (a *Accounts) settle(ready *account.Ready) (later []func()) {
+func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	end := func(tickets []account.Ticket, err error) {
@@ -357,7 +361,7 @@ func (a *Accounts) settle(ready *account.Ready) (later []func()) {
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
 	a.silent.Store(uint64(ready.Silent))
-	a.copied.Store(ready.Copied)
+	a.copied.Store(ready.Copied && scrubbed)
 	if a.copied.Load() {
 		a.damage = nil
 	}
