@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -240,7 +241,8 @@ func (n *Node) cutPower(keepMetadata bool) error {
 	if err != nil || l.synced == nil {
 		return err
 	}
-	loss, err := l.synced.Restore(volatile.Outage{KeepMetadata: keepMetadata})
+	// Earlier releases, which the upgrade drills run, keep their accounts in bbolt.
+	loss, err := l.synced.Restore(volatile.Outage{KeepMetadata: keepMetadata, SelfSynced: []string{filepath.Join("acme", "accounts.db")}})
 	n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: loss.String()})
 	return err
 }

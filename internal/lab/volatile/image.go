@@ -63,6 +63,9 @@ func Folder(path string) string {
 type Outage struct {
 	// KeepMetadata keeps all names and lengths, so that lost bytes read as zeros.
 	KeepMetadata bool
+	// SelfSynced lists the relative paths of files that a library syncs with
+	// system calls of its own. Their bytes are left as they are.
+	SelfSynced []string
 }
 
 // A Loss is what a power cut took, by [Folder].
@@ -95,7 +98,7 @@ func (m *Image) Restore(o Outage) (Loss, error) {
 	// A folder is read after its own turn, so the walk sees the restored names.
 	err := filepath.WalkDir(m.Root, func(path string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil || entry.IsDir() && o.KeepMetadata:
+		case err != nil || entry.IsDir() && o.KeepMetadata || slices.Contains(o.SelfSynced, m.relative(path)):
 			return err
 		case entry.IsDir():
 			return m.restoreNames(path, loss)

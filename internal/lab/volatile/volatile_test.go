@@ -52,7 +52,7 @@ func makeChanges(t *testing.T, root string) *Tree {
 	}
 	log := create("a/log", "synced.")
 	create("a/draft", "whole")
-	must(t, os.WriteFile(in("a/bypass"), []byte("halved"), 0o600))
+	must(t, errors.Join(os.WriteFile(in("a/bypass"), []byte("halved"), 0o600), os.WriteFile(in("a/db"), []byte("spared"), 0o600)))
 	must(t, d.SyncDir(in("a")))
 
 	for _, w := range []struct {
@@ -74,12 +74,12 @@ func TestPowerCutKeepsOnlyWhatWasSynced(t *testing.T) {
 		loss  string
 	}{
 		false: {
-			map[string]string{"a/log": "SYnced.half", "a/draft": "whole", "a/bypass": "hal", "b/removed": "old"},
+			map[string]string{"a/log": "SYnced.half", "a/draft": "whole", "a/bypass": "hal", "a/db": "spared", "b/removed": "old"},
 			"a: 11 bytes and 2 names; b: 0 bytes and 2 names; c: 0 bytes and 1 names",
 		},
 		true: {
 			map[string]string{
-				"a/log": "SYnced.half\x00\x00\x00\x00", "a/final": "whole", "a/bypass": "hal\x00\x00\x00",
+				"a/log": "SYnced.half\x00\x00\x00\x00", "a/final": "whole", "a/bypass": "hal\x00\x00\x00", "a/db": "spared",
 				"b/nameless": "its name is not synced", "c/orphan": "nor is its folder's",
 			},
 			"a: 11 bytes and 0 names",
@@ -89,7 +89,7 @@ func TestPowerCutKeepsOnlyWhatWasSynced(t *testing.T) {
 		sent, err := json.Marshal(makeChanges(t, root).Cut())
 		var image Image
 		must(t, errors.Join(err, json.Unmarshal(sent, &image)))
-		loss, err := image.Restore(Outage{KeepMetadata: keepMetadata})
+		loss, err := image.Restore(Outage{KeepMetadata: keepMetadata, SelfSynced: []string{"a/db"}})
 		must(t, err)
 		if got := contents(t, root); !maps.Equal(got, want.files) || loss.String() != want.loss {
 			t.Errorf("lost %v, and the disk holds %q; want %q", loss, got, want)
