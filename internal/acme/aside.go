@@ -14,6 +14,8 @@ import (
 type Service struct {
 	// Aside is why it has stepped aside, or "".
 	Aside string
+	// Unsure says that it is cut off, and so cannot tell whether the others have all stepped aside too.
+	Unsure bool
 	// Instead are the doors at which a new order is better off, as far as it knows.
 	Instead policy.Set
 	// Staying ends once it has stepped aside, and knows of such a door.

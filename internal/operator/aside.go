@@ -89,14 +89,14 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 	case !r.started:
 		s.Aside = whyStarting
 	case cutOff && (r.last.Aside != "" || now.Sub(r.cutOffAt) >= blip):
-		s.Aside, r.apartAt = whyCutOff, now
+		s.Aside, s.Unsure, r.apartAt = whyCutOff, true, now
 		if now.Sub(v.At) >= stall { // The fault is its core's own.
-			s.Aside = cmp.Or(unfit, whyCutOff)
+			s.Aside, s.Unsure = cmp.Or(unfit, whyCutOff), false
 		}
 	case unfit != "" && serving.Len() >= v.Policy.Quorum && now.Sub(r.unfitAt) >= notice:
 		s.Aside = unfit
 	case unfit != "" && now.Sub(r.apartAt) < blip: // It has yet to hear them all again.
-		s.Aside = unfit
+		s.Aside, s.Unsure = unfit, true
 	}
 	if s.Aside != "" || cutOff || unfit != "" && serving.Len() >= v.Policy.Quorum {
 		s.Instead = cmp.Or(serving, r.lastSeen)
@@ -153,7 +153,11 @@ func (o *Operator) service() acme.Service {
 }
 
 func (o *Operator) shared() serve.Shared {
-	return serve.Shared{Hosts: *cmp.Or(o.presence.hosts.Load(), new([]string)), Aside: o.service().Aside != "", Busy: o.hasStarted() && o.acmeServer.Sheds()}
+	s := o.service()
+	return serve.Shared{
+		Hosts: *cmp.Or(o.presence.hosts.Load(), new([]string)), Busy: o.hasStarted() && o.acmeServer.Sheds(),
+		Aside: s.Aside != "", Unsure: s.Unsure,
+	}
 }
 
 func (o *Operator) serveNamesHealth(w http.ResponseWriter, _ *http.Request) {

@@ -20,7 +20,7 @@ The door notes redirected calls in a table of fixed size, since anyone can send 
 
 ## Broken, and now stated in the manual
 
-- With all seven cut from each other for 15 s, every address of the name refused, and three of three new clients failed at once. The manual promised a true reason. A door cannot tell this from its own cut, where to refuse is right. With three operators paused for 15 s, all three clients were served.
+- With all seven cut from each other for 15 s, every address of the name refused, and three of three new clients failed at once. The manual promised a true reason. A door cannot tell this from its own cut. Since fixed: a door that is cut off fails its health check and redirects, but goes on listening (`TestStockClientsOutwaitACutBetweenAllOperators`). With three operators paused for 15 s, all three clients were served.
 - The manual's `listen.public` does not start under the shipped `lantern.socket`. The error names the cause.
 - A Caddy that runs through the amendment keeps its old directory, and failed when that door died.
 - dehydrated's `--account` and `--deactivate` call the door where it registered.

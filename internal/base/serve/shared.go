@@ -24,6 +24,8 @@ type Shared struct {
 	// Aside says that the name's clients are better off at another server. Each answer then ends its
 	// connection, idle ones are closed, and nothing listens on [Server.SharedAddresses].
 	Aside bool
+	// Unsure says that those servers may all stand aside too. It then goes on listening, since a client that they all refuse gives up.
+	Unsure bool
 	// Busy says that it has no time for more of them. They are left in the kernel's queue at those addresses, and dropped beyond it.
 	Busy bool
 }
@@ -125,7 +127,7 @@ func (s *sharedSocket) follow(ctx context.Context, shared func() Shared, failed 
 		open := s.open
 		s.mu.Unlock()
 		now := shared()
-		switch want := running && !now.Aside; {
+		switch want := running && (!now.Aside || now.Unsure); {
 		case open != nil && !want:
 			s.valve.open()
 			s.shut(open)

@@ -8,9 +8,10 @@ import (
 
 // A presence is the core's part in the consortium's name, which its workers play for it.
 type presence struct {
-	Hosts []string `cbor:"1,keyasint,omitempty"`
-	Aside string   `cbor:"2,keyasint,omitempty"` // why it has stepped aside, if it has
-	Busy  bool     `cbor:"3,keyasint,omitempty"`
+	Hosts  []string `cbor:"1,keyasint,omitempty"`
+	Aside  string   `cbor:"2,keyasint,omitempty"` // why it has stepped aside, if it has
+	Busy   bool     `cbor:"3,keyasint,omitempty"`
+	Unsure bool     `cbor:"4,keyasint,omitempty"`
 }
 
 const unlinked = "this server has no link to its core"
@@ -19,10 +20,10 @@ const unlinked = "this server has no link to its core"
 func (c *Clients) Announce(shared serve.Shared, aside string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if aside == c.presence.Aside && shared.Busy == c.presence.Busy && slices.Equal(shared.Hosts, c.presence.Hosts) {
+	if aside == c.presence.Aside && shared.Busy == c.presence.Busy && shared.Unsure == c.presence.Unsure && slices.Equal(shared.Hosts, c.presence.Hosts) {
 		return
 	}
-	c.presence = &presence{shared.Hosts, aside, shared.Busy}
+	c.presence = &presence{shared.Hosts, aside, shared.Busy, shared.Unsure}
 	for s := range c.shifts {
 		s.link.Send(&task{Presence: c.presence})
 	}
@@ -39,5 +40,5 @@ func (d *Door) aside() string {
 // Shared is for the listener's setting of that name.
 func (d *Door) Shared() serve.Shared {
 	p := d.presence.Load()
-	return serve.Shared{Hosts: p.Hosts, Aside: d.aside() != "", Busy: p.Busy}
+	return serve.Shared{Hosts: p.Hosts, Aside: d.aside() != "", Unsure: p.Unsure && !d.leaving.Load(), Busy: p.Busy}
 }
