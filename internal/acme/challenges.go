@@ -130,7 +130,7 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 		return malformed("the order has expired; make a new one")
 	}
 	s.metrics.day.Began(o.ID[:])
-	if !o.Has(order.Invalid) {
+	if !slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return !isPending(a) }) { // A stuck order must not count again with each name.
 		s.forecast.begin(string(o.ID[:]))
 	}
 	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))

@@ -31,6 +31,8 @@ const (
 	sparePerCore = 8
 	// promptLook is how late those looks are, on average, while the CPU keeps up.
 	promptLook = 3 * time.Millisecond
+	// probeEvery is how often a door with no time to spare takes one order anyway, since only a new one can overtake those that are stuck.
+	probeEvery = time.Second
 
 	// fullAt is the wait of a small account at which a door is full.
 	fullAt = 2 * time.Second
@@ -59,6 +61,7 @@ type forecast struct {
 	finished, taken line.Recent
 	overtaken       time.Time // when the newest order began that has its certificate
 	swept           time.Time
+	lastTaken       time.Time
 	spare           int
 
 	waiting line.Queue[*applicant]
@@ -173,6 +176,8 @@ func (f *forecast) look() {
 		f.late, f.spare = f.late+(min(now.Sub(due), lookEvery)-f.late)/8, 0
 		if keepsUp && f.late < promptLook {
 			f.spare = f.spareStep
+		} else if now.Sub(f.lastTaken) >= probeEvery {
+			f.spare = min(f.spareStep, 1)
 		}
 		if f.serve(now); f.waiting.Len() > 0 {
 			quiet = 0
@@ -197,7 +202,7 @@ func (f *forecast) inherit(from, to string) bool {
 	return counts
 }
 
-// begin counts an order whose client has asked for a challenge, even if it has been idle.
+// begin counts an order whose client has asked for its first challenge, even if it has been idle.
 func (f *forecast) begin(key string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -262,6 +267,7 @@ func (f *forecast) take(now time.Time, key string) {
 	}
 	f.underWay[key] = progressOf{since: now}
 	f.taken.Add(now, 1)
+	f.lastTaken = now
 }
 
 // wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.

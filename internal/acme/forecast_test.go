@@ -5,7 +5,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/request"
@@ -104,6 +107,95 @@ func TestOrdersThatAreIdleOrStuckDoNotCount(t *testing.T) {
 		if d.offer(40, 1); d.longest.Load() > 0 || d.length() > 0 {
 			t.Errorf("behind stuck orders, %d owners wait", d.length())
 		}
+	})
+}
+
+// Only an order that is taken can overtake others.
+func TestStuckOrdersDoNotShutADoorThatHasNoTimeToSpare(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		for i := range 10 * leastUnderWay {
+			d.begin(fmt.Sprint("stuck", i))
+		}
+		d.offer(5, 20)
+		d.owners.Wait()
+		if time.Sleep(time.Second); time.Duration(d.longest.Load()) > overtakenBy+3*time.Second || d.issued.Load() != d.serial.Load() {
+			t.Errorf("%d of %d owners have their certificates, and one waited for %v", d.issued.Load(), d.serial.Load(), time.Duration(d.longest.Load()))
+		}
+	})
+}
+
+func TestAStuckOrderDoesNotCountAgainWithEachOfItsNames(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, f := w.owner(), w.operator(1).server.forecast
+		o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
+		for i, want := range []int{1, 0} {
+			var authz struct{ Challenges []struct{ URL string } }
+			w.ok(errorOf(a.Post(w.ctx, o.Authorizations[i], nil, &authz)))
+			w.ok(errorOf(a.Post(w.ctx, authz.Challenges[0].URL, struct{}{}, nil)))
+			f.mu.Lock()
+			if len(f.underWay) != want {
+				t.Errorf("after challenge %d, %d orders count", i, len(f.underWay))
+			}
+			clear(f.underWay)
+			f.mu.Unlock()
+		}
+	})
+}
+
+// turnsOf has a door with no room take new orders one at a time, and returns who had them. Each owner calls once.
+func (w *world) turnsOf(owners map[string]*acmeclient.Account) (served []string) {
+	f, done := w.operator(1).server.forecast, make(chan string, len(owners))
+	f.mu.Lock()
+	f.spareStep = 0
+	clear(f.underWay)
+	f.mu.Unlock()
+	for i := range leastUnderWay {
+		f.begin(strconv.Itoa(i))
+	}
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		go func() { done <- fmt.Sprint(name, " ", errorOf(owners[name].NewOrder(w.ctx, name+".test"))) }()
+		synctest.Wait()
+	}
+	for i := range len(owners) {
+		f.forget(strconv.Itoa(i))
+		time.Sleep(time.Second / 2)
+		served = append(served, <-done)
+	}
+	return served
+}
+
+func TestOwnersWhoHaveFailedWaitLongestForRoom(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		failed, unknown, passed := w.owner(), w.owner(), w.owner()
+		w.desk.set(func() {
+			w.desk.standings = map[string]line.Standing{must(request.Thumbprint(spki(failed.Key))): line.Failed, must(request.Thumbprint(spki(passed.Key))): line.Passed}
+		})
+		if got := w.turnsOf(map[string]*acmeclient.Account{"failed": failed, "passed": passed, "unknown": unknown}); !slices.Equal(got, []string{"passed <nil>", "unknown <nil>", "failed <nil>"}) {
+			t.Errorf("they were served in the order %q", got)
+		}
+	})
+}
+
+func TestACrowdedListenerHoldsNoCrowdOfNewOrders(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, s := w.owner(), w.operator(1).server
+		pending := must(a.NewOrder(w.ctx, "a.test"))
+		s.forecast.spareStep = 0
+		for i := range leastUnderWay {
+			s.forecast.begin(strconv.Itoa(i))
+		}
+		w.room.Store(new(serve.Full))
+		var calls sync.WaitGroup
+		for i := range 10 {
+			calls.Go(func() {
+				w.refused(errorOf(a.NewOrder(w.ctx, fmt.Sprintf("b%d.test", i))), 503, typeServerInternal, "more orders than it can finish")
+			})
+			synctest.Wait()
+		}
+		if w.ok(a.Poll(w.ctx, pending)); s.forecast.length() != 1 {
+			t.Errorf("%d are held", s.forecast.length())
+		}
+		calls.Wait()
 	})
 }
 
