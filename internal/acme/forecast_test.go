@@ -97,8 +97,10 @@ func TestOrdersThatAreIdleOrStuckDoNotCount(t *testing.T) {
 			d.apply()
 		}
 		began := time.Now()
-		if _, refused := d.apply(); refused != nil || time.Since(began) > idleTime+time.Second {
-			t.Fatalf("behind idle orders an owner waited for %v: %v", time.Since(began), refused)
+		for range leastUnderWay / 2 { // more than it takes anyway
+			if _, refused := d.apply(); refused != nil || time.Since(began) > idleTime+time.Second {
+				t.Fatalf("behind idle orders an owner waited for %v: %v", time.Since(began), refused)
+			}
 		}
 		for i := range leastUnderWay - 2 {
 			d.begin(fmt.Sprint("stuck", i))
