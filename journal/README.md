@@ -324,6 +324,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-restored-doors](reviews/review-of-restored-doors.md) | Restored doors, and revocations that end no order | Current |
 | [review-of-one-name-and-bulk-grants](reviews/review-of-one-name-and-bulk-grants.md) | Bulk grants, the last wrong answers, repeats, and the accounts in Pebble | Current |
 | [one-url-tried](reviews/one-url-tried.md) | The promises of one URL, tried | Current |
+| [review-of-the-forecast-and-new-commands](reviews/review-of-the-forecast-and-new-commands.md) | The forecast, throttling hosts, the agent, `find` and whole stores, from outside | Current |
 
 ## Speed
 
