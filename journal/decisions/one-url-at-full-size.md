@@ -72,3 +72,8 @@ bin/lantern-lab node scenarios/one-name.toml --seed 11 --distance --processes 6 
 ```
 
 The fifth commit, by which [dehydrated follows no redirect](../bugs/testing/first-try-excused-too-much.md), came too late for these runs. That release sends dehydrated none.
+
+## The second question for more machines
+
+**With the name in the policy, doors that step aside and stops that drain, does `one-name.toml` meet its target at full size, and what causes each loss that is left?**
+One machine is still too small for it. Each run gets the same nine machines as before. Three run side by side, which takes no more core-hours than in turn.
