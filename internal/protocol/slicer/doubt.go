@@ -15,9 +15,13 @@ const renegedFor = time.Minute
 
 // doubts reports whether an operator has lately left an entry short, or has signed none of the heads that are kept.
 func (s *sealer) doubts(operator int) bool {
-	heads := s.door.notary.synced
-	signs := len(heads) == 0 || slices.ContainsFunc(heads, func(h *window.SignedSlice) bool { return h.Signers().Has(operator) })
+	signs := len(s.door.notary.synced) == 0 || s.hasSigned(operator, 0)
 	return !signs || s.now.Before(s.doubted[operator])
+}
+
+// hasSigned reports whether an operator has signed a head that is kept, with that number or a later one.
+func (s *sealer) hasSigned(operator int, from uint64) bool {
+	return slices.ContainsFunc(s.door.notary.synced, func(h *window.SignedSlice) bool { return h.Number >= from && h.Signers().Has(operator) })
 }
 
 // noteReneging finds the peers for want of whose yes a request that they passed falls short. If they
@@ -52,7 +56,8 @@ func (s *sealer) suspects() (set policy.Set) {
 		set = owing
 	}
 	for operator := range (s.inForce().Members() &^ only(s.Self)).All() {
-		if s.doubts(operator) || s.now.Before(s.reneged[operator].Add(renegedFor)) {
+		// One that signs again has completed what it left short, so its passes have cost no order.
+		if s.doubts(operator) && !s.hasSigned(operator, s.doubtedIn[operator]+1) || s.now.Before(s.reneged[operator].Add(renegedFor)) {
 			set = set.With(operator)
 		}
 	}

@@ -36,13 +36,14 @@ type sealer struct {
 	endorser *endorser
 	door     *door
 
-	packs    []*pack
-	serial   uint64
-	resendAt time.Time
-	doubted  [policy.MaxOperator + 1]time.Time // until when
-	reneged  [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
-	owed     [policy.MaxOperator + 1]time.Time // since when each has been sent requests that it passed, and has endorsed none
-	proven   policy.Set                        // those that have endorsed any since this core opened
+	packs     []*pack
+	serial    uint64
+	resendAt  time.Time
+	doubted   [policy.MaxOperator + 1]time.Time // until when
+	doubtedIn [policy.MaxOperator + 1]uint64    // the slice at which each last left an entry short
+	reneged   [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
+	owed      [policy.MaxOperator + 1]time.Time // since when each has been sent requests that it passed, and has endorsed none
+	proven    policy.Set                        // those that have endorsed any since this core opened
 }
 
 // A class is the requests that can share a parcel, since they wait alike.
@@ -135,7 +136,7 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 			passers |= t.passers
 		}
 		for operator := range t.missing.All() {
-			s.doubted[operator] = s.now.Add(doubtFor)
+			s.doubted[operator], s.doubtedIn[operator] = s.now.Add(doubtFor), s.state.Number()
 		}
 	}
 	for operator := range (passers & s.peers.reachable()).All() {

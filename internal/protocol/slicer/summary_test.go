@@ -86,6 +86,23 @@ func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
 	}
 }
 
+// Two such doubts would otherwise stop a door for as long as a third operator could not check.
+func TestOneThatSignedLateIsDoubtedOnlyUntilItSignsAgain(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(1).issue()
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.request())
+	c.expect(id, time.Second, Included)
+	c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}
+	if c.expect(id, 2*patientWait, Complete); !c.op(1).summary().Doubted.Has(5) {
+		t.Error("one that has left an entry short is not doubted")
+	}
+	c.op(5).stalls = nil
+	if c.op(1).issue(); c.op(1).summary().Doubted != 0 {
+		t.Errorf("%v are doubted, though all sign", c.op(1).summary().Doubted)
+	}
+}
+
 // A door that has just started has forgotten whom it doubted.
 func TestOneThatHasNeverEndorsedIsDoubtedAfterATick(t *testing.T) {
 	c := newCast(t, hourly, 7)
