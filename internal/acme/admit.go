@@ -39,13 +39,12 @@ func (s *Server) admitOrder(c *call) (key string, _ error) {
 func (s *Server) awaitRoom(c *call, account, key string) error {
 	a := &applicant{
 		Owner: line.Owner{Source: sourceOf(c.Request), Account: account}, rank: newcomers, key: key,
-		repeated: !s.encores.of(s.idOf(c)).began.IsZero(), mayWait: serve.RoomFor(c.Context()) >= serve.Fair,
+		repeated: !s.encores.of(s.idOf(c)).began.IsZero(), room: serve.RoomFor(c.Context()),
 	}
 	own, special := s.limits.overrideOf(account)
 	switch standing := s.Orders.Line.Standing(a.Owner); {
 	case special || c.customer != nil:
 		a.rank, a.Source = providers, cmp.Or(c.customer, &own).holder()
-		a.mayWait = serve.RoomFor(c.Context()) == serve.Ample
 	case standing == line.Passed:
 		a.rank = returning
 	case standing == line.Failed:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
@@ -48,6 +49,10 @@ var (
 	providers = line.Rank{Name: "providers", Weight: 1}
 )
 
+// roomToWait is what the listener must have for one more of a rank. Small accounts have it shed new clients before it is that
+// short. The calls that an outage has held take as much, and all come here when that ends.
+var roomToWait = map[line.Rank]serve.Room{returning: serve.Tight, newcomers: serve.Tight, failing: serve.Fair, providers: serve.Ample}
+
 // A forecast decides when a door takes an order. It is safe for concurrent use.
 type forecast struct {
 	spareStep int
@@ -67,7 +72,7 @@ type forecast struct {
 	waiting line.Queue[*applicant]
 	spells  map[line.Rank]*spell
 	looking bool
-	crowded bool          // there has been no room to hold a small account since the last look
+	crowded bool          // a small account has found the listener short of room since the last look
 	late    time.Duration // the mean of the looks'
 }
 
@@ -86,9 +91,9 @@ type spell struct {
 type applicant struct {
 	line.Owner
 	rank     line.Rank
-	key      string // under which it will count
-	repeated bool   // it has waited in an earlier call
-	mayWait  bool   // the listener has room for one more that waits
+	key      string     // under which it will count
+	repeated bool       // it has waited in an earlier call
+	room     serve.Room // that the listener has for it
 	turn     chan bool
 }
 
@@ -152,9 +157,9 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 	}
 	a.turn = make(chan bool, 1)
 	s.waiting++
-	if dropped := f.waiting.Join(p, a.rank, a.repeated, !a.mayWait); dropped != nil {
+	f.crowded = f.crowded || a.room < serve.Fair && roomToWait[a.rank] < serve.Fair
+	if dropped := f.waiting.Join(p, a.rank, a.repeated, a.room < roomToWait[a.rank]); dropped != nil {
 		f.spells[dropped.Value.rank].waiting--
-		f.crowded = f.crowded || dropped.Value.rank == returning || dropped.Value.rank == newcomers
 		dropped.Value.turn <- false
 	}
 	if !f.looking {

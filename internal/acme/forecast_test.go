@@ -25,6 +25,7 @@ import (
 type modelDoor struct {
 	*forecast
 	work            chan string
+	room            serve.Room
 	owners          sync.WaitGroup
 	serial          atomic.Int64
 	issued, longest atomic.Int64 // the latter is a wait for a turn
@@ -32,7 +33,7 @@ type modelDoor struct {
 
 func atModelDoor(t *testing.T, rate int, test func(*modelDoor)) {
 	synctest.Test(t, func(*testing.T) {
-		d := &modelDoor{forecast: newForecast(1, func() bool { return false }), work: make(chan string, 1<<16)}
+		d := &modelDoor{forecast: newForecast(1, func() bool { return false }), work: make(chan string, 1<<16), room: serve.Ample}
 		go func() {
 			for key := range d.work {
 				time.Sleep(time.Second / time.Duration(rate))
@@ -52,7 +53,7 @@ func (d *modelDoor) apply() (string, *refusal) {
 	key := strconv.FormatInt(d.serial.Add(1), 10)
 	ctx, cancel := context.WithTimeout(context.Background(), holdPoll)
 	defer cancel()
-	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, mayWait: true})
+	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room})
 }
 
 // offer returns the certificates a second while owners come at a rate.
@@ -86,6 +87,20 @@ func TestAnOverloadedDoorKeepsItsRateAndShortQueues(t *testing.T) {
 			d.offer(rate/2, 50)
 			if d.offer(rate/2, 10); d.longest.Load() > 0 || len(d.work) > 1 || d.full.Load() || d.sheds.Load() {
 				t.Errorf("a minute later owners wait for %v, behind %d orders", time.Duration(d.longest.Load()), len(d.work))
+			}
+		})
+	}
+}
+
+// A door with no quorum holds calls until its listener's room is tight.
+func TestTheCallsThatAnOutageHasHeldKeepTheirRoom(t *testing.T) {
+	for room, want := range map[serve.Room]bool{serve.Tight: true, serve.Full: false} {
+		atModelDoor(t, 40, func(d *modelDoor) {
+			d.room = room
+			d.offer(4*leastUnderWay, 1)
+			sheds := d.sheds.Load()
+			if time.Sleep(holdPoll); !sheds || (d.issued.Load() == 4*leastUnderWay) != want {
+				t.Errorf("with room %d, the door issued %d; sheds: %t", room, d.issued.Load(), sheds)
 			}
 		})
 	}
@@ -203,7 +218,7 @@ func TestACrowdedListenerHoldsNoCrowdOfNewOrders(t *testing.T) {
 
 func TestADoorWithTimeToSpareTakesABurstThatItHasYetToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &modelDoor{forecast: newForecast(16, func() bool { return true })}
+		d := &modelDoor{forecast: newForecast(16, func() bool { return true }), room: serve.Ample}
 		for range 7200 { // the busiest door's part of 24,000
 			time.Sleep(10 * time.Second / 7200)
 			d.owners.Go(func() {
