@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -28,10 +29,7 @@ func (c *core) Service() Service {
 	if c.Closed() != nil || staying.Err() != nil {
 		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
 	}
-	if c.outdone.Load() {
-		return Service{Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
-	}
-	return Service{Staying: staying}
+	return Service{Instead: policy.Set(c.withRoom.Load()), Staying: staying}
 }
 
 // fallBehind has every core catch up, until the result is called.

@@ -44,6 +44,10 @@ func (s *Server) movable(h func(*call) (response, error)) func(*call) (response,
 		if staying.Err() != nil {
 			return response{}, s.toName(c)
 		}
+		// With two operators out, an unfit door has to stay, though all the others may have room.
+		if service := s.Issuer.Service(); service.Aside == "" && service.Instead.Len() >= s.newest().Quorum-1 {
+			return response{}, s.toOtherDoor(c)
+		}
 		request := c.Request
 		ctx, cancel := context.WithCancel(c.Context())
 		defer cancel()
@@ -53,8 +57,8 @@ func (s *Server) movable(h func(*call) (response, error)) func(*call) (response,
 		if c.Request = request; staying.Err() != nil && mayPass(err) {
 			return response{}, s.toName(c)
 		}
-		// A door that runs short of disk refuses orders some seconds before it may step aside.
-		if p, ok := errors.AsType[*problem](err); ok && p.unpaid && s.Issuer.Service().Instead != 0 {
+		// Even if half of those with room may be liars, any of them is better than a refusal.
+		if p, ok := errors.AsType[*problem](err); ok && (p.unpaid || p.Status == http.StatusServiceUnavailable) && s.Issuer.Service().Instead != 0 {
 			return response{}, s.toOtherDoor(c)
 		}
 		return out, err

@@ -5,12 +5,14 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -180,9 +182,9 @@ func TestADoorThatIsAboutToStepAsideSendsOnAnOrderThatItsDiskCannotTake(t *testi
 	byName(t, Config{}, func(w *world, dns *sharedDNS) {
 		signed := must(dns.owner().Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
 		w.shutTill(true)
-		for unfit, want := range map[bool]int{false: http.StatusTooManyRequests, true: http.StatusTemporaryRedirect} {
-			if w.outdone.Store(unfit); w.serveAs(w.ctx, caddy.Agent, sharedName+pathNewOrder, signed, 0) != want {
-				t.Errorf("if the door is unfit (%t), the order does not get %d", unfit, want)
+		for withRoom, want := range map[policy.Set]int{0: http.StatusTooManyRequests, operators(2, 3, 4): http.StatusTemporaryRedirect} {
+			if w.withRoom.Store(uint64(withRoom)); w.serveAs(w.ctx, caddy.Agent, sharedName+pathNewOrder, signed, 0) != want {
+				t.Errorf("if %v have room, the order does not get %d", withRoom, want)
 			}
 		}
 	})
@@ -196,4 +198,29 @@ func TestModMDWhichFollowsNoRedirectIsGivenAnotherDoor(t *testing.T) {
 			t.Errorf("it has the account %s and the order %s", a.URL, o.URL)
 		}
 	})
+}
+
+// With two operators out, no door may step aside.
+func TestAFullDoorThatMustStaySendsOrdersToThoseWithRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		out  []int
+		most time.Duration
+	}{"four have room": {[]int{6, 7}, 0}, "three have room": {[]int{5, 6, 7}, holdPoll}} {
+		t.Run(name, func(t *testing.T) {
+			byName(t, Config{}, func(w *world, dns *sharedDNS) {
+				a, f := dns.owner(), w.operator(1).server.forecast
+				must(a.NewOrder(w.ctx, "first.test")) // which waits for nothing
+				signed := must(a.Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
+				f.spareStep = 0
+				for i := range 2 * leastUnderWay {
+					f.begin(strconv.Itoa(i))
+				}
+				w.withRoom.Store(uint64(operators(2, 3, 4, 5, 6, 7) &^ operators(c.out...)))
+				began := time.Now()
+				if got := w.serveAs(w.ctx, caddy.Agent, sharedName+pathNewOrder, signed, 0); got != http.StatusTemporaryRedirect || time.Since(began) > c.most {
+					t.Errorf("it got %d after %v", got, time.Since(began))
+				}
+			})
+		})
+	}
 }

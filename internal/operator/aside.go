@@ -98,7 +98,7 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 	case unfit != "" && now.Sub(r.apartAt) < blip: // It has yet to hear them all again.
 		s.Aside, s.Unsure = unfit, true
 	}
-	if s.Aside != "" || cutOff || unfit != "" && serving.Len() >= v.Policy.Quorum {
+	if s.Aside != "" || cutOff || unfit != "" && serving.Len() > v.Policy.Faults() { // One of them is honest.
 		s.Instead = cmp.Or(serving, r.lastSeen)
 		if cutOff { // The few that it hears may be the liars.
 			s.Instead = cmp.Or(r.lastSeen, serving)
