@@ -220,7 +220,13 @@ func TestHeldCallsLeaveRoomForAnswers(t *testing.T) {
 			<-r.Context().Done()
 		}
 	})
-	for f.send(t, get); <-held; f.send(t, get) {
+	for holds := true; holds; {
+		f.send(t, get)
+		select {
+		case holds = <-held:
+		case <-time.After(30 * time.Second):
+			t.Fatal("the held calls leave no room for another to be read")
+		}
 	}
 	if got, want := answer(f.send(t, post(0, 0, ""))), "<nil>, "+ErrBusy.Error(); got != want {
 		t.Errorf("got %q, want %q", got, want)
