@@ -13,6 +13,9 @@ import (
 // renegedFor is how long an operator's passes are doubted, once it has given no yes after one.
 const renegedFor = time.Minute
 
+// maxRenegedOn bounds the requests that are kept for that. One that reaches it is doubted for the whole time.
+const maxRenegedOn = 1 << 13
+
 // doubts reports whether an operator has lately left an entry short, or has signed none of the heads that are kept.
 func (s *sealer) doubts(operator int) bool {
 	signs := len(s.door.notary.synced) == 0 || s.hasSigned(operator, 0)
@@ -35,8 +38,28 @@ func (s *sealer) noteReneging(k *pack) {
 			continue
 		}
 		for operator := range reneging.All() {
+			if !s.now.Before(s.reneged[operator].Add(renegedFor)) {
+				s.renegedOn[operator] = nil
+			}
 			s.reneged[operator] = s.now
+			if on := &s.renegedOn[operator]; len(*on) < maxRenegedOn {
+				*on = append(*on, t)
+			}
 		}
+	}
+}
+
+// forgive is for an operator that has endorsed something. If all that it left short is logged by now, it was only slow.
+func (s *sealer) forgive(operator int) {
+	on := &s.renegedOn[operator]
+	if len(*on) == maxRenegedOn {
+		return
+	}
+	for len(*on) > 0 && (*on)[0].isLogged() {
+		*on = (*on)[1:]
+	}
+	if len(*on) == 0 {
+		*on, s.reneged[operator] = nil, time.Time{}
 	}
 }
 

@@ -42,6 +42,7 @@ type sealer struct {
 	doubted   [policy.MaxOperator + 1]time.Time // until when
 	doubtedIn [policy.MaxOperator + 1]uint64    // the slice at which each last left an entry short
 	reneged   [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
+	renegedOn [policy.MaxOperator + 1][]*ticket // those requests, from the first that is not logged
 	owed      [policy.MaxOperator + 1]time.Time // since when each has been sent requests that it passed, and has endorsed none
 	proven    policy.Set                        // those that have endorsed any since this core opened
 }
@@ -157,6 +158,7 @@ func (e *env) doubled(wait time.Duration, tries int) time.Duration {
 func (s *sealer) receiveReply(from int, r *message.Reply) {
 	if r.Endorsement != nil { // It may be too late for its parcel in all honesty.
 		s.owed[from], s.proven = time.Time{}, s.proven.With(from)
+		s.forgive(from)
 	}
 	i := slices.IndexFunc(s.packs, func(k *pack) bool { return k.Name == r.Parcel })
 	if i < 0 || s.packs[i].answered.Has(from) || !s.newest.At(s.packs[i].Batch).Members().Has(from) {

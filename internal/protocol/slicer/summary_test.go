@@ -71,6 +71,34 @@ func TestOneThatPassesAndGivesNoYesIsDoubtedForAWhile(t *testing.T) {
 	}
 }
 
+func TestOneWhoseYesWasOnlyLateIsDoubtedUntilItsRequestsAreLogged(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls = is[*Examine]
+	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 5)
+	if c.wait(10 * time.Second); c.op(1).summary().Doubted != set(5) {
+		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
+	}
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = nil, request.Verdict{}, request.Verdict{}
+	c.expect(id, 10*time.Second, Complete)
+	if c.op(1).issue(); c.op(1).summary().Doubted != 0 {
+		t.Errorf("%v are doubted, though no request is short", c.op(1).summary().Doubted)
+	}
+}
+
+func TestOtherYesesDoNotExcuseARequestThatIsStillShort(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).refuses, c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 5)
+	c.wait(5 * time.Second)
+	c.op(1).event(func(core *Core) { core.Withdraw(id) })
+	c.wait(5 * time.Second)
+	c.op(5).refuses, c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}, request.Verdict{}
+	if c.op(1).issue(); c.op(1).summary().Doubted != set(5) {
+		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
+	}
+}
+
 // No request need be lost before a withholder is noticed.
 func TestOneThatWithholdsIsDoubtedThoughTheOthersSuffice(t *testing.T) {
 	c := newCast(t, instant, 7)
