@@ -89,3 +89,16 @@ For the disk, a request of 5.2 kB is written three times: to `wal` in its parcel
 | 3 | Let `recent` point into `requests` | 1 kB |
 
 The lab is as flat: owners 32%, web sites 23%, DNS 15% and the relay 6%. Half of it needs cheaper handshakes, and DNS answers from ready packets.
+
+## Again, at 6208fe2d
+
+That has the forecast, the previews and the testers' fixes too. Three runs each, in turn, on an idle machine of 32 cores. The runs are too short for the longest orders, so both releases left about 52 of 49,600 unfinished.
+
+| For a certificate, ms | dae14858 | 6208fe2d |
+|---|---|---|
+| All seven | 29.34, 29.13, 29.13 | 25.72, 24.72, 24.43 |
+| The busiest; the least busy, in the second run | 5.08; 3.37 | 4.40; 2.81 |
+| The lab | 6.97, 6.85, 6.83 | 5.74, 5.56, 5.48 |
+| The median wait, s | 4.26, 3.97, 3.93 | 3.93, 3.85, 3.85 |
+
+The ratio is 0.85, against 0.90 at c8a1e0e5 on another machine. Nobody has looked for the cause of that difference.
