@@ -10,9 +10,11 @@ directory, and run `table` on that. It needs Linux, and `table` needs Go for the
 """
 import argparse
 import collections
+import functools
 import glob
 import gzip
 import http.client
+import itertools
 import json
 import os
 import re
@@ -24,19 +26,26 @@ import sys
 import threading
 import time
 import urllib.request
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+JSON = dict[str, Any]
 
 SCENARIO_RATE = 1550  # good orders a second in reissue.toml
 PORT = 9000  # the lab's first
 TICKS = os.sysconf("SC_CLK_TCK")
+BUSY = ["user", "nice", "system", "irq", "softirq"]  # of the columns of /proc/stat
 SETTLING = 30  # seconds at the start of the load that the shares leave out
 
 
-def play(a, flags):
+def play(a: argparse.Namespace, flags: list[str]) -> None:
     cores, beside = a.cores.split(","), a.beside.split(",") if a.beside else []
     # With a second machine, an operator has one worker beside its core and two on that.
     workers = [host for core, other in zip(cores, beside) for host in (core, other, other)]
     os.makedirs(a.out)
     os.makedirs(a.data)
+    output = os.open(f"{a.out}/lab.log", os.O_WRONLY | os.O_CREAT, 0o644)
     node = subprocess.Popen(
         [f"{a.bin}/lantern-lab", "node", f"{os.path.dirname(__file__)}/reissue.toml", "--allow-slow", "--distance",
          f"--length={a.length}s", f"--scale={a.rate / SCENARIO_RATE}", f"--processes={a.processes}",
@@ -45,10 +54,10 @@ def play(a, flags):
          f"--operators={a.cores}", f"--sites={a.cores}", f"--load={a.load}", f"--here={a.here}", f"--start={a.start}",
          *(["--workers=3", "--worker-hosts=" + ",".join(workers)] if workers else []),
          f"--dir={a.data}", f"--profiles={a.out}", f"--report={a.out}/report.json", *flags],
-        stdout=open(f"{a.out}/lab.log", "w"), stderr=subprocess.STDOUT)
+        stdout=output, stderr=subprocess.STDOUT)
     operator = next((hosts.index(a.here) + 1 for hosts in (cores, beside) if a.here in hosts), 0)
     admins = {f"worker-{i % 3 + 1}": PORT + 302 + 10 * i for i, host in enumerate(workers) if host == a.here}
-    found = {"here": a.here, "operator": operator, "start": a.start, "length": a.length, "rate": a.rate,
+    found: JSON = {"here": a.here, "operator": operator, "start": a.start, "length": a.length, "rate": a.rate,
              "cpus": os.cpu_count(), "samples": [], "slices": []}
     if a.here in cores:
         admins["core"] = PORT + 10 * operator + 2
@@ -69,7 +78,7 @@ def play(a, flags):
         shutil.rmtree(a.data)
 
 
-def read(path):
+def read(path: str) -> str:
     try:
         with open(path, errors="replace") as file:
             return file.read()
@@ -77,16 +86,15 @@ def read(path):
         return ""
 
 
-def sample(lab, admins):
+def sample(lab: int, admins: dict[str, int]) -> JSON:
     """Returns the machine's counters, and those of the lab and its children."""
-    counts = dict(zip("user nice system idle iowait irq softirq steal".split(),
-                      (int(n) / TICKS for n in read("/proc/stat").split()[1:9])))
+    counts: dict[str, float] = collections.defaultdict(float)
+    counts.update(zip([*BUSY[:3], "idle", "iowait", *BUSY[3:], "steal"], (int(n) / TICKS for n in read("/proc/stat").split()[1:9])))
     counts["time"] = time.time()
     for resource in "cpu", "io":
-        counts[f"{resource}_stall"] = int(re.search(r"total=(\d+)", read(f"/proc/pressure/{resource}") or "total=0")[1]) / 1e6
+        counts[f"{resource}_stall"] = int(re.findall(r"total=(\d+)", read(f"/proc/pressure/{resource}") or "total=0")[0]) / 1e6
     counts["sent"] = max([int(line.split(":")[1].split()[8]) for line in read("/proc/net/dev").splitlines()[2:] if "lo:" not in line] or [0])
     counts["written"] = max([512 * int(line.split()[9]) for line in read("/proc/diskstats").splitlines()] or [0])
-    counts = collections.Counter(counts)
     for path in glob.glob("/proc/[0-9]*"):
         stat = read(f"{path}/stat").rpartition(")")[2].split()
         if not stat or lab not in (int(path[6:]), int(stat[1])):
@@ -99,7 +107,7 @@ def sample(lab, admins):
     return {**counts, "metrics": {name: scrape(port) for name, port in admins.items()}}
 
 
-def scrape(port):
+def scrape(port: int) -> dict[str, float]:
     try:
         page = urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=2).read().decode()
     except (OSError, http.client.HTTPException):  # It is starting, stopping or out.
@@ -108,7 +116,7 @@ def scrape(port):
     return {name: float(value) for name, value in pairs if float(value)}
 
 
-def watch_slices(host, port, slices):
+def watch_slices(host: str, port: int, slices: list[tuple[int, float, int, float]]) -> None:
     """Notes when the core first serves each signed slice, to 20 ms: its number, date and size, and that time."""
     door = http.client.HTTPSConnection(host, port, timeout=10, context=ssl._create_unverified_context())
     size = 0
@@ -125,21 +133,22 @@ def watch_slices(host, port, slices):
         time.sleep(0.02)
 
 
-def quantile(values, q):
+def quantile(values: Sequence[float], q: float) -> float:
     return sorted(values)[min(int(q * len(values)), len(values) - 1)]
 
 
-def show(title, head, rows):
+def show(title: str, head: list[str], rows: list[list[Any]]) -> None:
     print(f"\n**{title}**\n")
-    for row in [head, ["---"] * len(head), *rows]:
+    lines: list[list[Any]] = [head, ["---"] * len(head), *rows]
+    for row in lines:
         print("| " + " | ".join(cell if isinstance(cell, str) else f"{cell:,.0f}" if abs(cell) >= 100 else f"{cell:.3g}" for cell in row) + " |")
 
 
-def table(a):
-    machines = [json.load(gzip.open(path)) for path in glob.glob(f"{a.dir}/*/samples.json.gz")]
+def table(a: argparse.Namespace) -> None:
+    machines = [json.loads(gzip.decompress(Path(path).read_bytes())) for path in glob.glob(f"{a.dir}/*/samples.json.gz")]
     machines.sort(key=lambda m: (m["operator"] or 99, not m["slices"], m["here"]))
     for path in glob.glob(f"{a.dir}/*/report.json"):
-        show_orders(json.load(open(path)))
+        show_orders(json.loads(Path(path).read_bytes()))
     show_slices([m for m in machines if m["slices"]])
     show_machines(machines)
     for role, pattern in ("cores", "operator-?.cpu"), ("workers", "operator-*-worker-*.cpu"):
@@ -147,7 +156,7 @@ def table(a):
             show_shares(role, profiles)
 
 
-def show_orders(r):
+def show_orders(r: JSON) -> None:
     print(f"{r['issued']:,} of {r['good']:,} good owners were served, {r['rate']:,.0f} a second. By twelfths: {r['rates']}.")
     print(f"Losses: {r.get('losses')}. The lab was up to {max(r['held_up_s']['max'], r['sites_held_up_s'])} s late.")
     print(f"Broken: {sorted({v['rule'] for v in r['violations']})}.")
@@ -159,9 +168,10 @@ def show_orders(r):
     show("An order's phases, in seconds", ["Accounts", "Phase", "Count", "Median", "p90", "p99"], rows)
 
 
-def show_slices(cores):
+def show_slices(cores: list[JSON]) -> None:
     """Of seven operators, half is the fourth, and 90% is the sixth or the last."""
-    had, sizes = collections.defaultdict(dict), {}
+    had: dict[int, dict[int, float]] = collections.defaultdict(dict)
+    sizes = {}
     for m in cores:
         for number, date, size, at in m["slices"]:
             if m["start"] + SETTLING < date < m["start"] + m["length"]:
@@ -179,16 +189,24 @@ def show_slices(cores):
             print(f"{name}: median {quantile(values, 0.5):.5g}, p90 {quantile(values, 0.9):.5g}, most {max(values):.5g}.")
 
 
-def show_machines(machines):
+def rate_of(samples: list[JSON], key: str) -> float:
+    """Returns how fast a counter rises. Those of a process that restarts begin again."""
+    risen = sum(max(b.get(key, 0) - a.get(key, 0), 0) for a, b in itertools.pairwise(samples))
+    return float(risen / (samples[-1]["time"] - samples[0]["time"]))
+
+
+def most_of(samples: list[JSON], key: str) -> float:
+    return float(max(s.get(key, 0) for s in samples))
+
+
+def show_machines(machines: list[JSON]) -> None:
     rows = []
     for m in machines:
         steady = [s for s in m["samples"] if m["start"] + SETTLING <= s["time"] <= m["start"] + m["length"]]
         if len(steady) < 2:
             continue
-        # Counters of a process that restarts begin again.
-        rate = lambda key: sum(max(b.get(key, 0) - a.get(key, 0), 0) for a, b in zip(steady, steady[1:])) / (steady[-1]["time"] - steady[0]["time"])
-        most = lambda key: max(s.get(key, 0) for s in steady)
-        ours, busy = [rate(f"{role}_cpu") for role in ("core", "worker", "lab")], sum(map(rate, "user nice system irq softirq".split()))
+        rate, most = functools.partial(rate_of, steady), functools.partial(most_of, steady)
+        ours, busy = [rate(f"{role}_cpu") for role in ("core", "worker", "lab")], sum(map(rate, BUSY))
         rows.append([m["here"], m["operator"] or "owners", *ours, max(busy - sum(ours), 0), rate("steal"), rate("iowait"), rate("idle"),
                      100 * rate("cpu_stall"), 100 * rate("io_stall"), rate("sent") / 1e6, rate("written") / 1e6,
                      most("core_rss") / 2**20, most("worker_rss") / 2**20, max(most("core_files"), most("worker_files"))])
@@ -215,16 +233,16 @@ USES = {
 }
 
 
-def show_shares(role, profiles):
+def show_shares(role: str, profiles: list[str]) -> None:
     traces = subprocess.run(["go", "tool", "pprof", "-traces", "-unit=ms", *profiles], capture_output=True, text=True, check=True).stdout
-    used = collections.Counter()
+    used: dict[str, float] = collections.defaultdict(float)
     for trace in re.split(r"-+\+-+\n", traces)[1:]:
         if took := re.search(r"([\d.]+)ms ", trace):
             used[next(use for use, frames in USES.items() if re.search(frames, trace))] += float(took[1])
-    show(f"The CPU of {role}", ["Use", "%"], [[use, 100 * ms / sum(used.values())] for use, ms in used.most_common()])
+    show(f"The CPU of {role}", ["Use", "%"], [[use, 100 * ms / sum(used.values())] for use, ms in sorted(used.items(), key=lambda item: -item[1])])
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("table").add_argument("dir")
