@@ -1,13 +1,11 @@
 package acme
 
 import (
-	"fmt"
 	"path"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -254,41 +252,6 @@ func TestARollingRestartFailsNoOrderOfSeveralNames(t *testing.T) {
 			t.Errorf("validated by %v", w.validators(o.Request))
 		}
 	})
-}
-
-// Its client takes the names one by one, and each response down at once, so no operator can make up for one.
-func TestALongOrderKeepsItsLastSpareThroughAnOutage(t *testing.T) {
-	for name, c := range map[string]struct {
-		away, wait time.Duration
-		passers    int
-	}{"short": {time.Minute, time.Minute, 6}, "long": {10 * time.Minute, 2 * time.Minute, 5}} {
-		t.Run(name, func(t *testing.T) {
-			inInstantWorld(t, func(w *world) {
-				names := make([]string, 14)
-				for i := range names {
-					names[i] = fmt.Sprintf("n%d.test", i)
-				}
-				a := w.owner()
-				o := must(a.NewOrder(w.ctx, names...))
-				pass := func(urls []string) error {
-					return a.Validate(w.ctx, &acmeclient.Order{Authorizations: urls}, request.DNS01)
-				}
-				w.stop(7)
-				w.ok(pass(o.Authorizations[:1]))
-				w.stop(6)
-				back, began := time.AfterFunc(c.away, func() { w.start(6) }), time.Now()
-				defer back.Stop()
-				if w.ok(pass(o.Authorizations[1:2])); (time.Since(began) - c.wait).Abs() > 10*time.Second {
-					t.Errorf("the name waited for %v", time.Since(began))
-				}
-				w.operator(1).server.Orders.Look(func(m *order.Machine) {
-					if passers := m.Passers(idOf(o)); passers.Len() != c.passers {
-						t.Errorf("the order counts on %v", passers)
-					}
-				})
-			})
-		})
-	}
 }
 
 func TestADoorSeeksPassersForAnOrderWhoseEntryIsShort(t *testing.T) {

@@ -25,8 +25,6 @@ const (
 	spareWait = 20 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
-	// An order with manyNames still to come waits for its last spare through an outage of up to longOutage.
-	manyNames, longOutage = 10, 2 * time.Minute
 )
 
 // A Conclusion is a front door's decision on a challenge: the name is now Valid or Invalid.
@@ -98,8 +96,6 @@ type inquiry struct {
 	// graceless are the same, if the order has given them the grace for an earlier name.
 	// Some clients take a hundred names one by one.
 	graceless policy.Set
-	// away are those that were out when it would have left its order with no spare.
-	away policy.Set
 
 	// spared are not asked until followAt, or until the scouts show that it is needed.
 	spared   policy.Set
@@ -145,18 +141,14 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 
 // spareTime returns one name's share of what an order can spend on waiting for more than a quorum.
 func (m *Machine) spareTime(o *Order) time.Duration {
-	left := o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4
-	return min(max(left/time.Duration(1+o.pending()), leastShare), left)
-}
-
-// pending counts the names for which no challenge has been asked.
-func (o *Order) pending() (names int) {
+	names := 1
 	for _, authz := range o.Authzs {
 		if authz.State == Pending {
 			names++
 		}
 	}
-	return names
+	left := o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4
+	return min(max(left/time.Duration(names), leastShare), left)
 }
 
 func (d *door) find(id AuthzID) *inquiry {
@@ -347,7 +339,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
 	)
-	if valid && (m.awaitsLastSpare(in, counted) || m.awaitsReturn(in, counted)) {
+	if valid && m.awaitsLastSpare(in, counted) {
 		return
 	}
 	if valid && waited < 2*patience && !m.mayPass(in) {
@@ -370,24 +362,6 @@ func (m *Machine) awaitsLastSpare(in *inquiry, counted policy.Set) bool {
 	passers := in.Passed & counted
 	others := m.lasting &^ (passers | in.Failed | in.order.Failed | m.pace.silent | m.pace.mute)
 	return passers.Len() == m.Policy.Quorum && others != 0 && m.now < min(in.graceEnd, in.lastCall) && in.open == 1 && !in.order.Has(Pending)
-}
-
-// awaitsReturn reports whether a name would leave a long order just a quorum, and waits for an operator that is out. A client
-// that takes its names one by one needs minutes, in which the death of any of that quorum would end the order.
-func (m *Machine) awaitsReturn(in *inquiry, counted policy.Set) bool {
-	const shares = 4 // of the order's spare time. Few of its names meet an outage, but a liar can feign one at each.
-	outage := min(longOutage, m.Policy.Period/30)
-	if (in.Passed&counted).Len() != m.Policy.Quorum || m.now-in.began >= min(outage, shares*(in.lastCall-in.began)) || in.order.pending() < manyNames {
-		return false
-	}
-	for operator := range (counted &^ in.heard()).All() {
-		if at := m.pace.operators[operator].answeredAt; at == 0 || m.now-at >= outage {
-			in.away &^= policy.Set(0).With(operator)
-		} else if m.pace.silent.Has(operator) || m.now-at >= answerGrace {
-			in.away = in.away.With(operator)
-		}
-	}
-	return in.away&counted&^in.heard() != 0
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and could endorse it now.
