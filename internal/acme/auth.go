@@ -74,6 +74,7 @@ func (s *Server) admitSigner(c *call) error {
 
 // pauseForPeers is [call.pause] in a wait for the peers' word. A stock client exits at a 503, so even a door with no room for held calls waits out a slow round.
 func (c *call) pauseForPeers(began time.Time) bool {
+	c.outlasted = c.outlasted || time.Since(began) >= leastOutage
 	return c.pause() || time.Since(began) < overtime && pace.For(c.Context(), account.LeaseTime/10)
 }
 

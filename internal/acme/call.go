@@ -20,8 +20,10 @@ import (
 // A call is a client's signed request.
 type call struct {
 	*http.Request
-	signed  []byte // the body
-	message *jws.Message
+	// outlasted says that it has waited seconds for the peers.
+	outlasted bool
+	signed    []byte // the body
+	message   *jws.Message
 	// base is the URL as the client signed it, without its path. Links lead back there, since after a
 	// move the other one may not answer yet.
 	base string

@@ -95,6 +95,8 @@ type applicant struct {
 	repeated bool       // it has waited in an earlier call
 	room     serve.Room // that the listener has for it
 	turn     chan bool
+	// outlasted says that an outage has held it. Those come together, when the door has no pace to go by, so they are a new burst.
+	outlasted bool
 }
 
 // A refusal says when to come back, and whether that may be at once, by a repeat of the call.
@@ -148,7 +150,7 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 		return nil, true
 	}
 	s := f.spells[a.rank]
-	if s.waiting == 0 && now.Sub(s.last) >= holdPoll {
+	if s.waiting == 0 && now.Sub(s.last) >= holdPoll || a.outlasted {
 		s.began = now
 	}
 	s.last = now

@@ -25,6 +25,7 @@ import (
 type modelDoor struct {
 	*forecast
 	work            chan string
+	outlasted       bool
 	room            serve.Room
 	owners          sync.WaitGroup
 	serial          atomic.Int64
@@ -53,7 +54,7 @@ func (d *modelDoor) apply() (string, *refusal) {
 	key := strconv.FormatInt(d.serial.Add(1), 10)
 	ctx, cancel := context.WithTimeout(context.Background(), holdPoll)
 	defer cancel()
-	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room})
+	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room, outlasted: d.outlasted})
 }
 
 // offer returns the certificates a second while owners come at a rate.
@@ -104,6 +105,29 @@ func TestTheCallsThatAnOutageHasHeldKeepTheirRoom(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheCallsThatAnOutageHasHeldAreANewBurst(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		for range 8 { // Some have had to wait, now and then.
+			d.offer(400, 1)
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(5 * time.Second)
+		d.outlasted = true
+		before := d.issued.Load()
+		for range 600 {
+			d.owners.Go(func() {
+				if key, refused := d.apply(); refused == nil {
+					d.begin(key)
+					d.work <- key
+				}
+			})
+		}
+		if time.Sleep(2 * holdPoll); d.issued.Load()-before != 600 {
+			t.Errorf("of 15 s of work, the door did %d of 600", d.issued.Load()-before)
+		}
+	})
 }
 
 func TestOrdersThatAreIdleOrStuckDoNotCount(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 // longOutage outlasts a restart. After it a held call would most likely be refused in the end, and its owner could be at another door.
 const longOutage = time.Minute
 
+// leastOutage is longer than a round takes at a door that is in touch.
+const leastOutage = 3 * time.Second
+
 // An outage is the time for which calls have found the door closed. It is safe for concurrent use.
 type outage struct {
 	mu          sync.Mutex
