@@ -3,6 +3,7 @@ package volatiletest
 
 import (
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -36,14 +37,16 @@ func Strike(t *testing.T, newTrial func(*testing.T) Trial) {
 	}
 }
 
-func strike(t *testing.T, trial Trial, call int, full bool, outage volatile.Outage) (struck bool) {
-	dir, calls, failing := t.TempDir(), 0, true
+func strike(t *testing.T, trial Trial, call int, full bool, outage volatile.Outage) bool {
+	dir := t.TempDir()
+	var calls atomic.Int64 // A store may write from several goroutines.
+	var struck, mended atomic.Bool
 	var tree *volatile.Tree
 	tree, err := volatile.New(dir, func(volatile.Op, string) error {
-		if calls++; calls <= call || !failing {
+		if calls.Add(1) <= int64(call) || mended.Load() {
 			return nil
 		}
-		if struck = true; !full {
+		if struck.Store(true); !full {
 			tree.Cut()
 		}
 		return syscall.ENOSPC
@@ -51,10 +54,10 @@ func strike(t *testing.T, trial Trial, call int, full bool, outage volatile.Outa
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := trial.Work(dir, tree.Open); (err != nil) != struck {
-		t.Fatalf("struck is %v, and the work ended with: %v", struck, err)
+	if err := trial.Work(dir, tree.Open); (err != nil) != struck.Load() {
+		t.Fatalf("struck is %v, and the work ended with: %v", struck.Load(), err)
 	}
-	if failing = false; full {
+	if mended.Store(true); full {
 		if err := trial.Work(dir, tree.Open); err != nil {
 			t.Fatalf("with room again: %v", err)
 		}
@@ -67,5 +70,5 @@ func strike(t *testing.T, trial Trial, call int, full bool, outage volatile.Outa
 		t.Fatalf("after the power cut: %v", err)
 	}
 	trial.Check(dir)
-	return struck
+	return struck.Load()
 }
