@@ -90,14 +90,12 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 		}
 	}
 	connect := func(_ context.Context, network, _ string) (net.Conn, error) { return net.Dial(network, secure) }
-	withDial := func(current bool) func() {
-		return func() {
-			u, err := mtctls.NewUpdater(lab.Policy, mtctls.Options{})
-			if logtest.Must(t, err); current {
-				logtest.Must(t, u.Refresh(t.Context()))
-			}
-			loaded(fetch(&http.Transport{DialTLSContext: dial.Func(connect, u.TLSConfig(nil), u.TrustAnchors)}, "https://"+goodSite))
+	withDial := func(current bool) (page string) {
+		u, err := mtctls.NewUpdater(lab.Policy, mtctls.Options{})
+		if logtest.Must(t, err); current {
+			logtest.Must(t, u.Refresh(t.Context()))
 		}
+		return fetch(&http.Transport{DialTLSContext: dial.Func(connect, u.TLSConfig(nil), u.TrustAnchors)}, "https://"+goodSite)
 	}
 
 	// The old profile has another site's batch, and not this one's.
@@ -110,7 +108,10 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 	request(narrowSite)
 	heads(t, lab, oldProfile, "")
 	request(goodSite)
-	logtest.Eventually(t, "a current client gets the compact form", func() bool { return served(withDial(true)) == "compact" })
+	// The proxy takes a second or two to find the new certificate, and serves the ordinary one until then.
+	var page string
+	logtest.Eventually(t, "a current client gets the compact form", func() bool { return served(func() { page = withDial(true) }) == "compact" })
+	loaded(page)
 	heads(t, lab, freshProfile, "")
 
 	for _, v := range []struct {
@@ -124,7 +125,7 @@ func TestEveryVisitorLoadsThePageThroughTheProxy(t *testing.T) {
 		{"crypto/tls", "ordinary", func() {
 			loaded(fetch(&http.Transport{DialContext: connect, TLSClientConfig: &tls.Config{RootCAs: other.Roots}}, "https://"+goodSite))
 		}},
-		{"dial with no view", "standalone", withDial(false)},
+		{"dial with no view", "standalone", func() { loaded(withDial(false)) }},
 		{"Chromium with no profile", "ordinary", func() { browse(t, trusting(t, other), secure, nil) }},
 	} {
 		if got := served(v.visit); got != v.want {
