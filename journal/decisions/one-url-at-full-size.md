@@ -77,3 +77,65 @@ The fifth commit, by which [dehydrated follows no redirect](../bugs/testing/firs
 
 **With the name in the policy, doors that step aside and stops that drain, does `one-name.toml` meet its target at full size, and what causes each loss that is left?**
 One machine is still too small for it. Each run gets the same nine machines as before. Three run side by side, which takes no more core-hours than in turn.
+
+## The second answer
+
+**No. Nine runs gave 98.93 to 99.98%, and none met the bounds on the wait.** These are all the runs, each on a new seed, with the whole drain of five minutes. No good site was rejected, and no reason was false.
+The machines vary more than the builds do, so no row shows a change's gain by itself. The causes below do.
+
+| Build | Seed | `first_try` | Missed; 24 may | `lost_with_door` | Wait: median; p99 | Most CPU that a host took from an operator |
+|---|---|---|---|---|---|---|
+| 48481796 | 21 | 99.699% | 725 | 2,934 | 10.6 s; never | 45% |
+| | 22 | 99.984% | 40 | 1,107 | 5.6; 48 s | 12% |
+| | 23 | 99.822% | 433 | 996 | 6.9; 59 s | 22% |
+| With changes 1 to 4 | 31 | 99.546% | 1,098 | 2,291 | 11.9 s; never | 54% |
+| | 32 | 99.978% | 54 | 969 | 5.4; 37 s | 11% |
+| | 33 | 99.979% | 50 | 1,054 | 5.5; 46 s | 23% |
+| With 1 to 6: 6208fe2d | 51 | 99.546% | 1,096 | 2,361 | 9.9 s; never | 60% |
+| | 52 | 98.925% | 2,588 | 3,251 | 15.5 s; never | 18% |
+| | 53 | 99.766% | 565 | 2,484 | 6.6; 272 s | 16% |
+
+| Missed, by cause | 21 | 22 | 23 | 31 | 32 | 33 | 51 | 52 | 53 |
+|---|---|---|---|---|---|---|---|---|---|
+| 503 from the forecast, when the quorum came back | 79 | 0 | 268 | 670 | 0 | 0 | 761 | 452 | 0 |
+| 503 from the forecast at other times: a slow door, or two operators out | 414 | 0 | 101 | 17 | 0 | 0 | 227 | 1,716 | 30 |
+| 500 at a challenge: the order had five passers left, and one died | 96 | 39 | 57 | 60 | 46 | 45 | 18 | 84 | 67 |
+| At or after finalize. Nearly all span a death or a power cut, probably of one of just five passers | 7 | 1 | 3 | 8 | 6 | 4 | 22 | 23 | 465 |
+| Lost with a slow door, beyond 15 s of its orders | 124 | 0 | 0 | 342 | 0 | 0 | 62 | 278 | 0 |
+| Cut off by the end of the run, or no answer from a door that shed | 5 | 0 | 4 | 1 | 2 | 1 | 6 | 35 | 3 |
+
+The last release's two largest causes are gone: we found no owner lost to a door that was long dead, or to a disk that refused a write.
+
+## What was changed
+
+| | What we saw | Cause | Change | Afterwards |
+|---|---|---|---|---|
+| 1 | Up to six doors finalized nothing while one operator's disk was full, or its resolver down | One late signature had a door doubt an honest operator's passes for ten minutes. Doors came to doubt up to six, and then waited for the one that could not answer | A later signature ends that doubt. Seals still distrust it | Doubts lasted a minute, and doors still stalled |
+| 2 | 503 as the quorum came back | Calls are held until the listener's room is tight, but the forecast dropped them at less | Small accounts have it shed first, and are dropped only when it is full | Not shown. See 7 |
+| 3 | 101 and 277 got 503 at a slow door | Two operators were draining, so only four peers had room, and the door had to stay | It sends orders on while three or four have room | 1, 0 and 0; later 19, 107 and 0 |
+| 4 | 100 names by lego or dehydrated | They take minutes. The order lost the first two operators that were out, and then operator 7 died | With ten names to come, it waits up to two minutes for its last spare | **No gain** |
+| 5 | The stalls of 1 | A late yes was a minute's doubt too | It ends once the request is logged and the operator endorses again | No door stalled then |
+| 6 | The losses of 4 | An operator with no resolver still gives noes for bad sites, so it did not look out | The order waits for one that is only late too | About five orders of 100 names were lost in a run |
+
+Change 3 gives way on a rule of the design, which left the name to others only if five have room. The name's rule stands, but two liars and one honest door with room can now get two thirds of what a full door would refuse, and of its dehydrated clients.
+Change 6 makes a long order as slow as its slowest operator, once another is lost to it.
+
+**Wrong guesses.** Change 4 passed its test, which stopped the operator. Change 2 rested on a door whose listener was 57% full. But in seed 51 a door refused 556 with its listener 37% full, so room was not the cause there, and perhaps not before.
+
+## What is left
+
+- **7. The forecast takes the end of an outage for a lasting overload,** if the door has had a queue in the last minute. It has finished nothing lately, so every wait looks endless. [A patch](../experiments/an-outage-begins-a-burst.patch) makes those calls a new burst.
+- **A door that is short of CPU refuses orders,** and gathers those that it then loses in a crash. With two operators out, there are often not three others with room. In seed 52 the owners' machines were full too, and the lab was up to 2.6 s late.
+- **An order with just five passers dies with any of them.** The longer orders are open, the more do. In seed 53, 5% of orders took over a minute for some minutes, at every door, and 97% of those used http-01. That points to the line for the host that throttles, and was not confirmed.
+- **The wait.** Even in the best run, the median challenge took 3.1 s and the finalize 1.8 s. Those lost with their door use up 0.4 of the 1% that the p99 allows.
+
+## What the lab excuses
+
+We compared the count with that of the first three runs. It leaves out owners who know every door, of whom this scenario has none, and excuses no more than before.
+Two things have made the scenario itself milder. A restart now drains for up to 25 s, and an operator's time away runs from its exit. And the model of the DNS drops a door after one failed check, as the shipped recipe does.
+"15 s of a door's orders" are those that it took in the 15 s before the fault. That is fewer at a slow door, and twice as many at one that has just worked off a backlog: the hang was allowed about 1,700, and the others about 900.
+
+## How these were run
+
+The command is the one above, without the shorter drain. The lab had one more line, which printed each first run that failed or took over 30 s. Operators could again open only 20,000 files.
+The same 27 machines made all three rounds, but for the one that had lost 54% of its CPU, which was replaced after seed 31. During the second and third rounds up to 37 more of our machines ran other tests, perhaps on the same hosts.

@@ -5,3 +5,56 @@
 **With two operators out, do doors keep their best rate at three and ten times that rate, recover within a minute, spare small accounts a providers' rush, and take 24,000 stock clients in ten seconds?**
 On one machine the lab ran out of sockets at ten times, and took its CPU from the operators. The least that answers the first three is operators of one core, each on a machine of two with its sites, and machines of eight cores for the owners.
 The burst needs two machines of eight cores for each of the five operators, for a few minutes.
+
+## The answer
+
+**Nothing collapses, and memory is bounded, but every row misses its target.** These are all the runs, one of each. Operators 6 and 7 were dead throughout.
+
+A first run raised the load from 100 to 400 a second in steps of 40 s. Operators of one core kept up with about 150, so the three scenarios had `--scale 0.075`. They ran with the code of 1cf35f8e.
+
+| | Three times | Ten times | Target |
+|---|---|---|---|
+| Offered a second, for four minutes | 450 | 1,500 | |
+| Issued a second before that, with 150 offered | 134 | 127 | |
+| Issued a second during it | 113 | 102 | |
+| As a share of the best batches, by the lab's count | **84%** | **69%** | 90% |
+| As a share of 150 | 75% | 68% | |
+| An operator's memory, at most | 752 MiB | 758 MiB | bounded |
+| The wait of owners who came from a minute after it: median; p90 | **41; 295 s** | **72 s; never** | ordinary |
+| Most CPU that a host took from an operator | 29% | 10% | |
+
+- **The rate.** Operators used 60 to 70% of their one core, both before and during the overload, and their machines were a quarter idle. So either the forecast takes too few, or waits that it does not see set the rate. We did not find out which.
+- **Recovery.** Doors issued 105 to 135 a second for minutes afterwards, with 75 offered. Dropped clients go on trying the name's addresses, and providers had a backlog of their own. So the overload lasts longer than its load.
+- **Orders that were taken and then lost:** about 100 and 1,000. Some 50 and 70 expired, since the scenario's batches last two minutes and dehydrated takes longer over 100 names. The rest got no answer or were cut off by the end of the run.
+  Those that we read were providers' that needed a nonce, which they fetch from the name while it sheds. So work under way does not always go first.
+- The tenfold run reported 8,004 certificates as never having a compact form, and the first run 6,541. Each is of a batch that was still open when the lab stopped, which looks like the lab's fault.
+
+| Two providers' rush: 337 a second, and 38 from small accounts | | Target |
+|---|---|---|
+| Small accounts that were refused | none | none |
+| Their wait: median; p99 | 11.6; **35 s** | 30 s |
+| The providers' | 181; 270 s | |
+| Lost, of 90,000 | 1, with 500 at a challenge | 9 |
+
+Small accounts waited at `newAccount` and `newOrder`, with a p99 of 14 s at each, and their finalizes took 5 s. Hosts took 22 and 26% from two operators. Once only providers were left, the same operators issued 200 a second.
+
+The burst ran at 6208fe2d. Each operator had a core and a worker on one machine of eight cores, and two workers on another. Six more had the owners.
+
+| 24,000 stock clients in ten seconds | | Target |
+|---|---|---|
+| Lost | **6** | none |
+| The wait: median; p99 | 10.6; 29.9 s | |
+| An operator's memory | 868 MiB | |
+
+Three got 503 at `newAccount`. The example is dehydrated, at the door whose host took 28% of its CPU. Three orders expired with the two-minute batch, and both examples are slow sites. A first start of this run was given up before its load began, since a port was in use.
+
+## How to repeat it
+
+Run this on every machine, with `tcp_tw_reuse` set and the ports from 17,000 to 65,000. The owners had three, six and two machines, with six, eight and four processes on each.
+
+```sh
+bin/lantern-lab node scenarios/acme-overload.toml --scale 0.075 --set consortium.cores=1 --distance --processes 6 \
+  --operators "$seven" --sites "$seven" --load "$owners" --here "$host" --start "$start" --dir out --report report.json
+```
+
+The burst had no `--scale`, and had `--set consortium.cores=8 --workers 3 --worker-hosts …`, as [measure.py](../../scenarios/measure.py) sets them.
