@@ -63,4 +63,4 @@ The doors issued at their best rate meanwhile. A client whose SYN is dropped goe
 - A door that sheds fails the name's health check, which stands in the same queue. That moves clients to other doors, and with fewer than three left the DNS lists all, dead ones too.
 - Small doors issue in waves, since orders that are taken together finish together.
 - The three known bugs of a door that seals or confirms under three a second stay. Their owners have their orders already, or are clients that cannot wait past one call.
-- Nothing here ran at full size. `acme-overload`, `acme-overload-tenfold`, `providers-rush` and `acme-burst` are for that.
+- Nothing here ran at full size. [The scenarios for that](overload-at-full-size.md) later missed their targets.
