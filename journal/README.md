@@ -114,7 +114,6 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [the-simulators-cost](decisions/the-simulators-cost.md) | The simulator's cost | Current |
 | [where-cpu-and-memory-go](decisions/where-cpu-and-memory-go.md) | Where an operator's CPU and memory go | Current |
 | [one-url-at-full-size](decisions/one-url-at-full-size.md) | One URL at full size | Current |
-| [overload-at-full-size](decisions/overload-at-full-size.md) | Overload on separate machines | Current |
 
 ## Amendments and revocation
 
