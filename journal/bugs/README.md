@@ -767,6 +767,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [False alarms of the simulator's auditor](testing/false-alarms-of-the-auditor.md)
 - [The count of first tries excused too much](testing/first-try-excused-too-much.md)
 - [A cut relay kept the sockets of callers that had given up](testing/a-cut-relay-kept-sockets.md)
+- [In one simulated run, an order got no final answer after an outage of ten hours](testing/an-order-is-not-submitted-again-after-ten-hours.md)
 - [The lab and the checker passed runs that broke receipts](testing/judges-excused-broken-receipts.md)
 - [The judges lost sight of requests that were being checked](testing/judges-missed-what-is-checked.md)
 - [certbot got a 502 when a worker was killed under `lantern-lab up`](testing/lab-balancer-does-not-send-again.md)

@@ -62,6 +62,7 @@ The first ran at dbf027b7, and six seeds failed, from the three causes named her
 Of the second run's 19,000 seeds with faults, 14,316 began with `instant = true` and 4,684 with `instant = false`. A seed costs about 0.7 s of CPU.
 
 A third run, at 206daac2, passed whole too. It had `--amend --revoke` for the seeds 70000001..70010000, `--revoke` to 70014000, `--outage --amend --revoke` to 70017000, and `--bare --amend --revoke` to 70020000.
+A fourth, at 99726834, had the same four mixes over 70020001..70025000, and [one seed failed](../bugs/testing/an-order-is-not-submitted-again-after-ten-hours.md).
 
 ## Wrong guesses
 

@@ -80,7 +80,7 @@ One machine is still too small for it. Each run gets the same nine machines as b
 
 ## The second answer
 
-**No. Nine runs gave 98.93 to 99.98%, and none met the bounds on the wait.** These are all the runs, each on a new seed, with the whole drain of five minutes. No good site was rejected, and no reason was false.
+**No. Two runs of thirteen met 99.99%, one of them the only run of the released code. None met the bounds on the wait.** These are all the runs, each on a new seed, with the whole drain of five minutes. No good site was rejected, and no reason was false.
 The machines vary more than the builds do, so no row shows a change's gain by itself. The causes below do.
 
 | Build | Seed | `first_try` | Missed; 24 may | `lost_with_door` | Wait: median; p99 | Most CPU that a host took from an operator |
@@ -88,21 +88,25 @@ The machines vary more than the builds do, so no row shows a change's gain by it
 | 48481796 | 21 | 99.699% | 725 | 2,934 | 10.6 s; never | 45% |
 | | 22 | 99.984% | 40 | 1,107 | 5.6; 48 s | 12% |
 | | 23 | 99.822% | 433 | 996 | 6.9; 59 s | 22% |
-| With changes 1 to 4 | 31 | 99.546% | 1,098 | 2,291 | 11.9 s; never | 54% |
+| 2f5f5129, with changes 1 to 4 | 31 | 99.546% | 1,098 | 2,291 | 11.9 s; never | 54% |
 | | 32 | 99.978% | 54 | 969 | 5.4; 37 s | 11% |
 | | 33 | 99.979% | 50 | 1,054 | 5.5; 46 s | 23% |
-| With 1 to 6: 6208fe2d | 51 | 99.546% | 1,096 | 2,361 | 9.9 s; never | 60% |
+| b7db8c71, which has 1 to 4, with 5 and 6 | 51 | 99.546% | 1,096 | 2,361 | 9.9 s; never | 60% |
 | | 52 | 98.925% | 2,588 | 3,251 | 15.5 s; never | 18% |
 | | 53 | 99.766% | 565 | 2,484 | 6.6; 272 s | 16% |
+| The same, with 7 | 61 | 99.920% | 193 | 2,276 | 9.4; 105 s | 29% |
+| | 62 | **99.997%** | 7 | 990 | 5.6; 40 s | 22% |
+| | 63 | 99.982% | 43 | 1,167 | 5.8; 50 s | 26% |
+| **99726834, as released:** 1 to 3, 5 and 7 | 71 | **99.993%** | 18 | 916 | 5.4; 45 s | 16% |
 
-| Missed, by cause | 21 | 22 | 23 | 31 | 32 | 33 | 51 | 52 | 53 |
-|---|---|---|---|---|---|---|---|---|---|
-| 503 from the forecast, when the quorum came back | 79 | 0 | 268 | 670 | 0 | 0 | 761 | 452 | 0 |
-| 503 from the forecast at other times: a slow door, or two operators out | 414 | 0 | 101 | 17 | 0 | 0 | 227 | 1,716 | 30 |
-| 500 at a challenge: the order had five passers left, and one died | 96 | 39 | 57 | 60 | 46 | 45 | 18 | 84 | 67 |
-| At or after finalize. Nearly all span a death or a power cut, probably of one of just five passers | 7 | 1 | 3 | 8 | 6 | 4 | 22 | 23 | 465 |
-| Lost with a slow door, beyond 15 s of its orders | 124 | 0 | 0 | 342 | 0 | 0 | 62 | 278 | 0 |
-| Cut off by the end of the run, or no answer from a door that shed | 5 | 0 | 4 | 1 | 2 | 1 | 6 | 35 | 3 |
+| Missed, by cause | 21 | 22 | 23 | 31 | 32 | 33 | 51 | 52 | 53 | 61 | 62 | 63 | 71 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 503 from the forecast, when the quorum came back | 79 | 0 | 268 | 670 | 0 | 0 | 761 | 452 | 0 | 50 | 0 | 0 | 0 |
+| 503 from the forecast at other times: a slow door, or two operators out | 414 | 0 | 101 | 17 | 0 | 0 | 227 | 1,716 | 30 | 104 | 0 | 30 | 0 |
+| 500 at a challenge: the order had five passers left, and one died | 96 | 39 | 57 | 60 | 46 | 45 | 18 | 84 | 67 | 32 | 4 | 5 | 16 |
+| At or after finalize. Nearly all span a death or a power cut, probably of one of just five passers | 7 | 1 | 3 | 8 | 6 | 4 | 22 | 23 | 465 | 4 | 0 | 4 | 1 |
+| Lost with a slow door, beyond 15 s of its orders | 124 | 0 | 0 | 342 | 0 | 0 | 62 | 278 | 0 | 0 | 0 | 0 | 0 |
+| Cut off by the end of the run, or no answer from a door that shed | 5 | 0 | 4 | 1 | 2 | 1 | 6 | 35 | 3 | 3 | 3 | 4 | 1 |
 
 The last release's two largest causes are gone: we found no owner lost to a door that was long dead, or to a disk that refused a write.
 
@@ -115,19 +119,20 @@ The last release's two largest causes are gone: we found no owner lost to a door
 | 3 | 101 and 277 got 503 at a slow door | Two operators were draining, so only four peers had room, and the door had to stay | It sends orders on while three or four have room | 1, 0 and 0; later 19, 107 and 0 |
 | 4 | 100 names by lego or dehydrated | They take minutes. The order lost the first two operators that were out, and then operator 7 died | With ten names to come, it waits up to two minutes for its last spare | **No gain** |
 | 5 | The stalls of 1 | A late yes was a minute's doubt too | It ends once the request is logged and the operator endorses again | No door stalled then |
-| 6 | The losses of 4 | An operator with no resolver still gives noes for bad sites, so it did not look out | The order waits for one that is only late too | About five orders of 100 names were lost in a run |
+| 6 | The losses of 4 | An operator with no resolver still gives noes for bad sites, so it did not look out | The order waits for one that is only late too | 2 to 19 orders of 100 names were lost in a run, where about 35 had been |
+| 7 | The 503s of 2 | A door that had had a queue in the last minute took the end of an outage for a lasting overload. It had finished nothing lately, so every wait looked endless | The calls that an outage has held are a new burst | 50, 0 and 0, after 761, 452 and 0 |
 
 Change 3 gives way on a rule of the design, which left the name to others only if five have room. The name's rule stands, but two liars and one honest door with room can now get two thirds of what a full door would refuse, and of its dehydrated clients.
-Change 6 makes a long order as slow as its slowest operator, once another is lost to it.
+**Changes 4 and 6 were taken out again,** and are [a patch](../experiments/waiting-for-the-last-spare.patch). They make a long order as slow as its slowest operator, once another is lost to it: `TestASlowSixthCostsALongOrderLittle` took 41 s, and allows 9.5.
+Without change 6 this cause alone lost 39 to 96 orders in six runs, and 16 in the last. So one run within the target does not show that the next will be. A wait for a sixth that has only lately become late might do both.
 
 **Wrong guesses.** Change 4 passed its test, which stopped the operator. Change 2 rested on a door whose listener was 57% full. But in seed 51 a door refused 556 with its listener 37% full, so room was not the cause there, and perhaps not before.
 
 ## What is left
 
-- **7. The forecast takes the end of an outage for a lasting overload,** if the door has had a queue in the last minute. It has finished nothing lately, so every wait looks endless. [A patch](../experiments/an-outage-begins-a-burst.patch) makes those calls a new burst.
 - **A door that is short of CPU refuses orders,** and gathers those that it then loses in a crash. With two operators out, there are often not three others with room. In seed 52 the owners' machines were full too, and the lab was up to 2.6 s late.
 - **An order with just five passers dies with any of them.** The longer orders are open, the more do. In seed 53, 5% of orders took over a minute for some minutes, at every door, and 97% of those used http-01. That points to the line for the host that throttles, and was not confirmed.
-- **The wait.** Even in the best run, the median challenge took 3.1 s and the finalize 1.8 s. Those lost with their door use up 0.4 of the 1% that the p99 allows.
+- **The wait.** At best, the median challenge took 3.1 s and the finalize 1.8 s. Those lost with their door use up 0.4 of the 1% that the p99 allows.
 
 ## What the lab excuses
 
@@ -138,4 +143,5 @@ Two things have made the scenario itself milder. A restart now drains for up to 
 ## How these were run
 
 The command is the one above, without the shorter drain. The lab had one more line, which printed each first run that failed or took over 30 s. Operators could again open only 20,000 files.
-The same 27 machines made all three rounds, but for the one that had lost 54% of its CPU, which was replaced after seed 31. During the second and third rounds up to 37 more of our machines ran other tests, perhaps on the same hosts.
+The same 27 machines made the first three rounds, but for the one that had lost 54% of its CPU, which was replaced after seed 31. During the second and third rounds up to 37 more of our machines ran other tests, perhaps on the same hosts.
+The fourth round had 27 new ones, and the last run nine. That build had one run and not three, since our share of the machines was used up. With [the runs of overload](overload-at-full-size.md), all this took 340 core-hours.

@@ -10,7 +10,7 @@ The burst needs two machines of eight cores for each of the five operators, for 
 
 **Nothing collapses, and memory is bounded, but every row misses its target.** These are all the runs, one of each. Operators 6 and 7 were dead throughout.
 
-A first run raised the load from 100 to 400 a second in steps of 40 s. Operators of one core kept up with about 150, so the three scenarios had `--scale 0.075`. They ran with the code of 1cf35f8e.
+A first run raised the load from 100 to 400 a second in steps of 40 s. Operators of one core kept up with about 150, so the three scenarios had `--scale 0.075`. They ran with the code of 1cf35f8e, which is from before changes 5 and 7 [for one URL](one-url-at-full-size.md#what-was-changed).
 
 | | Three times | Ten times | Target |
 |---|---|---|---|
@@ -38,7 +38,7 @@ A first run raised the load from 100 to 400 a second in steps of 40 s. Operators
 
 Small accounts waited at `newAccount` and `newOrder`, with a p99 of 14 s at each, and their finalizes took 5 s. Hosts took 22 and 26% from two operators. Once only providers were left, the same operators issued 200 a second.
 
-The burst ran at 6208fe2d. Each operator had a core and a worker on one machine of eight cores, and two workers on another. Six more had the owners.
+The burst ran at b7db8c71, with [changes 5 and 6](one-url-at-full-size.md#what-was-changed). Each operator had a core and a worker on one machine of eight cores, and two workers on another. Six more had the owners.
 
 | 24,000 stock clients in ten seconds | | Target |
 |---|---|---|
