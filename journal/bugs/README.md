@@ -40,6 +40,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [An operator's own block on DNS over TCP was blamed on sites](validation/blocked-dns-over-tcp.md)
 - [Glances went on visiting a host that had asked for a pause](validation/glances-ignore-a-paced-host.md)
 - [A slow site waited for silent ones](validation/slow-site-waits-for-silent-ones.md)
+- [The small overload scenario is not green](testing/the-small-overload-is-not-green.md)
 
 ## ACME
 
