@@ -25,7 +25,7 @@ import (
 type modelDoor struct {
 	*forecast
 	work            chan string
-	outlasted       bool
+	outlasted       atomic.Bool
 	room            serve.Room
 	owners          sync.WaitGroup
 	serial          atomic.Int64
@@ -54,7 +54,7 @@ func (d *modelDoor) apply() (string, *refusal) {
 	key := strconv.FormatInt(d.serial.Add(1), 10)
 	ctx, cancel := context.WithTimeout(context.Background(), holdPoll)
 	defer cancel()
-	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room, outlasted: d.outlasted})
+	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room, outlasted: d.outlasted.Load()})
 }
 
 // offer returns the certificates a second while owners come at a rate.
@@ -114,7 +114,7 @@ func TestTheCallsThatAnOutageHasHeldAreANewBurst(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		time.Sleep(5 * time.Second)
-		d.outlasted = true
+		d.outlasted.Store(true)
 		before := d.issued.Load()
 		for range 600 {
 			d.owners.Go(func() {
