@@ -2,6 +2,7 @@ package validate
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -93,6 +94,31 @@ func TestASiteThatAlwaysRefusesIsToldSoInTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestATenantThatAlwaysRefusesDoesNotKeepItsNeighboursOut(t *testing.T) {
+	withChecker(t, limitedHost{allow: func() bool { return true }}, func(w *world, v *Validator) {
+		var refusing, good []verdicts
+		tenant := w.request(request.HTTP01)
+		for i := range 500 {
+			tenant.Names = []string{fmt.Sprintf("n%d.down.test", i)}
+			refusing = append(refusing, w.submitChallenge(v, tenant, 70*time.Second))
+		}
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		for range 50 { // as the desk lets them in
+			for _, d := range v.Demands(w.Context(), []string{"a.test"}, request.HTTP01) {
+				for !v.Claim(d, 10*time.Second) {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			good = append(good, w.challenges(v, 1, "a.test")...)
+		}
+		if noes := countNoes(good); noes > 0 || time.Since(began) > 20*time.Second {
+			t.Errorf("its neighbours took %v, and %d failed", time.Since(began), noes)
+		}
+		countNoes(refusing)
+	})
 }
 
 // behind is a limitedHost whose checker takes some time to get to a Locate.

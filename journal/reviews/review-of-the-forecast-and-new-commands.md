@@ -9,7 +9,7 @@ A tester ran seven real operators, which shared three cores of a busy machine wi
 | Only a new order can overtake stuck ones. So a door that never has time to spare took nothing for a minute behind 64 of them: 0 of 100 owners in the model. Real processes did not show it, even under one address's 3,000 polls a second or when frozen for 40% of the time, since some looks were still prompt | Fixed: it always takes one a second |
 | An order that had been overtaken counted again with each of its names | Fixed: only its first challenge counts it |
 | No test said any more that failing accounts wait longest, or that a crowded listener holds no crowd of new orders | Two tests restore that. The other deleted tests have successors, or went with the overdraft and the seals' lag |
-| One account with 500 names that answer 429 holds up good sites at the same address. Of 50, only 8 had certificates when the run ended at 175 s. The last release had served all by 144 s, so this may have got worse. With silent tenants too, all 50 took 69 to 76 s, while the last release served 37 within 20 s and most others after 90 s | Open, in the known issues. The cause was not traced |
+| One account with 500 names that answer 429 holds up good sites at the same address. Of 50, only 8 had certificates when the run ended at 175 s. The last release had served all by 144 s, so this may have got worse. With silent tenants too, all 50 took 69 to 76 s, while the last release served 37 within 20 s and most others after 90 s | [Fixed](../bugs/validation/a-tenant-kept-its-neighbours-out.md) |
 | A site that always answers 503 with `Retry-After: 5` gets its reason after 138 s, and got it after 67 s | Left: the manual says three minutes |
 | `Retry-After` errs long. Many were told over 100 s by a door whose queue was empty within a minute | Left |
 | `rebuild --entry` with a number that is out of range ends in `HTTP status 400`, and `find --domain '*.example.com'` does not find the subdomains | Left |

@@ -16,7 +16,13 @@ func (p *Pool) Claim(target uint64, weight int, within time.Duration) (wait time
 	if g == nil || g.limit == 0 {
 		return 0
 	}
-	ahead := time.Duration(max(g.claimed, float64(g.waiting.weight())) / g.limit * float64(time.Second))
+	queue := g.waiting.weight()
+	// A target at its limit passes tasks that it has refused. Otherwise the queue is that of tenants who refuse
+	// all their own, and never gets shorter. Accounts take turns, so a new one waits for only one task of each.
+	if g.throttle.rate > 0 && time.Now().After(g.limitedUntil) {
+		queue = g.waiting.accounts()
+	}
+	ahead := time.Duration(max(g.claimed, float64(queue)) / g.limit * float64(time.Second))
 	if ahead > within {
 		return ahead - within/2
 	}

@@ -196,6 +196,14 @@ func (q *triage) weight() (total int) {
 	return total
 }
 
+// accounts returns how many of those tasks have a turn in one round.
+func (q *triage) accounts() (total int) {
+	for i := range q.urgent {
+		total += max(len(q.urgent[i].behind), 1)
+	}
+	return total
+}
+
 // fresh is weight, for the tasks that have never had a turn.
 func (q *triage) fresh() (total int) {
 	for i := range q.urgent {
