@@ -38,7 +38,7 @@ type Room struct {
 	Ahead   int  // steps that it wants queued, so as never to run dry
 	Failing bool // its resolver or network is
 	// Unsure says that Failing rests only on what others can arrange, such as hosts that do not answer.
-	Unsure bool `cbor:",omitempty"`
+	Unsure bool
 	Paced  bool // its lookups are slowed, since its resolver has dropped queries
 }
 
@@ -53,46 +53,46 @@ const (
 	TestKeys                 // the slow test of RSA keys
 )
 
-// A Step is plain data, so that it can be sent to a worker. The numbers are for that, and are never reused.
+// A Step is plain data, so that it can be sent to a worker.
 type Step struct {
-	Kind    StepKind      `cbor:"1,keyasint,omitempty"`
-	Timeout time.Duration `cbor:"2,keyasint,omitempty"`
+	Kind    StepKind
+	Timeout time.Duration
 
-	Name       string         `cbor:"3,keyasint,omitempty"` // a wildcard keeps its "*."
-	Method     request.Method `cbor:"4,keyasint,omitempty"`
-	Order      mtc.Hash       `cbor:"5,keyasint"`           // from which the token derives
-	Thumbprint string         `cbor:"6,keyasint,omitempty"` // of the account's key
-	Account    string         `cbor:"7,keyasint,omitempty"` // what ends the account's URL
-	Attempt    int            `cbor:"8,keyasint,omitempty"` // retries move on to a host's other addresses
-	Addresses  []netip.Addr   `cbor:"9,keyasint,omitempty"`
+	Name       string // a wildcard keeps its "*."
+	Method     request.Method
+	Order      mtc.Hash // from which the token derives
+	Thumbprint string   // of the account's key
+	Account    string   // what ends the account's URL
+	Attempt    int      // retries move on to a host's other addresses
+	Addresses  []netip.Addr
 
 	// Domain is the name's registered one, above which no dns-persist-01 record counts. A worker's list of suffixes may be old.
-	Domain string `cbor:"16,keyasint,omitempty"`
+	Domain string
 
-	NoCAA bool `cbor:"11,keyasint,omitempty"`
+	NoCAA bool
 	// First marks the first of several names. One that Follows it may use its CAA answers.
-	First   bool `cbor:"12,keyasint,omitempty"`
-	Follows bool `cbor:"13,keyasint,omitempty"`
+	First   bool
+	Follows bool
 
 	// Either of the keys to test may be empty.
-	Key        []byte `cbor:"14,keyasint,omitempty"`
-	AccountKey []byte `cbor:"15,keyasint,omitempty"`
+	Key        []byte
+	AccountKey []byte
 }
 
 // A Result is what a step saw.
 type Result struct {
-	Failure *challenge.Failure `cbor:"1,keyasint,omitempty"`
+	Failure *challenge.Failure
 	// Ours says that the failure may be the checker's own, and so counts against nobody.
-	Ours bool `cbor:"2,keyasint,omitempty"`
+	Ours bool
 	// Unreached says that a visit ran out of time with no address having taken a connection.
-	Unreached bool `cbor:"7,keyasint,omitempty"`
+	Unreached bool
 	// Lost says that the checker went away, and that nothing else here is set.
-	Lost bool `cbor:"-"`
+	Lost bool
 
-	DNSSEC    bool            `cbor:"3,keyasint,omitempty"`
-	Records   []string        `cbor:"4,keyasint,omitempty"`
-	Addresses []netip.Addr    `cbor:"5,keyasint,omitempty"` // if a visit is next
-	Hops      []challenge.Hop `cbor:"6,keyasint,omitempty"`
+	DNSSEC    bool
+	Records   []string
+	Addresses []netip.Addr // if a visit is next
+	Hops      []challenge.Hop
 }
 
 // Settings are what a Checker takes from its operator, so that all of them judge alike.
@@ -100,10 +100,10 @@ type Settings struct {
 	Timeout      time.Duration
 	TestSuffixes []string
 	CanaryZone   string
-	PerHost      int      `cbor:",omitempty"` // connections
+	PerHost      int      // connections
 	Identities   []string // by which CAA records allow this CA
 	Doors        []string // under which they may name an account
-	References   []string `cbor:",omitempty"` // the other operators' URLs
+	References   []string // the other operators' URLs
 }
 
 // whenDone is a Caller that needs only the result.

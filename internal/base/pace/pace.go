@@ -50,6 +50,11 @@ func Poll(ctx context.Context, interval time.Duration, done func() bool) bool {
 // Beat is the time between the moments at which pollers look for packets.
 const Beat = 4 * time.Millisecond
 
+// ToPhase returns the time until the clock is next so far past a multiple of period. Both should be whole beats.
+func ToPhase(period, phase time.Duration) time.Duration {
+	return period - (time.Duration(time.Now().UnixNano())-phase)%period
+}
+
 // ToBeat returns the time until the first beat that is more than d away. Pollers
 // that keep to the beat wake an idle process once between them, and not once each.
 func ToBeat(d time.Duration) time.Duration {

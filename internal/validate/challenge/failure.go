@@ -39,12 +39,14 @@ type Failure struct {
 	FreshAfter time.Duration
 	Distrusted bool // the resolver was not believed, which is no fault of the name's
 
+	// The rest stay in the process that made the attempt.
+
 	// Crowded marks a Local failure that comes of other names' load, and shows no fault of this machine.
-	Crowded bool `cbor:"-"`
+	Crowded bool
 	// Port is set if the failure is that no connection could be made to it.
-	Port uint16 `cbor:"-"`
+	Port uint16
 	// Lookup is set if the failure is that of one question to the resolver.
-	Lookup *resolver.LookupError `cbor:"-"`
+	Lookup *resolver.LookupError
 }
 
 // maxCacheTime is how long a resolver is taken to keep an answer at most.

@@ -24,7 +24,7 @@ func BenchmarkCore(b *testing.B) {
 		transport := link.NewTransport(c.address, c.admit(fmt.Sprint("w", n), credential.Check).TLS())
 		c.background(func(ctx context.Context) {
 			defer transport.CloseIdleConnections()
-			l := link.Dial[task, report](ctx, transport, Path)
+			l := link.Dial[task, report](transport, Path)
 			l.Send(&report{Room: &validate.Room{Sockets: 10_000, Ahead: 1024}})
 			_ = l.Run(ctx, func(t *task) error {
 				if t.Step != nil {

@@ -217,7 +217,7 @@ func TestOnlyAListedCheckerMayCheck(t *testing.T) {
 	serving, dismissed := c.admit("serving", credential.Serve), c.admit("dismissed", credential.Check)
 	must(0, os.Remove(filepath.Join(c.dir, "workers", "dismissed"+credential.Suffix)))
 	c.await("it is not listed", func() bool { listed, _ := c.hub.Workers(); return len(listed) == 1 })
-	for want, as := range map[string]*credential.Credential{"403": serving, "": dismissed} {
+	for want, as := range map[string]*credential.Credential{"does not let it check": serving, "": dismissed} {
 		ctx, cancel := context.WithTimeout(t.Context(), patience/4)
 		if err := c.work(ctx, c.address, as); ctx.Err() != nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", as.Name, err)
@@ -246,7 +246,7 @@ func TestFailureOfNoKindIsNoYes(t *testing.T) {
 	verdict := c.submit(c.request("wrong.site.test"))
 	ctx, cancel := context.WithTimeout(t.Context(), patience/4)
 	defer cancel()
-	l := link.Dial[task, report](ctx, transport, Path)
+	l := link.Dial[task, report](transport, Path)
 	l.Send(&report{Room: &validate.Room{Sockets: 100, Ahead: 100}})
 	_ = l.Run(ctx, func(t *task) error {
 		if t.Step != nil {

@@ -46,7 +46,7 @@ type Workers struct {
 func Accept(h *hub.Hub, v Validator, p *policy.Policy) *Workers {
 	w := &Workers{hub: h, validator: v, asked: semaphore.NewWeighted(maxAsked)}
 	w.Follow(p)
-	h.Handle(Path, credential.Check, link.Handler(Path, w.serve))
+	h.HandleLinks(Path, credential.Check, link.Handler(w.serve))
 	return w
 }
 

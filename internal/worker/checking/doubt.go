@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -76,12 +75,8 @@ func trimmed(r *validate.Result) *validate.Result {
 	for i := range r.Records {
 		cut(&r.Records[i], maxText)
 	}
-	for i, address := range r.Addresses {
-		r.Addresses[i] = address.WithZone("")
-	}
 	for i := range r.Hops {
 		hop := &r.Hops[i]
-		hop.Address = netip.AddrPortFrom(hop.Address.Addr().WithZone(""), hop.Address.Port())
 		cut(&hop.URL, 2*maxText)
 		cut(&hop.Error, maxText)
 	}

@@ -25,7 +25,7 @@ func (c *core) lie(first *report, answer func(*task) *report) <-chan error {
 	ended := make(chan error, 1)
 	c.background(func(ctx context.Context) {
 		defer transport.CloseIdleConnections()
-		l := link.Dial[task, report](ctx, transport, Path)
+		l := link.Dial[task, report](transport, Path)
 		l.Send(first)
 		ended <- l.Run(ctx, func(t *task) error {
 			if t.Setup == nil {
@@ -132,11 +132,13 @@ func TestTheCoreKeepsLittleOfAResult(t *testing.T) {
 	address := netip.MustParseAddr("2001:db8::1").WithZone(long)
 	var k keeper
 	r := &remote{steps: map[uint64]pending{1: {Caller: &k}}}
-	must(0, r.receive(&report{ID: 1, Result: &validate.Result{
+	var news report
+	must(0, news.UnmarshalBinary(must((&report{ID: 1, Result: &validate.Result{
 		Failure: &challenge.Failure{Problem: request.DNS, Detail: long}, Records: slices.Repeat([]string{long}, 1000),
 		Addresses: slices.Repeat([]netip.Addr{address}, 1000),
 		Hops:      slices.Repeat([]challenge.Hop{{URL: long, Address: netip.AddrPortFrom(address, 80), Error: long}}, 1000),
-	}}))
+	}}).AppendBinary(nil))))
+	must(0, r.receive(&news))
 	if size := len(must(cbor.Marshal(k.result))); size > 140<<10 {
 		t.Errorf("it keeps %d bytes", size)
 	}

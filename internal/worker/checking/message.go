@@ -5,6 +5,7 @@
 // any moment, and nothing that it says after its link has broken is heard.
 //
 //	message.go  what the two ends say
+//	encoding.go its bytes
 //	core.go     a worker, as a validate.Checker of the core's
 //	prove.go    signatures that the core has one check
 //	doubt.go    what the core does not take from one
@@ -21,18 +22,18 @@ const Path = link.Root + "Check"
 
 // A task is from the core. The first is a setup, and each has one of the fields after ID.
 type task struct {
-	ID       uint64         `cbor:"1,keyasint,omitempty"`
-	Step     *validate.Step `cbor:"2,keyasint,omitempty"`
-	Prove    [][]byte       `cbor:"3,keyasint,omitempty"` // requests
-	Setup    *setup         `cbor:"4,keyasint,omitempty"`
-	Finalize *finalize      `cbor:"5,keyasint,omitempty"` // its answer is one of Proofs: the key to certify, or nothing
+	ID       uint64
+	Step     *validate.Step
+	Prove    [][]byte // requests
+	Setup    *setup
+	Finalize *finalize // its answer is one of Proofs: the key to certify, or nothing
 }
 
 // A finalize is an ACME call, the key that must have signed it, and the names of its order.
 type finalize struct {
-	Body  []byte   `cbor:"1,keyasint"`
-	Key   []byte   `cbor:"2,keyasint"`
-	Names []string `cbor:"3,keyasint"`
+	Body  []byte
+	Key   []byte
+	Names []string
 }
 
 type setup struct {
@@ -42,10 +43,10 @@ type setup struct {
 
 // A report is from the worker. With only an ID, it says that a step has begun.
 type report struct {
-	ID     uint64           `cbor:"1,keyasint,omitempty"`
-	Result *validate.Result `cbor:"2,keyasint,omitempty"`
-	Proofs []string         `cbor:"3,keyasint,omitempty"` // for each request, why it is not its owner's, or nothing
-	Room   *validate.Room   `cbor:"4,keyasint,omitempty"`
+	ID     uint64
+	Result *validate.Result
+	Proofs []string // for each request, why it is not its owner's, or nothing
+	Room   *validate.Room
 	// Allowances come with a Room: the worker's settings that only a lab should have.
-	Allowances []string `cbor:"5,keyasint,omitempty"`
+	Allowances []string
 }

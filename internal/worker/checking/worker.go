@@ -26,9 +26,9 @@ const (
 
 // Work checks for the core that transport leads to, for the life of one link, and
 // returns why that ended. Steps that are under way then are abandoned.
-func Work(ctx context.Context, transport http.RoundTripper, config validate.Config, log *slog.Logger) error {
+func Work(ctx context.Context, transport *http.Transport, config validate.Config, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &shift{ctx: ctx, config: config, log: log, link: link.Dial[task, report](ctx, transport, Path)}
+	s := &shift{ctx: ctx, config: config, log: log, link: link.Dial[task, report](transport, Path)}
 	err := s.link.Run(ctx, s.receive)
 	cancel()
 	s.running.Wait()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/limit"
@@ -32,28 +33,35 @@ func (h *Hub) receive(ctx context.Context, conn net.Conn) context.Context {
 	return ctx
 }
 
-// track charges a connection to its worker. One becomes active as soon as it speaks HTTP/2.
+// track follows the connections. One for calls becomes active as soon as it speaks HTTP/2.
 func (h *Hub) track(conn net.Conn, state http.ConnState) {
-	if state != http.StateActive && state != http.StateClosed {
-		return
+	if state == http.StateActive {
+		h.welcome(conn.(*tls.Conn))
+	} else if state == http.StateClosed {
+		for _, places := range []*sync.Map{&h.guests, &h.conns} {
+			if leave, ok := places.LoadAndDelete(conn); ok {
+				leave.(func())()
+			}
+		}
 	}
+}
+
+// welcome takes a connection from the lobby, and reports whether it has charged it to its worker.
+func (h *Hub) welcome(conn *tls.Conn) bool {
 	leave, isNew := h.guests.LoadAndDelete(conn)
-	if isNew {
-		leave.(func())()
+	if !isNew {
+		return false
 	}
-	if state == http.StateClosed {
-		if release, ok := h.conns.LoadAndDelete(conn); ok {
-			release.(func())()
-		}
-	} else if isNew {
-		m, _ := h.roster.Load().Identify(new(conn.(*tls.Conn).ConnectionState()))
-		if release := h.connections.Enter(m.Name, limit.WorkerConnections); release != nil {
-			h.conns.Store(conn, release)
-			conn.(*tls.Conn).NetConn().(*source.Stranger).Known.Store(true)
-		} else {
-			cut(conn)
-		}
+	leave.(func())()
+	m, _ := h.roster.Load().Identify(new(conn.ConnectionState()))
+	release := h.connections.Enter(m.Name, limit.WorkerConnections)
+	if release == nil {
+		cut(conn)
+		return false
 	}
+	h.conns.Store(conn, release)
+	conn.NetConn().(*source.Stranger).Known.Store(true)
+	return true
 }
 
 // cut closes a connection without waiting for its other end.

@@ -48,6 +48,7 @@ type Hub struct {
 	roster     atomic.Pointer[credential.Roster]
 	complaints rate.Sometimes
 	forClients map[string]int64 // the memory of each path that carries clients' calls
+	forLinks   map[string]func(context.Context, *tls.Conn)
 	lobby      source.Lobby
 	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
 	guests, conns sync.Map
@@ -73,6 +74,7 @@ type Link struct {
 // New reads the credentials. It fails only if what it cannot read would keep every worker out.
 func New(c Config, log *slog.Logger) (*Hub, error) {
 	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, strayed: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
+	h.forLinks = map[string]func(context.Context, *tls.Conn){}
 	h.roster.Store(new(credential.Roster))
 	h.mux.HandleFunc("/", h.noteStray)
 	if err := h.reread(); err != nil && h.roster.Load().Core == nil {
@@ -101,13 +103,38 @@ type callerKey struct{}
 // Handle serves a pattern to the workers that have a role.
 func (h *Hub) Handle(pattern string, role credential.Role, handler http.Handler) {
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		m, listed := h.roster.Load().Identify(r.TLS)
-		if !listed || !m.May(role) {
-			http.Error(w, fmt.Sprintf("this worker's credential does not let it %s", role), http.StatusForbidden)
+		if ctx, err := h.admit(r.Context(), r.TLS, r.RemoteAddr, role); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+		} else {
+			handler.ServeHTTP(w, r.WithContext(ctx))
+		}
+	})
+}
+
+// HandleLinks serves the links at a path to the workers that have a role.
+func (h *Hub) HandleLinks(path string, role credential.Role, serve link.Server) {
+	h.forLinks[path] = func(ctx context.Context, conn *tls.Conn) {
+		defer cut(conn)
+		if !h.welcome(conn) {
 			return
 		}
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, Link{Member: m, Role: role, Address: r.RemoteAddr})))
-	})
+		ctx, err := h.admit(ctx, new(conn.ConnectionState()), conn.RemoteAddr().String(), role)
+		if err == nil {
+			err = serve(ctx, conn)
+		}
+		if err != nil {
+			link.Refuse(conn, err)
+		}
+	}
+}
+
+// admit returns the context of a call by a worker that has a role.
+func (h *Hub) admit(ctx context.Context, state *tls.ConnectionState, address string, role credential.Role) (context.Context, error) {
+	m, listed := h.roster.Load().Identify(state)
+	if !listed || !m.May(role) {
+		return nil, fmt.Errorf("this worker's credential does not let it %s", role)
+	}
+	return context.WithValue(ctx, callerKey{}, Link{Member: m, Role: role, Address: address}), nil
 }
 
 // HandleClients is Handle for a path at which serving workers pass on many calls at once.
@@ -159,6 +186,11 @@ func (h *Hub) Serve(ctx context.Context, ln net.Listener) error {
 		ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 	}
 	server.Protocols.SetHTTP2(true)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	for path, serve := range h.forLinks {
+		server.TLSConfig.NextProtos = append(server.TLSConfig.NextProtos, path)
+		server.TLSNextProto[path] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { serve(ctx, conn) }
+	}
 	go func() {
 		for pace.For(ctx, rereadEvery) {
 			if err := h.reread(); err != nil {

@@ -18,7 +18,7 @@ func (h *Hub) noteStray(w http.ResponseWriter, r *http.Request) {
 		h.strays.Store(m.Name, time.Now())
 		h.strayed.Do(func() { h.log.Warn("refused a worker", "worker", m.Name, "error", link.ErrOtherRelease) })
 	}
-	link.Refuse(w, r)
+	http.Error(w, link.ErrOtherRelease.Error(), http.StatusNotFound)
 }
 
 // Roll returns the state of each listed worker, by name, for anyone to read. Credentials

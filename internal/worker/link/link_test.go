@@ -2,8 +2,11 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,37 +16,21 @@ import (
 	"time"
 )
 
-// A pipe is a stream whose other end is the test.
-type pipe struct {
-	in, out chan message
-	closed  chan struct{}
+func over[In, Out any](conn net.Conn) *Link[In, Out] {
+	return newLink[In, Out](func(context.Context) (net.Conn, error) { return conn, nil }, maxQueued, 0)
 }
 
-func (p pipe) Send(m any) error {
-	select {
-	case p.out <- slices.Clone(*m.(*message)):
-		return nil
-	case <-p.closed:
-		return io.EOF
-	}
-}
-
-func (p pipe) Receive(into any) error {
-	select {
-	case m := <-p.in:
-		return codec{}.Unmarshal(m, into)
-	case <-p.closed:
-		return io.EOF
-	}
-}
-
-// expectBreak runs a link over a pipe, and wants it to end for a reason once spoil has returned.
-func expectBreak(t *testing.T, want string, spoil func(*Link[int, []byte], pipe)) {
+// expectBreak runs a link over a pipe, and wants it to end for a reason once spoil has returned and the other end has said its bytes.
+func expectBreak(t *testing.T, want string, spoil func(*Link[int, []byte]), said ...byte) {
 	synctest.Test(t, func(t *testing.T) {
-		p := pipe{make(chan message, 1), make(chan message), make(chan struct{})}
-		l := newLink[int, []byte](p, maxQueued, func() { close(p.closed) })
-		spoil(l, p)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { _, _ = far.Write(said) }()
+		l := over[int, []byte](near)
+		if spoil != nil {
+			spoil(l)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience+time.Millisecond)
 		defer cancel()
 		if err := l.Run(ctx, func(*int) error { return errors.New("the receiver refuses") }); !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -52,54 +39,89 @@ func expectBreak(t *testing.T, want string, spoil func(*Link[int, []byte], pipe)
 }
 
 func TestAnEndThatDoesNotReadIsGivenUp(t *testing.T) {
-	expectBreak(t, "not reading", func(l *Link[int, []byte], _ pipe) {
+	expectBreak(t, "not reading", func(l *Link[int, []byte]) {
 		for range maxQueued + 1 {
-			l.Send(new(make([]byte, fullMessage)))
+			l.Send(new(make([]byte, fullWrite)))
+		}
+	})
+}
+
+func TestASilentEndIsGivenUp(t *testing.T) {
+	expectBreak(t, "i/o timeout", nil)
+	expectBreak(t, "i/o timeout", nil, 0, 0, 0, 2, 0x19)
+}
+
+func TestAnIdleLinkLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go func() { _ = over[int, int](far).Run(ctx, nil) }()
+		if err := over[int, int](near).Run(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
 		}
 	})
 }
 
 func TestBadItemsBreakTheLink(t *testing.T) {
-	expectBreak(t, "an item has", func(l *Link[int, []byte], _ pipe) { l.Send(new(make([]byte, MaxItem))) })
-	expectBreak(t, "cannot unmarshal", func(_ *Link[int, []byte], p pipe) { p.in <- message{0x61, 'x'} })
-	expectBreak(t, "unexpected EOF", func(_ *Link[int, []byte], p pipe) { p.in <- message{0x19, 1} })
-	expectBreak(t, "the receiver refuses", func(_ *Link[int, []byte], p pipe) { p.in <- message{1} })
+	expectBreak(t, "an item has", func(l *Link[int, []byte]) { l.Send(new(make([]byte, MaxItem))) })
+	expectBreak(t, "cannot unmarshal", nil, 0, 0, 0, 2, 0x61, 'x')
+	expectBreak(t, "unexpected EOF", nil, 0, 0, 0, 2, 0x19, 1)
+	expectBreak(t, "the receiver refuses", nil, 0, 0, 0, 0, 0, 0, 0, 1, 1)
 }
+
+func TestAnItemOverTheLimitIsNotRead(t *testing.T) {
+	for _, kind := range []uint32{0, farewell} {
+		expectBreak(t, "sent an item of", nil, binary.BigEndian.AppendUint32(nil, kind|(MaxItem+1))...)
+	}
+}
+
+const path = "/test/Echo"
 
 // dialEcho returns a link to a handler that sends each item back.
 func dialEcho(t *testing.T) *Link[[]byte, []byte] {
-	return dial(t, Handler(path, func(ctx context.Context, l *Link[[]byte, []byte]) error {
+	return dial(t, path, Handler(func(ctx context.Context, l *Link[[]byte, []byte]) error {
 		return l.Run(ctx, func(item *[]byte) error {
+			if string(*item) == "bad" {
+				return errors.New("that will not do")
+			}
 			l.Send(item)
 			return nil
 		})
 	}))
 }
 
-const path = "/test/Echo"
-
-func dial(t *testing.T, core http.Handler) *Link[[]byte, []byte] {
-	server := httptest.NewUnstartedServer(core)
-	server.EnableHTTP2 = true
+func dial(t *testing.T, at string, serve Server) *Link[[]byte, []byte] {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{at, "h2"}}
+	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		at: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { Refuse(conn, serve(t.Context(), conn)) },
+	}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "example.com"
-	return Dial[[]byte, []byte](t.Context(), NewTransport(server.Listener.Addr().String(), config), path)
+	return Dial[[]byte, []byte](NewTransport(server.Listener.Addr().String(), config), path)
 }
 
 func TestACoreOfAnotherReleaseIsNamedSo(t *testing.T) {
-	for name, core := range map[string]http.HandlerFunc{"earlier": http.NotFound, "later": Refuse} {
-		if err := dial(t, core).Run(t.Context(), nil); !errors.Is(err, ErrOtherRelease) {
-			t.Errorf("%s: %v", name, err)
-		}
+	if err := dial(t, "/other/Echo", nil).Run(t.Context(), nil); !errors.Is(err, ErrOtherRelease) {
+		t.Error(err)
+	}
+}
+
+func TestAWorkerHearsWhyItsLinkHasEnded(t *testing.T) {
+	l := dialEcho(t)
+	l.Send(new([]byte("bad")))
+	if err := l.Run(t.Context(), nil); !strings.Contains(err.Error(), "that will not do") {
+		t.Error(err)
 	}
 }
 
 func TestItemsComeWholeAndInOrder(t *testing.T) {
 	l := dialEcho(t)
-	// The largest item comes on top of a message that is all but full.
-	want := []int{fullMessage - 6, MaxItem - 5}
+	// The largest item comes on top of a write that is all but full.
+	want := []int{fullWrite - 10, MaxItem - 5}
 	for size := range 2000 {
 		want = append(want, size)
 	}
@@ -122,18 +144,9 @@ func TestItemsComeWholeAndInOrder(t *testing.T) {
 func TestAWorkersBacklogDoesNotBreakItsLink(t *testing.T) {
 	l := dialEcho(t)
 	for range maxQueued + 1 {
-		l.Send(new(make([]byte, fullMessage)))
+		l.Send(new(make([]byte, fullWrite)))
 	}
 	if err := l.Run(t.Context(), func(*[]byte) error { return errors.New("it works") }); err.Error() != "it works" {
-		t.Error(err)
-	}
-}
-
-func TestAMessageOverTheLimitIsNotRead(t *testing.T) {
-	l := dialEcho(t)
-	l.queued = []message{slices.Repeat(message{0x40}, fullMessage+MaxItem+1)} // of empty items
-	l.wake <- struct{}{}
-	if err := l.Run(t.Context(), func(*[]byte) error { return errors.New("it was read") }); strings.Contains(err.Error(), "it was read") {
 		t.Error(err)
 	}
 }

@@ -54,7 +54,7 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	go c.clerks.dismiss(c.running)
-	h.Handle(linkPath, credential.Serve, link.Handler(linkPath, c.attend))
+	h.HandleLinks(linkPath, credential.Serve, link.Handler(c.attend))
 	h.HandleClients(streamPath, memory, http.HandlerFunc(c.serveStream))
 	return c
 }

@@ -123,7 +123,7 @@ func (d *Door) ReportExpiry(ctx context.Context, expiry func() time.Time) {
 // Work keeps one link to the core, and returns why that ended.
 func (d *Door) Work(ctx context.Context) error {
 	defer d.links.CloseIdleConnections()
-	l := link.Dial[task, report](ctx, d.links, linkPath)
+	l := link.Dial[task, report](d.links, linkPath)
 	err := l.Run(ctx, func(t *task) error {
 		if t.Presence != nil {
 			d.presence.Store(t.Presence)

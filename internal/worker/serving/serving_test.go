@@ -66,7 +66,7 @@ func TestOnlyAServingWorkerPassesCallsOn(t *testing.T) {
 	defer d.streams.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(t.Context(), outage)
 	defer cancel()
-	if err := d.Work(ctx); !strings.Contains(err.Error(), "403") {
+	if err := d.Work(ctx); !strings.Contains(err.Error(), "does not let it serve") {
 		t.Errorf("the link ended with %v", err)
 	}
 	call := must(http.NewRequest(http.MethodGet, "https://core"+streamPath, nil))
@@ -144,7 +144,7 @@ func TestAWorkerThatBreaksTheRulesLosesItsLink(t *testing.T) {
 		// Not a deadline, which can end the link before ctx says so.
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(outage, cancel)
-		l := link.Dial[task, report](ctx, r.door("a").links, linkPath)
+		l := link.Dial[task, report](r.door("a").links, linkPath)
 		for _, c := range calls {
 			l.Send(&report{ID: 1, Call: c})
 		}
@@ -265,7 +265,7 @@ func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 		t.Cleanup(cancel)
 		parker(until, &parked)(w, r)
 	})
-	l := link.Dial[task, report](t.Context(), r.door("a").links, linkPath)
+	l := link.Dial[task, report](r.door("a").links, linkPath)
 	r.background(func(ctx context.Context) { _ = l.Run(ctx, func(*task) error { return nil }) })
 	heap := func() int {
 		var m runtime.MemStats
