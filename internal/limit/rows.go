@@ -44,9 +44,9 @@ var (
 	// That is a quarter of a million passes. One that goes too soon costs another check.
 	NativeResults = held("bytes of the results of those checks", Door, 48<<20)
 	// Past these two, the peer's stream waits.
-	SliceInbox = held("bytes of messages that wait for the slices, of each of two classes", Peer, 16<<20)
+	SliceInbox = held("bytes of messages that wait for the slices, of each of two classes", Peer, 32<<20)
 	OrderInbox = held("bytes of messages that wait for the ACME orders", Peer, 4<<20)
-	// Past these two, messages are dropped. They are eight and two of the largest.
+	// Past these two, messages are dropped. They are four and two of the largest.
 	BulkOutbox = held("bytes of parcels and pages that wait to be sent", Peer, 64<<20)
 	Outbox     = held("bytes that wait to be sent on each of the other three streams", Peer, 16<<20)
 )

@@ -42,7 +42,7 @@ func writeMessage(w io.Writer, msg []byte) error {
 }
 
 // readMessage returns the next message, passing over heartbeats.
-func readMessage(r io.Reader) ([]byte, error) {
+func readMessage(r io.Reader, most int) ([]byte, error) {
 	for {
 		size, err := readUint[uint32](r)
 		switch {
@@ -50,8 +50,8 @@ func readMessage(r io.Reader) ([]byte, error) {
 			return nil, err
 		case size == beat:
 			continue
-		case size > MaxMessage:
-			return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, MaxMessage)
+		case int64(size) > int64(most):
+			return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, most)
 		}
 		msg := make([]byte, size)
 		_, err = io.ReadFull(r, msg)

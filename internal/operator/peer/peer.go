@@ -24,9 +24,6 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// MaxMessage is the size limit of a message.
-const MaxMessage = 8 << 20
-
 // A Class is a stream of messages with a connection of its own.
 type Class int
 
@@ -39,6 +36,14 @@ const (
 )
 
 func (c Class) String() string { return [classes]string{"control", "bulk", "acme", "native"}[c] }
+
+// MaxMessage returns the size limit of the class's messages. Only a slice's change needs the larger.
+func (c Class) MaxMessage() int {
+	if c == Bulk {
+		return 16 << 20
+	}
+	return 8 << 20
+}
 
 // version is that of all that peers send and call. Releases that differ in it do not connect.
 const version = "lantern/4"

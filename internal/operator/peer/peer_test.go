@@ -171,13 +171,13 @@ func (x *pair) call(url string) (string, error) {
 func TestMessagesArriveInOrder(t *testing.T) {
 	t.Parallel()
 	x := newPair(t, 0)
-	sizes := []int{0, 1, bufferSize, MaxMessage, 3}
+	sizes := []int{0, 1, bufferSize, Bulk.MaxMessage(), 3}
 	for _, size := range sizes {
 		x.a.Send(2, Bulk, bytes.Repeat([]byte{byte(size)}, size))
 		x.a.SendLazy(2, func() []byte { return nil })
 		x.a.SendLazy(2, func() []byte { return fmt.Append(nil, size) })
 	}
-	x.a.Send(2, Bulk, make([]byte, MaxMessage+1))
+	x.a.Send(2, Bulk, make([]byte, Bulk.MaxMessage()+1))
 	x.a.Send(2, Bulk, []byte("end"))
 	for _, size := range sizes {
 		x.wantMessage(bytes.Repeat([]byte{byte(size)}, size))
@@ -314,7 +314,7 @@ func TestNewestConnectionWinsAndIsBounded(t *testing.T) {
 	x.wantMessage([]byte("second"))
 	_, _ = io.Copy(io.Discard, first) // returns only once it has been closed
 
-	must(t, writeUint(second, uint32(MaxMessage+1)))
+	must(t, writeUint(second, uint32(Control.MaxMessage()+1)))
 	x.wantMessage(nil)
 }
 
@@ -349,8 +349,8 @@ func FuzzReadMessage(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xff\x00\x00\x00\x02hi"))
 	f.Add([]byte("\xff\xff\xff\xfe"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		msg, err := readMessage(bytes.NewReader(stream))
-		if len(msg) > MaxMessage {
+		msg, err := readMessage(bytes.NewReader(stream), Control.MaxMessage())
+		if len(msg) > Control.MaxMessage() {
 			t.Fatalf("allocated %d bytes", len(msg))
 		}
 		var frame bytes.Buffer

@@ -92,7 +92,7 @@ func (n *Network) receive(ctx context.Context, conn *tls.Conn, from int, c Class
 	}
 	r := bufio.NewReaderSize(liveReader{conn}, bufferSize)
 	for ctx.Err() == nil {
-		msg, err := readMessage(r)
+		msg, err := readMessage(r, c.MaxMessage())
 		if err != nil {
 			n.log.Debug("peer stream ended", "peer", from, "class", c.String(), "error", err)
 			break

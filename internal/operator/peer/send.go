@@ -32,7 +32,7 @@ func (n *Network) maintain(ctx context.Context, l *link, c Class) {
 			return
 		}
 		log.Log(ctx, c.level(slog.LevelInfo), "peer connected")
-		if err := send(ctx, conn, l.out[c], log); ctx.Err() == nil {
+		if err := send(ctx, conn, l.out[c], c.MaxMessage(), log); ctx.Err() == nil {
 			log.Log(ctx, c.level(slog.LevelWarn), "peer connection lost", "error", err)
 		}
 	}
@@ -114,7 +114,7 @@ func (n *Network) dialStream(ctx context.Context, l *link, c Class) (*tls.Conn, 
 }
 
 // send writes q's messages to conn until it dies or ctx ends.
-func send(ctx context.Context, conn *tls.Conn, q *outbox, log *slog.Logger) error {
+func send(ctx context.Context, conn *tls.Conn, q *outbox, most int, log *slog.Logger) error {
 	g, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { hangUp(conn) })
 	g.Go(func() error {
@@ -129,7 +129,7 @@ func send(ctx context.Context, conn *tls.Conn, q *outbox, log *slog.Logger) erro
 		defer tick.Stop()
 		_ = writeUint(w, uint32(beat)) // here and below, Flush reports the error
 		for {
-			if err := drain(w, q, log); err != nil {
+			if err := drain(w, q, most, log); err != nil {
 				return err
 			}
 			select {
@@ -148,14 +148,14 @@ func send(ctx context.Context, conn *tls.Conn, q *outbox, log *slog.Logger) erro
 }
 
 // drain writes all that is queued, and flushes only then.
-func drain(w *bufio.Writer, q *outbox, log *slog.Logger) error {
+func drain(w *bufio.Writer, q *outbox, most int, log *slog.Logger) error {
 	for it, ok := q.pop(); ok; it, ok = q.pop() {
 		if it.load != nil {
 			if it.msg = it.load(); it.msg == nil {
 				continue
 			}
 		}
-		if len(it.msg) > MaxMessage {
+		if len(it.msg) > most {
 			log.Error("message is too large to send", "bytes", len(it.msg))
 		} else if err := writeMessage(w, it.msg); err != nil {
 			return err

@@ -23,7 +23,7 @@ func TestOnePeerQueuesOnlySoManyBytes(t *testing.T) {
 		s := &Host{ctx: t.Context(), bulk: make(chan func(), queueLength)}
 		flood := func(from int) {
 			for range queueLength {
-				s.postMessage(stream{from, s.bulk}, peer.MaxMessage, func() {})
+				s.postMessage(stream{from, s.bulk}, int64(peer.Bulk.MaxMessage()), func() {})
 			}
 		}
 		expect := func(when string, want int) {

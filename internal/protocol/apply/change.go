@@ -14,7 +14,16 @@ import (
 )
 
 // MaxChangeSize is the size of the largest encoded [Change], which fits one message.
-const MaxChangeSize = 7 << 20
+// It holds about 16,000 usual requests.
+const MaxChangeSize = 15 << 20
+
+// room returns how large the rules of a change let it grow.
+func (c *Change) room() int {
+	if c.Rules == seal.Rules0 {
+		return 7 << 20
+	}
+	return MaxChangeSize
+}
 
 // changeOverhead is the size of an ordinary slice's change less its records.
 const changeOverhead = 8 + 8 + mtc.HashSize + 1 + 8 + 8 + 4

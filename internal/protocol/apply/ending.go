@@ -53,7 +53,7 @@ func (d *draft) end(it seal.Item, door int) Fate {
 		size += 4 // for their number
 	}
 	switch size += r.Size(); {
-	case size > MaxChangeSize:
+	case size > d.change.room():
 		return Short
 	case !d.shares.take(r):
 		return Full

@@ -13,11 +13,16 @@ import (
 
 // sliceUnder makes a slice under some rules, of a seal whose yeses are under those or others.
 func (l *log) sliceUnder(rules, yeses seal.Rules, it seal.Item) *apply.Result {
-	s := l.seal(it)
-	for _, e := range s.Endorsements {
-		e.Rules = yeses
+	return l.sliceOfAllUnder(rules, yeses, l.seal(it))
+}
+
+func (l *log) sliceOfAllUnder(rules, yeses seal.Rules, seals ...sealed) *apply.Result {
+	for _, s := range seals {
+		for _, e := range s.Endorsements {
+			e.Rules = yeses
+		}
 	}
-	c, parcels := l.propose(l.Earliest(), s)
+	c, parcels := l.propose(l.Earliest(), seals...)
 	c.Rules = rules
 	return l.decide(c, parcels)
 }

@@ -169,7 +169,7 @@ func (d *draft) revoke(it seal.Item, r Record, unseen recent) Fate {
 
 // add reports whether the slice had room for a record.
 func (d *draft) add(r Record) bool {
-	if d.size+r.Size() > MaxChangeSize {
+	if d.size+r.Size() > d.change.room() {
 		return false
 	}
 	d.size += r.Size()

@@ -120,23 +120,26 @@ func TestCapacityBoundsABatch(t *testing.T) {
 	l.enter(l.item(3))
 }
 
+// A slice that was locked before an upgrade must fill up where it did then.
 func TestAChangeFitsOneMessage(t *testing.T) {
-	l := newLog(t, policy.Policy{})
-	var items []seal.Item
-	for n := range 320 {
-		r := l.item(n).Request
-		for i := range request.MaxNames - 1 {
-			r.Names = append(r.Names, fmt.Sprintf("z%03d%s", i, strings.Repeat("x", 249)))
+	for rules, room := range map[seal.Rules]int{seal.Rules0: 7 << 20, seal.Rules1: 15 << 20} {
+		l := newLog(t, policy.Policy{})
+		var items []seal.Item
+		for n := range 640 {
+			r := l.item(n).Request
+			for i := range request.MaxNames - 1 {
+				r.Names = append(r.Names, fmt.Sprintf("z%03d%s", i, strings.Repeat("x", 249)))
+			}
+			items = append(items, sealtest.Wrap(l.Policy(), r))
 		}
-		items = append(items, sealtest.Wrap(l.Policy(), r))
-	}
-	var seals []sealed
-	for some := range slices.Chunk(items, 40) {
-		seals = append(seals, l.seal(some...))
-	}
-	result := l.slice(seals...)
-	if size := len(result.Change.Marshal()); size > apply.MaxChangeSize || size < apply.MaxChangeSize-request.MaxSize || result.Fates[7][39] != apply.Short {
-		t.Errorf("the change has %d bytes, and the last request is %v", size, result.Fates[7][39])
+		var seals []sealed
+		for some := range slices.Chunk(items, 40) {
+			seals = append(seals, l.seal(some...))
+		}
+		result := l.sliceOfAllUnder(rules, rules, seals...)
+		if size := len(result.Change.Marshal()); size > min(room, apply.MaxChangeSize) || size < room-request.MaxSize || result.Fates[15][39] != apply.Short {
+			t.Errorf("under rules %d the change has %d bytes, and the last request is %v", rules, size, result.Fates[15][39])
+		}
 	}
 }
 
