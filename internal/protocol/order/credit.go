@@ -17,7 +17,9 @@ import (
 const (
 	// bytesPerRequest, times the policy's capacity, is a door's allowance for a period.
 	bytesPerRequest = 512
-	// mostRequests caps that capacity. It allows one door about 2,000 usual orders a second.
+	// mostCredited caps that capacity. It allows one door about 4,000 usual orders a second, good and bad.
+	mostCredited = 2 * mostRequests
+	// mostRequests is how many good ones a door is expected to have in a period.
 	mostRequests = 16_000_000
 	// periodsOfCredit is how much of it may be spent at once. An order can be tried for two
 	// periods after it is placed.
@@ -40,7 +42,7 @@ func maxTrying(p *policy.Policy) int {
 type credit struct{ spent limit.Debt }
 
 func (c *credit) spend(p *policy.Policy, now time.Duration, bytes int) {
-	periods := float64(copies*bytes) / (bytesPerRequest * float64(min(p.Capacity, mostRequests)))
+	periods := float64(copies*bytes) / (bytesPerRequest * float64(min(p.Capacity, mostCredited)))
 	c.spent = c.spent.Plus(now, time.Duration(periods*float64(p.Period)))
 }
 
