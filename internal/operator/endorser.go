@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -48,45 +48,47 @@ func (o *Operator) newEndorser(task slicer.Task, cores *semaphore.Weighted) slic
 	e.desks = [kinds]slicedriver.Desk{heldKind: o.upgrade.Desk(o.acme.Desk), orderKind: o.acme.Desk, nativeKind: o.desk}
 	if t, ok := task.(*slicer.Examine); ok {
 		e.proveAll(t)
-		e.prepareOrders()
 		e.askAboutOrders(t)
 	}
 	return e
 }
 
-// proveAll checks a parcel's proofs together, which lets a worker do it, and the parcels side by side.
+// proveAll checks a parcel's proofs together, which lets a worker do it, and then tests the keys of its orders.
+// The parcels go side by side, so an endorser that is behind waits for workers no longer than one that is not.
 func (e *endorser) proveAll(t *slicer.Examine) {
-	e.proofs = map[*request.Request]error{}
-	var proving sync.WaitGroup
-	parcels := slices.DeleteFunc(slices.Clone(t.Parcels), func(c *seal.Parcel) bool { return c.Items[0].IsEnding() }) // They come to no desk.
-	errs := make([][]error, len(parcels))
-	for n, parcel := range parcels {
+	e.proofs, e.tested = map[*request.Request]error{}, map[*request.Request]error{}
+	var (
+		proving sync.WaitGroup
+		mu      sync.Mutex
+	)
+	for _, parcel := range t.Parcels {
+		if parcel.Items[0].IsEnding() { // They come to no desk.
+			continue
+		}
 		requests, ids := make([]*request.Request, len(parcel.Items)), make([]request.ID, len(parcel.Items))
 		for i, it := range parcel.Items {
 			requests[i], ids[i] = it.Request, it.ID
 		}
 		_ = e.cores.Acquire(context.Background(), 1) // It fails only if its context ends.
 		proving.Go(func() {
-			defer e.cores.Release(1)
-			errs[n] = e.prove(t.Policy, requests, ids, e.cores)
+			errs := e.prove(t.Policy, requests, ids, e.cores)
+			e.cores.Release(1)
+			var orders []*request.Request
+			for i, it := range parcel.Items {
+				if errs[i] == nil && it.IsOrder() {
+					orders = append(orders, it.Request)
+				}
+			}
+			tested := e.acme.Desk.Prepare(orders)
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(e.tested, tested)
+			for i, r := range requests {
+				e.proofs[r] = errs[i]
+			}
 		})
 	}
 	proving.Wait()
-	for n, parcel := range parcels {
-		for i, it := range parcel.Items {
-			e.proofs[it.Request] = errs[n][i]
-		}
-	}
-}
-
-func (e *endorser) prepareOrders() {
-	var orders []*request.Request
-	for r, err := range e.proofs {
-		if err == nil && (seal.Item{Request: r}).IsOrder() {
-			orders = append(orders, r)
-		}
-	}
-	e.tested = e.acme.Desk.Prepare(orders)
 }
 
 // askAboutOrders asks at once for all that Facts would ask the orders' desk. Of an order that comes twice it takes only the first, since a grant may come between.
