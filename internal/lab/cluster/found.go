@@ -146,7 +146,7 @@ func (c *Cluster) writePolicy() (err error) {
 	if template.SharedURL, err = c.sharedURL(); err != nil {
 		return err
 	}
-	if table.History == 0 {
+	if table.History == 0 || len(table.HistoryKeys) > 0 {
 		c.chooseForms(&template)
 	}
 	for i := range c.places {

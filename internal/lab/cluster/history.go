@@ -16,11 +16,31 @@ import (
 func plantingTime(table scenario.Consortium) time.Duration {
 	const perBatch, perEntry = 15 * time.Millisecond, 5 * time.Microsecond
 	entries := perEntry * time.Duration(table.HistoryEntries) / time.Duration(runtime.NumCPU())
-	return time.Duration(table.History) * (perBatch + entries)
+	if len(table.HistoryKeys) > 0 {
+		entries *= time.Duration(10 * table.Operators)
+	}
+	return time.Duration(table.History)*(perBatch+entries) + 10*perEntry*time.Duration(table.HistoryAccounts)
+}
+
+// plantPast gives new operators a history with requests. Each writes its own, since none of those files can be shared.
+func (c *Cluster) plantPast(nodes []*Node) error {
+	table := c.options.Consortium
+	past := history.Past{Batches: c.FirstBatch, Entries: table.HistoryEntries, Accounts: table.HistoryAccounts, Seed: c.options.Seed, Keys: table.HistoryKeys}
+	return atOnce(nodes, func(_ int, n *Node) error {
+		dir, err := datadir.Open(n.Data, c.Policy, n.Number)
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		return past.Write(c.alive, dir, c.Policy, c.Keys[:len(c.Policy.Operators)])
+	})
 }
 
 // plantHistory gives new operators the batches that closed before the run.
 func (c *Cluster) plantHistory(nodes []*Node) error {
+	if len(c.options.Consortium.HistoryKeys) > 0 {
+		return c.plantPast(nodes)
+	}
 	// Beside the data directories, so that they can share its files.
 	source, err := os.MkdirTemp(filepath.Dir(nodes[0].Data), "history-")
 	if err != nil {

@@ -29,12 +29,16 @@ func (a *Author) Site(batch uint64, i int) Site {
 			return s
 		}
 	}
-	r := rand.New(rand.NewPCG(mix(a.Seed^mix(batch)), mix(uint64(i))))
+	r := randomFor(a.Seed, batch, i)
 	s := Site{Key: key(r), Names: names(r), Validators: a.Policy.Members()}
 	if a.Policy.Faults() > 0 && r.IntN(20) == 0 {
 		s.Validators &^= policy.Set(0).With(pick(r, a.Policy.Operators...).Number)
 	}
 	return s
+}
+
+func randomFor(seed, batch uint64, i int) *rand.Rand {
+	return rand.New(rand.NewPCG(mix(seed^mix(batch)), mix(uint64(i))))
 }
 
 // mix is the finalizer of SplitMix64. It keeps nearby seeds from giving
@@ -47,13 +51,15 @@ func mix(x uint64) uint64 {
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
+// AlgorithmIdentifiers.
+const (
+	p256 = "\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07"
+	p384 = "\x30\x10\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x05\x2b\x81\x04\x00\x22"
+	rsa  = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
+)
+
 func key(r *rand.Rand) []byte {
-	const (
-		p256 = "\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07"
-		p384 = "\x30\x10\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x05\x2b\x81\x04\x00\x22"
-		rsa  = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
-		bits = "\x03\x11\x00" // a BIT STRING of 16 bytes
-	)
+	const bits = "\x03\x11\x00" // a BIT STRING of 16 bytes
 	algorithm := pick(r, p256, p256, p256, p256, p256, p256, rsa, rsa, rsa, p384)
 	spki := append(make([]byte, 0, 48), 0x30, byte(len(algorithm)+len(bits)+16))
 	spki = append(append(spki, algorithm...), bits...)

@@ -50,6 +50,10 @@ type Consortium struct {
 	MaxConnections   int               `toml:"max_connections"` // each operator's, of [validation]
 	OpenFiles        int               `toml:"open_files"`      // of each operator and worker; 0 is the lab's own limit
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
+	// HistoryKeys, if there are any, give each entry of the history a request, with keys of these kinds in turn.
+	HistoryKeys []string `toml:"history_keys"`
+	// HistoryAccounts is how many ACME accounts such a history has.
+	HistoryAccounts int `toml:"history_accounts"`
 	// TLS has operators and workers serve HTTPS, and gives each ACME order connections of its own.
 	TLS bool `toml:"tls"`
 	// RateLimits leaves ACME's hourly limits at their defaults. Without it there are none.
@@ -198,6 +202,8 @@ func (c *Consortium) check() error {
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
 	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
 		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
+	case c.HistoryAccounts < 0 || c.HistoryAccounts > 0 && len(c.HistoryKeys) == 0:
+		return errors.New("history_accounts needs history_keys, and cannot be negative")
 	case c.History == 1:
 		return errors.New("history needs at least two batches, to amend the policy in")
 	case c.Workers < 0 || c.Workers > maxWorkers:
