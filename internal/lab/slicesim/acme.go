@@ -46,6 +46,7 @@ func (l *life) openOrders(life uint64) {
 		l.orders[o.ID] = o
 		l.orderer.Resume(o)
 	}
+	l.after(0, func() { l.atOrders(func() {}) }) // It asks its peers whether its disk is old, though no event may come.
 }
 
 // atOrders gives the machine an event, and does what follows. Its sync takes no time.

@@ -149,6 +149,8 @@ func (r *run) behindOf(some policy.Set) string {
 			return fmt.Sprintf("operator %d is behind slice %d: %+v", p.number, r.last(), l.summary)
 		} else if l.summary.LacksEndings {
 			return fmt.Sprintf("operator %d lacks some endings", p.number)
+		} else if !r.noAccounts && !l.orderer.Knows() {
+			return fmt.Sprintf("operator %d has yet to learn whether its orders are from an old disk", p.number)
 		} else if !p.gap.IsEmpty() {
 			return fmt.Sprintf("operator %d lacks the requests of batches %d to %d", p.number, p.gap.From, p.gap.To-1)
 		}

@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestSeeds(t *testing.T) {
@@ -48,6 +50,22 @@ func TestSeeds(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A real operator does, and shows no order of an earlier run until then.
+func TestAnOperatorAsksWhetherItsDiskIsOldThoughNobodyCallsIt(t *testing.T) {
+	r := newRun(1, nil)
+	result := r.play(func() {
+		r.storm, r.syncTime, r.steadyDisks, r.calm, r.trueKeys = time.Minute, time.Millisecond, true, true, true
+		r.found(policy.Policy{Instant: true, Period: time.Hour}, 4, 0)
+		r.healed = r.everyone
+		r.addProcesses()
+		r.after(5*time.Second, func() { r.processes[0].stop(time.Second) })
+		r.after(15*time.Second, func() { r.over = true })
+	})
+	if result.Violation != nil || !r.processes[0].life.orderer.Knows() {
+		t.Errorf("it has not learnt that; the run's violation is %v", result.Violation)
 	}
 }
 

@@ -1,10 +1,15 @@
 # In one simulated run, an order got no final answer after an outage of ten hours
 
-**Open.** We do not know whether the fault is the product's or the simulator's.
+**Fixed.** The fault was the simulator's.
 
 **Found by** 5,000 new seeds at 99726834: `lantern-lab sim --seeds 70024796 --outage --amend --revoke --trace`.
 
-**What happens.** All seven pass an order, and door 2 submits it to its core. 0.15 s later every operator stops, for ten hours, so the order expires.
-After its start door 2 never submits it again, and the audit finds no final answer for it. The trace shows no entry and no answer for the order, so nothing false was said.
+**What happened.** All seven passed an order, and door 2 submitted it to its core. 0.15 s later every operator stopped, for ten hours.
+After its start door 2 never submitted it again, and the audit found no final answer for it. Nothing false was said.
 
-**Where to look.** `life.poll` in `internal/lab/slicesim`, and whether the door had synced the finalize before it stopped. If it had not, the order has only expired, and the audit is wrong to wait for the core's word.
+**Cause.** A door shows no order of an earlier run until its peers have said whether its disk is old. The real runner takes a first step as soon as it starts, and that step asks them.
+The simulator stepped the machine of orders only at an event. Door 2 was the last to start, after the others had sent their own questions, and no new order came. So it never asked.
+The first guess, a finalize that had not been synced, was wrong.
+
+**Fix.** A simulated operator takes that first step too. `TestAnOperatorAsksWhetherItsDiskIsOldThoughNobodyCallsIt` fails without it.
+Every run now also requires that each healed operator learns the answer.
