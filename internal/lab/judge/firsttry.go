@@ -20,6 +20,8 @@ type FirstRuns struct {
 	Missed   Causes            `json:"missed,omitempty"`
 	Examples map[string]string `json:"examples,omitempty"`
 	Doors    []*StruckDoor     `json:"doors,omitempty"`
+	// Slow has the runs that succeeded after more than bounds.wait_p99. It counts them once for each trait, such as their client.
+	Slow map[string]Causes `json:"slow,omitempty"`
 }
 
 // Causes counts losses by their cause.
@@ -74,7 +76,19 @@ func (f *FirstRuns) Miss(cause string, count int, example string) {
 	put(&f.Examples, cause, cmp.Or(f.Examples[cause], example))
 }
 
+// NoteSlow adds to Slow.
+func (f *FirstRuns) NoteSlow(trait, value string, count int) {
+	values := f.Slow[trait]
+	values.Add(value, count)
+	put(&f.Slow, trait, values)
+}
+
 func (f *FirstRuns) merge(other FirstRuns) {
+	for trait, values := range other.Slow {
+		for value, count := range values {
+			f.NoteSlow(trait, value, count)
+		}
+	}
 	f.Succeeded += other.Succeeded
 	f.Others += other.Others
 	for cause, count := range other.Missed {
@@ -107,6 +121,7 @@ type FirstTryReport struct {
 	MissedBy       Causes            `json:"missed_by,omitempty"`
 	MissedExamples map[string]string `json:"missed_examples,omitempty"`
 	StruckDoors    []*StruckDoor     `json:"struck_doors,omitempty"`
+	SlowBy         map[string]Causes `json:"slow_by,omitempty"`
 }
 
 // measureFirstTry starts from all good owners with one URL, so one of whom nothing was heard has missed.
@@ -114,7 +129,7 @@ func (r *Report) measureFirstTry(s *scenario.Scenario, runs FirstRuns) {
 	if !s.Load.OneName {
 		return
 	}
-	t := &FirstTryReport{WithOneURL: r.Good - runs.Others, MissedExamples: runs.Examples, StruckDoors: runs.Doors}
+	t := &FirstTryReport{WithOneURL: r.Good - runs.Others, MissedExamples: runs.Examples, StruckDoors: runs.Doors, SlowBy: runs.Slow}
 	t.MissedBy.merge(runs.Missed)
 	for _, door := range runs.Doors {
 		excused := min(door.Lost.total(), door.Allowed)
@@ -153,5 +168,12 @@ func (t *FirstTryReport) summarizeFirstTry(line func(show bool, format string, a
 	line(true, "first try %.4f%%: %d missed, and %d more were lost with their door", 100*t.FirstTry, t.Missed, t.LostWithDoor)
 	for i, cause := range t.MissedBy.commonest() {
 		line(i < 2*summaryCauses, " %d: %s", t.MissedBy[cause], cause)
+	}
+	for _, trait := range slices.Sorted(maps.Keys(t.SlowBy)) {
+		var counts []string
+		for _, value := range t.SlowBy[trait].commonest() {
+			counts = append(counts, fmt.Sprintf("%s: %d", value, t.SlowBy[trait][value]))
+		}
+		line(true, "slow runs by %s: %s", trait, strings.Join(counts[:min(len(counts), 2*summaryCauses)], "; "))
 	}
 }

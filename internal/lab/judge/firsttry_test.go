@@ -83,3 +83,13 @@ func TestTheBoundsOnFirstTry(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRunsAddUpOverProcesses(t *testing.T) {
+	first, second := FirstRuns{Succeeded: 10000}, FirstRuns{Succeeded: 10000}
+	first.NoteSlow("names", "2", 3)
+	second.NoteSlow("names", "2", 4)
+	second.NoteSlow("client", "lego", 4)
+	if r, _ := firstTry(t, "", first, second); r.SlowBy["names"]["2"] != 7 || r.SlowBy["client"]["lego"] != 4 {
+		t.Errorf("got %v", r.SlowBy)
+	}
+}

@@ -38,6 +38,8 @@ type orderer struct {
 	unanswered   error  // of its last call that had no answer
 	step         string // that it has got to
 	stepBegan    time.Time
+	longestStep  string // of those that have ended
+	longestTook  time.Duration
 
 	// The rest is for an owner who has only the consortium's URL.
 	session      *session

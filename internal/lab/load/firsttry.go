@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -39,6 +40,7 @@ func (o *orderer) endFirstRun(err error) {
 		runs := &o.counts.FirstRuns
 		if err == nil {
 			runs.Succeeded++
+			o.noteIfSlow()
 			return
 		}
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
@@ -54,6 +56,23 @@ func (o *orderer) endFirstRun(err error) {
 		why = o.circumstances(doors) + ": " + why
 		runs.Miss(why, 1, fmt.Sprintf("%s (%s, %s, %d names), at door %d: %.1000v", o.Base(), o.Class.Name, o.Client, o.Names, doors[0], err))
 	})
+}
+
+// noteIfSlow says what kind of run has just succeeded too late for the bound on the wait. It needs mu.
+func (o *orderer) noteIfSlow() {
+	if bound := o.Scenario.Bounds.WaitP99.Duration; bound == 0 || o.Names > maxTimedNames || time.Since(o.started) <= bound {
+		return
+	}
+	site := o.Class.Name
+	if slices.ContainsFunc(o.Scenario.Load.HostLimits, func(l scenario.HostLimit) bool { return l.Host == o.Host }) && !o.Method.ByDNS() {
+		site = "host that throttles"
+	}
+	for trait, value := range map[string]string{
+		"client": o.Client, "names": strconv.Itoa(o.Names), "site": site,
+		"longest step": o.longestStep, "fault": o.circumstances([]int{o.home}),
+	} {
+		o.counts.FirstRuns.NoteSlow(trait, value, 1)
+	}
 }
 
 // isWrongAnswer reports whether a good owner's site was blamed, or its certificate was false. No fault excuses that.

@@ -43,6 +43,9 @@ func (o *orderer) enter(step string) {
 	if o.step != "" && o.Names <= maxTimedNames {
 		o.countGood(func() { o.group(&o.Site).Step(o.step).Add(now.Sub(o.stepBegan)) })
 	}
+	if took := now.Sub(o.stepBegan); o.step != "" && took > o.longestTook {
+		o.longestStep, o.longestTook = o.step, took
+	}
 	o.step, o.stepBegan = step, now
 }
 
