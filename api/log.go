@@ -25,6 +25,9 @@ const (
 	// takes a POST of an encoded policy.Amendment.
 	PathAmendments = "/v1/amendments"
 
+	// PathWitnessed has at /{key ID} the newest checkpoint that an outside witness has cosigned. Only operators serve it.
+	PathWitnessed = "/v1/witnessed"
+
 	// PathLog is the tlog-tiles prefix, which C2SP mtc-tlog names for the log's number.
 	PathLog        = "/1"
 	PathCheckpoint = PathLog + "/checkpoint"
@@ -37,6 +40,9 @@ func ETag(hash mtc.Hash) string { return fmt.Sprintf(`"%x"`, hash[:16]) }
 
 // AmendmentPath returns the path of the record of amendment k.
 func AmendmentPath(k int) string { return fmt.Sprintf("%s/%d", PathAmendments, k) }
+
+// WitnessedPath returns the path of the checkpoint that the witness with some key ID has cosigned.
+func WitnessedPath(keyID uint32) string { return fmt.Sprintf("%s/%08x", PathWitnessed, keyID) }
 
 // SlicePath returns the path of the open batch's newest slice, for a reader that has a log of some size.
 func SlicePath(size uint64) string { return fmt.Sprintf("%s?after=%d", PathSlice, size) }

@@ -193,6 +193,14 @@ groups:
           summary: "{{ $labels.instance }} still lacks part of the log, of its entries' requests, or of the ACME accounts."
           runbook: Lost disk
 
+      - alert: LanternWitnessNotCosigning
+        expr: lantern_witness_cosigning == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The witness {{ $labels.witness }} does not cosign the checkpoints of {{ $labels.instance }}."
+          runbook: A witness does not cosign
+
       - alert: LanternPanic
         expr: increase(lantern_panics_total[1h]) > 0
         labels: {severity: ticket}

@@ -205,6 +205,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [one-name](decisions/one-name.md) | One name, and nonces that any door takes | Current |
 | [order-urls-at-home](decisions/order-urls-at-home.md) | An order's URLs name its home | Current |
 | [stepping-aside](decisions/stepping-aside.md) | Stepping aside | Current |
+| [outside-witnesses](decisions/outside-witnesses.md) | Outside witnesses | Current |
 
 ## Workers
 

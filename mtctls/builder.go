@@ -145,7 +145,7 @@ func (b *Builder) sliceFor(ctx context.Context, p *policy.Policy, c *mtc.Certifi
 // onSlice returns the standalone form with the signatures on a head.
 func (b *Builder) onSlice(ctx context.Context, p *policy.Policy, c *mtc.Certificate, head *window.SignedSlice) ([]byte, error) {
 	path, err := fromAny(ctx, b.sources, func(ctx context.Context, source *logclient.Client) ([]mtc.Hash, error) {
-		path, err := source.Nodes(ctx).Path(c.Index, 0, head.Size)
+		path, err := source.Nodes(ctx, head.Size).Path(c.Index, 0, head.Size)
 		if err == nil {
 			_, err = c.WithPath(head.Log(), path)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/audit"
+	"github.com/lantern-trust/lantern/internal/log/witness"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -21,6 +22,7 @@ type auditFlags struct {
 	options                               audit.Options
 	policy                                policyLoader
 	list, certificate, evidenceDir, check string
+	witnesses                             string
 	json                                  bool
 }
 
@@ -33,6 +35,7 @@ func newAuditCommand() *cobra.Command {
 By default everything is checked: windows, checkpoint, bulk reads and tiles.
 
   ok           nothing was found
+  unwitnessed  too few of --witnesses have cosigned its log
   stale        it lacks windows, signatures or entries that others have
   unreachable  it did not answer
   wrong        it served what is not the log; evidence is written
@@ -51,6 +54,7 @@ The exit status is 0 only if every source is ok.`,
 	flags.StringVar(&f.certificate, "cert", "", "check only that this certificate `file`'s exact entry is at each source")
 	flags.BoolVar(&f.options.SkipTiles, "skip-tiles", false, "leave out the tlog-tiles, which take a request each")
 	flags.StringSliceVar(&f.options.References, "reference", nil, "a `URL` that shows how far the log has come (default: the operators)")
+	flags.StringVar(&f.witnesses, "witnesses", "", witnessesHelp)
 	flags.DurationVar(&f.options.Grace, "grace", 0, "time to catch up before a source is stale (default 30s, at most a period)")
 	flags.DurationVar(&f.options.Timeout, "timeout", 15*time.Second, "time for each request")
 	flags.StringVar(&f.evidenceDir, "evidence", "evidence", "the `directory` for evidence")
@@ -91,8 +95,11 @@ func (f *auditFlags) run(cmd *cobra.Command, urls []string) (err error) {
 	return err
 }
 
-func (f *auditFlags) readFiles(urls []string) error {
+func (f *auditFlags) readFiles(urls []string) (err error) {
 	f.options.Sources = urls
+	if f.options.Witnesses, err = witness.Load(f.witnesses); err != nil {
+		return err
+	}
 	if f.list != "" {
 		listed, err := userfile.Load(f.list, parseURLList)
 		if err != nil {

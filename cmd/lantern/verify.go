@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/witness"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
@@ -19,9 +22,10 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	var (
-		trust    trustFlags
-		name, at string
-		offline  bool
+		trust     trustFlags
+		name, at  string
+		witnesses string
+		offline   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify --policy FILE [--name NAME] CERTIFICATE",
@@ -57,6 +61,9 @@ The compact form needs a window. The standalone form carries the signatures, so
 				}
 				trust.options.Now = func() time.Time { return now }
 			}
+			if trust.witnesses, err = witness.Load(witnesses); err != nil {
+				return err
+			}
 			return trust.verify(cmd, der, name, offline)
 		},
 	}
@@ -64,7 +71,10 @@ The compact form needs a window. The standalone form carries the signatures, so
 	cmd.Flags().StringVar(&name, "name", "", "a DNS `name` that the certificate must cover")
 	cmd.Flags().StringVar(&at, "at", "", "check at this `time` (RFC 3339) and not now")
 	cmd.Flags().BoolVar(&offline, "offline", false, "ask no one: use the policy alone, and --view or --state if given")
+	cmd.Flags().StringVar(&witnesses, "witnesses", "", witnessesHelp)
 	cmd.MarkFlagsMutuallyExclusive("offline", "source")
+	cmd.MarkFlagsMutuallyExclusive("offline", "witnesses")
+	cmd.MarkFlagsMutuallyExclusive("view", "witnesses")
 	refuseEmpty(cmd)
 	return cmd
 }
@@ -85,6 +95,8 @@ type trustFlags struct {
 	policy  policyLoader
 	view    string
 	options mtctls.Options
+
+	witnesses *witness.Policy // that must have seen the certificate, or nil
 }
 
 func (f *trustFlags) addTo(cmd *cobra.Command) {
@@ -149,8 +161,33 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 		return fmt.Errorf("%w: it is valid from %s", verify.ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
 	}
 	f.warnIfOverdue(cmd, u.Verifier(), "is not in this view, so the certificate may have been revoked since")
-	_, err = fmt.Fprint(cmd.OutOrStdout(), describeValid(u.Verifier(), c))
+	report := describeValid(u.Verifier(), c)
+	if f.witnesses != nil {
+		names, err := witnessesOf(cmd.Context(), f.witnesses, u.Verifier(), c)
+		if err != nil {
+			return err
+		}
+		report += fmt.Sprintf("Witnessed by %s.\n", strings.Join(names, ", "))
+	}
+	_, err = fmt.Fprint(cmd.OutOrStdout(), report)
 	return err
+}
+
+const witnessesHelp = "demand the cosignatures of the outside witnesses in this policy `file`"
+
+// witnessesOf returns enough witnesses that have cosigned a log with the certificate's entry.
+func witnessesOf(ctx context.Context, witnesses *witness.Policy, v *verify.Verifier, c *mtc.Certificate) ([]string, error) {
+	head, err := c.Head()
+	if err != nil {
+		return nil, err
+	}
+	operators, err := logclient.NewSources(nil, v.Policy(), nil)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	return witnesses.Check(ctx, window.Origin(v.Policy()), operators.For(v.View()), head)
 }
 
 // warnIfOverdue tells of a batch that v's view should have by now. That is no error, since every source lacks it in an outage.

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/cli/survey"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/witness"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -149,6 +150,9 @@ func (e *exam) resolver(ctx context.Context) {
 	}
 	if err := e.config.CheckDoor(e.Policy); err != nil {
 		e.note(Fail, "caa", err, "")
+	}
+	if _, err := witness.Load(e.config.Witnesses); err != nil {
+		e.note(Fail, "witnesses", err, "correct that file: see docs/operators/witnesses.md")
 	}
 	e.lists()
 }

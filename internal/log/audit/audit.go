@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/witness"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -30,12 +31,15 @@ type Verdict string
 // The verdicts, from best to worst.
 const (
 	OK          Verdict = "ok"
+	Unwitnessed Verdict = "unwitnessed" // too few of Options.Witnesses vouch for its newest window
 	Stale       Verdict = "stale"       // it lacks windows, signatures or entries that exist
 	Unreachable Verdict = "unreachable" // it did not answer
 	Wrong       Verdict = "wrong"       // it served what is not the log
 )
 
-func (v Verdict) rank() int { return slices.Index([]Verdict{OK, Stale, Unreachable, Wrong}, v) }
+func (v Verdict) rank() int {
+	return slices.Index([]Verdict{OK, Unwitnessed, Stale, Unreachable, Wrong}, v)
+}
 
 // Options say what to audit. Only Policy is required.
 type Options struct {
@@ -50,6 +54,9 @@ type Options struct {
 	Certificate *mtc.Certificate
 	// SkipTiles leaves out the tlog-tiles, which take a request each.
 	SkipTiles bool
+
+	// Witnesses, if set, must have cosigned each source's log. The references serve their cosignatures.
+	Witnesses *witness.Policy
 
 	// Grace is how long a source has to catch up before it is stale. The
 	// default is 30 seconds, or one period if that is less.
@@ -119,7 +126,11 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 			return err
 		})
 	}
-	if err := cmp.Or(exams.Wait(), ctx.Err()); err != nil {
+	err = exams.Wait()
+	if err == nil && o.Witnesses != nil {
+		demandWitnesses(ctx, &o, known, references, results)
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	for _, c := range references {

@@ -36,9 +36,9 @@ func lastEntryBelow(w *window.Signed, size uint64) (index uint64, ok bool) {
 
 // lacksCosigners returns an error if a source's view counts fewer signers for some entry than it could.
 func (k *knowledge) lacksCosigners(p *policy.Policy, source string, view window.View) error {
-	for _, w := range k.witnesses {
+	for _, w := range k.respondents {
 		for index := range lastCosigned(w.view) {
-			owed := k.owed(p, source, func(other *witness) policy.Set { return other.view.SignersOf(p, index) })
+			owed := k.owed(p, source, func(other *respondent) policy.Set { return other.view.SignersOf(p, index) })
 			if missing := owed &^ view.SignersOf(p, index); missing != 0 && index >= view[0].Batches[0].Start {
 				return stalef("it withholds signatures that others have on the log with entry %d: those of operators %v", index, missing)
 			}

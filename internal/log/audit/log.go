@@ -104,12 +104,12 @@ func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) 
 
 // checkSigners holds a live window to the references' copies: a standalone certificate needs its signatures.
 func (e *exam) checkSigners(ctx context.Context, w *window.Signed) error {
-	owed := e.known.owed(e.Policy, e.client.URL(), func(other *witness) policy.Set { return other.signersOf(w.Number) })
+	owed := e.known.owed(e.Policy, e.client.URL(), func(other *respondent) policy.Set { return other.signersOf(w.Number) })
 	if owed&^w.Signers() == 0 {
 		return nil
 	}
-	// A tip is not signed, so the witnesses must show what they claim.
-	owed = e.known.owed(e.Policy, e.client.URL(), func(other *witness) policy.Set { return other.shows(ctx, w, e.Timeout) })
+	// A tip is not signed, so the respondents must show what they claim.
+	owed = e.known.owed(e.Policy, e.client.URL(), func(other *respondent) policy.Set { return other.shows(ctx, w, e.Timeout) })
 	return e.ask(ctx, func(ctx context.Context) error {
 		again, err := e.client.Window(ctx, w.Number)
 		if err != nil {

@@ -19,11 +19,11 @@ import (
 
 // knowledge is what all sources together showed of the log when the audit began.
 type knowledge struct {
-	at        time.Time
-	windows   []*window.Signed // one for each number seen; all agree
-	view      window.View      // of all that agree
-	witnesses []*witness
-	rivals    []witness // the references, whether or not they have a view
+	at          time.Time
+	windows     []*window.Signed // one for each number seen; all agree
+	view        window.View      // of all that agree
+	respondents []*respondent
+	rivals      []respondent // the references, whether or not they have a view
 	// wrong holds, by URL, what is proven against the views. It is not left to
 	// the exams, since a source may show its other face there.
 	wrong    map[string]*Evidence
@@ -41,7 +41,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 			clients = append(clients, c)
 		}
 	}
-	seen, errs := make([]witness, len(clients)), make([]error, len(clients))
+	seen, errs := make([]respondent, len(clients)), make([]error, len(clients))
 	// A reference that gets no verdict holds nobody up for long, once all but f have answered, and more than f.
 	hurry, cut := context.WithCancel(ctx)
 	defer cut()
@@ -50,7 +50,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	var calls errgroup.Group
 	calls.SetLimit(parallelSources)
 	for i, c := range clients {
-		seen[i] = witness{client: c, reference: i < len(references)}
+		seen[i] = respondent{client: c, reference: i < len(references)}
 		ctx, patience := ctx, *o
 		if !includes(sources, c) {
 			ctx, patience.Grace = hurry, 0
@@ -71,14 +71,14 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 		if errs[i] != nil {
 			k.missed[c.URL()], k.wrong[c.URL()] = errs[i], (&exam{Options: o, client: c}).evidence(errs[i])
 		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), seen[i].view); k.wrong[c.URL()] == nil {
-			k.witnesses = append(k.witnesses, &seen[i])
+			k.respondents = append(k.respondents, &seen[i])
 		}
 	}
 	return k
 }
 
-// hear gets the witness's view and tip, with as much patience as an exam has.
-func (w *witness) hear(ctx context.Context, o *Options) error {
+// hear gets the respondent's view and tip, with as much patience as an exam has.
+func (w *respondent) hear(ctx context.Context, o *Options) error {
 	e := &exam{Options: o, client: w.client, result: Result{Verdict: OK}}
 	if time.Now().Before(o.Policy.Close(0)) { // No view is on its way.
 		e.Options = new(*o)
@@ -177,7 +177,7 @@ func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error
 		return stalef("it has %d windows, and others have %d", published, k.view[0].Number+1)
 	}
 	for _, w := range k.windows {
-		owed := k.owed(p, source, func(other *witness) policy.Set { return other.view.Signers(w.Number) })
+		owed := k.owed(p, source, func(other *respondent) policy.Set { return other.view.Signers(w.Number) })
 		if err := withheld(w.Number, owed, view.Signers(w.Number)); err != nil && w.Number >= view[0].First() {
 			return err
 		}

@@ -57,21 +57,25 @@ func (s *Server) snapshot() *snapshot {
 	}
 	if s.current.grown != grown {
 		next := *s.current
-		next.grown, next.checkpoint = grown, s.checkpoint()
+		next.grown, next.checkpoint = grown, nil
+		if checkpoint, _ := s.store.Checkpoint(); checkpoint != nil {
+			next.checkpoint = mutable(checkpoint, typeText).forAll()
+		}
 		s.current = &next
 	}
 	return s.current
 }
 
-// checkpoint returns that of the newest slice that readers see, or else of the newest window, or nil.
-func (s *Server) checkpoint() *document {
-	if shown := s.store.Shown(); shown != nil {
-		return mutable(shown.Checkpoint(s.store.Policy()), typeText).forAll()
-	}
-	if latest := s.store.Latest(); latest != nil {
-		return mutable(latest.Checkpoint(s.store.Policy()), typeText).forAll()
-	}
-	return nil
+// ServeWitnessed serves the checkpoints that outside witnesses have cosigned, which cosigned returns by their paths.
+func (s *Server) ServeWitnessed(cosigned func(path string) []byte) {
+	s.handle(api.PathWitnessed+"/{id}", func(w http.ResponseWriter, r *http.Request) error {
+		return serve(w, r, s.heads, requestCost, func() (*document, error) {
+			if checkpoint := cosigned(r.URL.Path); checkpoint != nil {
+				return mutable(checkpoint, typeText).forAll(), nil
+			}
+			return nil, fmt.Errorf("%w: no witness with that key ID has cosigned here", errNotFound)
+		})
+	})
 }
 
 // knownTo reports whether the request says that its sender has d.

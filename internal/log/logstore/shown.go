@@ -23,6 +23,17 @@ func (s *Shown) Has(index uint64) bool { return s != nil && s.Start <= index && 
 // Bundles returns how many bundles they take.
 func (s *Shown) Bundles() int { return int((s.Size - s.Start + bundle.Width - 1) / bundle.Width) }
 
+// Checkpoint returns that of the newest slice that readers see, or else of the newest window, or nil.
+func (s *Store) Checkpoint() (note []byte, size uint64) {
+	if shown := s.Shown(); shown != nil {
+		return shown.Checkpoint(s.Policy()), shown.Size
+	}
+	if latest := s.Latest(); latest != nil {
+		return latest.Checkpoint(s.Policy()), latest.Size
+	}
+	return nil, 0
+}
+
 // PublishSlice takes a quorum's verified signatures on a slice that the store's [Log] has, and that
 // closes no batch. It keeps them as [Store.Cosign] and [Store.KeepSlices] do, and from then on readers see the slice if
 // its policy is instant. That lasts until the store is opened again, and does not count for [Store.Changed].

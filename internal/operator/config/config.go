@@ -41,6 +41,8 @@ type Config struct {
 	Data   string `toml:"data"`   // the directory that "lantern init" creates
 	// NextKeys is a second key file, whose keys an amendment is to put in place of the first's.
 	NextKeys string `toml:"next_keys,omitempty"`
+	// Witnesses is a policy file of outside witnesses, which are asked to cosign the log's checkpoints.
+	Witnesses string `toml:"witnesses,omitempty"`
 
 	Listen Listen `toml:"listen"`
 	TLS    TLS    `toml:"tls,omitempty"`
@@ -132,7 +134,7 @@ func parse(data []byte, dir string) (*Config, error) {
 	}
 	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
 	c.Workers.Credentials = cmp.Or(c.Workers.Credentials, "workers")
-	paths := []*string{&c.Workers.Credentials, &c.Policy, &c.Keys, &c.NextKeys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
+	paths := []*string{&c.Workers.Credentials, &c.Policy, &c.Keys, &c.NextKeys, &c.Witnesses, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
 	for i := range c.Validation.BlockedKeys {
 		paths = append(paths, &c.Validation.BlockedKeys[i])
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A witness is a reference or source whose view agrees with the rest.
-type witness struct {
+// A respondent is a reference or source whose view agrees with the rest.
+type respondent struct {
 	client    *logclient.Client
 	reference bool
 	view      window.View
@@ -21,8 +21,8 @@ type witness struct {
 	checkpoint []byte
 }
 
-// signersOf returns the signatures that the witness says it has on window n.
-func (w *witness) signersOf(n uint64) (signers policy.Set) {
+// signersOf returns the signatures that the respondent says it has on window n.
+func (w *respondent) signersOf(n uint64) (signers policy.Set) {
 	if w.tip == nil {
 		return 0
 	}
@@ -39,8 +39,8 @@ func (w *witness) signersOf(n uint64) (signers policy.Set) {
 	return signers
 }
 
-// shows returns the signers of the witness's own copy of a window, if it claims more than that has.
-func (w *witness) shows(ctx context.Context, of *window.Signed, timeout time.Duration) policy.Set {
+// shows returns the signers of the respondent's own copy of a window, if it claims more than that has.
+func (w *respondent) shows(ctx context.Context, of *window.Signed, timeout time.Duration) policy.Set {
 	if w.signersOf(of.Number)&^of.Signers() == 0 {
 		return 0
 	}
@@ -54,17 +54,17 @@ func (w *witness) shows(ctx context.Context, of *window.Signed, timeout time.Dur
 }
 
 // references returns those that answered, other than source.
-func (k *knowledge) references(source string) []*witness {
-	return slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return !w.reference || w.client.URL() == source })
+func (k *knowledge) references(source string) []*respondent {
+	return slices.DeleteFunc(slices.Clone(k.respondents), func(w *respondent) bool { return !w.reference || w.client.URL() == source })
 }
 
 // owed returns the signatures that a source could have had. A faulty operator can show its own
 // to the auditor alone, so more references must have one than can be faulty, or else all of them.
 // With no reference, the other sources stand in.
-func (k *knowledge) owed(p *policy.Policy, source string, has func(*witness) policy.Set) (owed policy.Set) {
+func (k *knowledge) owed(p *policy.Policy, source string, has func(*respondent) policy.Set) (owed policy.Set) {
 	others := k.references(source)
 	if len(others) == 0 {
-		others = slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return w.client.URL() == source })
+		others = slices.DeleteFunc(slices.Clone(k.respondents), func(w *respondent) bool { return w.client.URL() == source })
 	}
 	enough, counts := min(len(others), p.Faults()+1), make(map[int]int)
 	for _, w := range others {
