@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"encoding/binary"
 	"math/big"
 	"slices"
 )
@@ -23,7 +24,7 @@ type limb [lanes]uint64
 // A montgomery is a kernel's operands. Each number has its lanes' lowest limbs first.
 type montgomery struct {
 	x, n    []uint64
-	t       []uint64 // scratch, twice as long
+	t       []uint64 // scratch, three times as long
 	inverse limb     // -1/n, modulo a limb
 	shift   limb     // 0 or 1
 }
@@ -48,7 +49,7 @@ func (k kernel) limbs(bits int) int {
 func (k kernel) fermat(moduli []*big.Int) []*big.Int {
 	bits := moduli[0].BitLen()
 	words := k.limbs(bits) * k.lanes
-	memory, ones := make([]uint64, 4*words), make([]*big.Int, len(moduli))
+	memory, ones := make([]uint64, 5*words), make([]*big.Int, len(moduli))
 	m := &montgomery{x: memory[:words], n: memory[words : 2*words], t: memory[2*words:]}
 	for lane, n := range moduli {
 		ones[lane] = new(big.Int).Lsh(big.NewInt(1), uint(k.limbs(bits)*k.limbBits))
@@ -61,8 +62,8 @@ func (k kernel) fermat(moduli []*big.Int) []*big.Int {
 		m.inverse[lane] = -inverse & (1<<k.limbBits - 1)
 	}
 	for i := bits - 1; i > 0; i-- {
-		for lane, n := range moduli {
-			m.shift[lane] = uint64(n.Bit(i))
+		for lane, word := range m.n[i/k.limbBits*k.lanes:][:k.lanes] {
+			m.shift[lane] = word >> (i % k.limbBits) & 1
 		}
 		k.square(m)
 	}
@@ -76,18 +77,19 @@ func (k kernel) fermat(moduli []*big.Int) []*big.Int {
 	return powers
 }
 
+// set writes a number that the limbs can hold.
 func (k kernel) set(x []uint64, lane int, n *big.Int) {
-	rest := new(big.Int).Set(n)
-	for i := lane; rest.Sign() > 0; i += k.lanes {
-		x[i] = uint64(rest.Bits()[0]) & (1<<k.limbBits - 1)
-		rest.Rsh(rest, uint(k.limbBits))
+	bytes := n.FillBytes(make([]byte, len(x)/k.lanes*k.limbBits/8+8))
+	for i, bit := lane, 0; i < len(x); i, bit = i+k.lanes, bit+k.limbBits {
+		x[i] = binary.BigEndian.Uint64(bytes[len(bytes)-8-bit/8:]) >> (bit % 8) & (1<<k.limbBits - 1)
 	}
 }
 
 func (k kernel) get(x []uint64, lane int) *big.Int {
-	var n, word big.Int
-	for i := len(x) - k.lanes + lane; i >= 0; i -= k.lanes {
-		n.Lsh(&n, uint(k.limbBits)).Add(&n, word.SetUint64(x[i]))
+	bytes := make([]byte, len(x)/k.lanes*k.limbBits/8+8)
+	for i, bit := lane, 0; i < len(x); i, bit = i+k.lanes, bit+k.limbBits {
+		word := bytes[len(bytes)-8-bit/8:]
+		binary.BigEndian.PutUint64(word, binary.BigEndian.Uint64(word)|x[i]<<(bit%8))
 	}
-	return &n
+	return new(big.Int).SetBytes(bytes)
 }
