@@ -3,13 +3,15 @@ package serving
 import (
 	"crypto/sha256"
 	"hash/maphash"
+	"strings"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+	"github.com/lantern-trust/lantern/request"
 )
 
-// keys has the account keys that the core has lately named, so that the worker can check a
+// keys has the account keys that have lately registered or that the core has named, so that the worker can check a
 // call before it is asked. They may be out of date: the worker says which it used, and the
 // core compares. It is safe for concurrent use.
 type keys struct {
@@ -18,12 +20,17 @@ type keys struct {
 }
 
 type knownKey struct {
-	account uint64 // the hash of its URL
+	account uint64 // the hash of its ID
 	key     []byte
 }
 
+// slotOf finds the place of a message's account. The ID of a new one is its key's thumbprint.
 func (k *keys) slotOf(m *jws.Message) (slot *atomic.Pointer[knownKey], account uint64) {
-	account = maphash.String(k.seed, m.Account)
+	id := m.Account[strings.LastIndexByte(m.Account, '/')+1:]
+	if m.Key != nil {
+		id, _ = request.Thumbprint(m.Key) // A key that has none is refused.
+	}
+	account = maphash.String(k.seed, id)
 	return &k.slots[account%uint64(len(k.slots))], account
 }
 
@@ -38,13 +45,15 @@ func (k *keys) signerOf(path string, body []byte) digest {
 		return digest{}
 	}
 	key := m.Key
-	if slot, account := k.slotOf(m); key == nil {
-		if known := slot.Load(); known != nil && known.account == account {
-			key = known.key
-		}
+	slot, account := k.slotOf(m)
+	if known := slot.Load(); key == nil && known != nil && known.account == account {
+		key = known.key
 	}
 	if _, err := m.Verify(key); err != nil {
 		return digest{}
+	}
+	if m.Key != nil {
+		slot.Store(&knownKey{account, key})
 	}
 	return sha256.Sum256(key)
 }
