@@ -9,22 +9,27 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/lantern-trust/lantern/internal/lab/cheaptls"
 )
 
 const (
 	maxAnswer = 1 << 20
 	maxSpare  = 2000 // connections
+	// checkOneIn is how many handshakes there are for each whose signature is checked.
+	checkOneIn = 64
 )
 
 // connections are those of one ACME client. Unlike an http.Transport, they take no goroutines,
 // and buffers only during a call. They are safe for concurrent use.
 type connections struct {
-	trusted *sync.Map // by trust
+	trusted *sync.Map // by trust; and by host, a *cheaptls.Server
 	single  bool      // each takes only one call
 	// internet, if it is set, resolves the consortium's name, and reach then has the client's patience.
 	internet *internet
@@ -86,7 +91,7 @@ func (all *connections) take(ctx context.Context, r *http.Request) (*connection,
 	}
 	c := &connection{conn, conn.(*net.TCPConn), r.URL.Host, address}
 	if r.URL.Scheme == "https" {
-		c.Conn = tls.Client(conn, all.config(r.URL.Hostname()))
+		c.Conn = all.secure(conn, r.URL.Hostname())
 	}
 	return c, nil
 }
@@ -117,15 +122,28 @@ func (all *connections) dropClosed() {
 	})
 }
 
-// config has a whole handshake made each time, but the path to the root checked only once.
-func (all *connections) config(host string) *tls.Config {
-	return &tls.Config{ServerName: host, InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
-		leaf := s.PeerCertificates[0]
-		_, err := remember(all.trusted, trust{host, string(leaf.Raw)}, func() ([][]*x509.Certificate, error) {
+// secure costs the server a whole handshake each time. Only a host's first, and one in checkOneIn, cost the client one.
+func (all *connections) secure(conn net.Conn, host string) net.Conn {
+	if known, ok := all.trusted.Load(host); ok && rand.N(checkOneIn) > 0 {
+		return known.(*cheaptls.Server).Client(conn)
+	}
+	trusted := all.trusted
+	verify := func(certificate []byte) error { // The path to the root is checked only once.
+		_, err := remember(trusted, trust{host, string(certificate)}, func() ([][]*x509.Certificate, error) {
+			leaf, err := x509.ParseCertificate(certificate)
+			if err != nil {
+				return nil, err
+			}
 			return leaf.Verify(x509.VerifyOptions{DNSName: host})
 		})
 		return err
-	}}
+	}
+	return tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
+		if server := cheaptls.Learn(host, s, verify); server != nil {
+			trusted.Store(host, server)
+		}
+		return verify(s.PeerCertificates[0].Raw)
+	}})
 }
 
 func (all *connections) takeSpare(host string) *connection {
