@@ -62,8 +62,23 @@ func (a algorithm) sign(key crypto.Signer, message []byte) ([]byte, error) {
 
 // SPKI returns the public half of a key as a certificate has it.
 func SPKI(key crypto.Signer) ([]byte, error) {
-	if public, ok := key.Public().(*mldsa44.PublicKey); ok {
+	// crypto/x509 takes longer over these two than the load takes to make them.
+	const (
+		onP256 = "\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07"
+		ofRSA  = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
+	)
+	switch public := key.Public().(type) {
+	case *mldsa44.PublicKey:
 		return pki.MarshalPKIXPublicKey(public)
+	case *rsa.PublicKey:
+		numbers := cryptobyte.NewBuilder(make([]byte, 0, 512))
+		numbers.AddASN1BigInt(public.N)
+		numbers.AddASN1Int64(int64(public.E))
+		return Element(tag.SEQUENCE, []byte(ofRSA), Element(tag.BIT_STRING, []byte{0}, Element(tag.SEQUENCE, numbers.BytesOrPanic()))), nil
+	case *ecdsa.PublicKey:
+		if point, err := public.Bytes(); err == nil && public.Curve == elliptic.P256() {
+			return Element(tag.SEQUENCE, []byte(onP256), Element(tag.BIT_STRING, []byte{0}, point)), nil
+		}
 	}
 	return x509.MarshalPKIXPublicKey(key.Public())
 }
@@ -81,7 +96,7 @@ func CSR(key crypto.Signer, names ...string) (map[string]string, error) {
 		return nil, err
 	}
 	id, err := asn1.Marshal(a.id)
-	der := element(tag.SEQUENCE, info, id, element(tag.BIT_STRING, []byte{0}, signature))
+	der := Element(tag.SEQUENCE, info, id, Element(tag.BIT_STRING, []byte{0}, signature))
 	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(der)}, err
 }
 
@@ -90,22 +105,33 @@ func requestInfo(spki []byte, names []string) []byte {
 	const extensionRequest, subjectAltName = "\x2a\x86\x48\x86\xf7\x0d\x01\x09\x0e", "\x55\x1d\x11"
 	var list, attribute []byte
 	for _, name := range names {
-		list = append(list, element(tag.Tag(2).ContextSpecific(), []byte(name))...)
+		list = append(list, Element(tag.Tag(2).ContextSpecific(), []byte(name))...)
 	}
 	if list != nil {
-		extension := element(tag.SEQUENCE, element(tag.OBJECT_IDENTIFIER, []byte(subjectAltName)), element(tag.OCTET_STRING, element(tag.SEQUENCE, list)))
-		attribute = element(tag.SEQUENCE, element(tag.OBJECT_IDENTIFIER, []byte(extensionRequest)), element(tag.SET, element(tag.SEQUENCE, extension)))
+		extension := Element(tag.SEQUENCE, Element(tag.OBJECT_IDENTIFIER, []byte(subjectAltName)), Element(tag.OCTET_STRING, Element(tag.SEQUENCE, list)))
+		attribute = Element(tag.SEQUENCE, Element(tag.OBJECT_IDENTIFIER, []byte(extensionRequest)), Element(tag.SET, Element(tag.SEQUENCE, extension)))
 	}
-	return element(tag.SEQUENCE, element(tag.INTEGER, []byte{0}), element(tag.SEQUENCE), spki, element(tag.Tag(0).ContextSpecific().Constructed(), attribute))
+	return Element(tag.SEQUENCE, Element(tag.INTEGER, []byte{0}), Element(tag.SEQUENCE), spki, Element(tag.Tag(0).ContextSpecific().Constructed(), attribute))
 }
 
-// element returns one DER element.
-func element(t tag.Tag, contents ...[]byte) []byte {
-	var b cryptobyte.Builder
-	b.AddASN1(t, func(b *cryptobyte.Builder) {
-		for _, part := range contents {
-			b.AddBytes(part)
-		}
-	})
-	return b.BytesOrPanic()
+// Element returns one DER element, of under 16 MiB.
+func Element(t tag.Tag, contents ...[]byte) []byte {
+	size := 0
+	for _, part := range contents {
+		size += len(part)
+	}
+	der := append(make([]byte, 0, 5+size), byte(t))
+	switch {
+	case size >= 1<<16:
+		der = append(der, 0x83, byte(size>>16), byte(size>>8))
+	case size >= 1<<8:
+		der = append(der, 0x82, byte(size>>8))
+	case size >= 1<<7:
+		der = append(der, 0x81)
+	}
+	der = append(der, byte(size))
+	for _, part := range contents {
+		der = append(der, part...)
+	}
+	return der
 }

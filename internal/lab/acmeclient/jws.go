@@ -3,14 +3,13 @@ package acmeclient
 import (
 	"crypto"
 	"crypto/ecdsa"
-	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"math/big"
 
 	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
 // A header is the protected header of a message.
@@ -32,20 +31,27 @@ func signJWS(key crypto.Signer, h header, payload []byte) ([]byte, error) {
 	if err := errors.Join(unknown, err); err != nil {
 		return nil, err
 	}
-	encode := base64.RawURLEncoding.EncodeToString
-	protected, body := encode(plain), encode(payload)
-	signature, err := a.sign(key, []byte(protected+"."+body))
+	encode := base64.RawURLEncoding.AppendEncode
+	signed := encode(make([]byte, 0, (len(plain)+len(payload))*4/3+4), plain)
+	dot := len(signed)
+	signed = encode(append(signed, '.'), payload)
+	signature, err := a.sign(key, signed)
 	if public, ok := key.Public().(*ecdsa.PublicKey); ok && err == nil {
 		signature, err = sideBySide(signature, (public.Params().BitSize+7)/8)
 	}
-	return fmt.Appendf(nil, `{"payload":"%s","protected":"%s","signature":"%s"}`, body, protected, encode(signature)), err
+	message := append(make([]byte, 0, len(signed)+len(signature)*4/3+48), `{"payload":"`...)
+	message = append(append(append(message, signed[dot+1:]...), `","protected":"`...), signed[:dot]...)
+	return append(encode(append(message, `","signature":"`...), signature), `"}`...), err
 }
 
 // sideBySide turns an ECDSA signature in DER into its two numbers, of so many bytes each.
-func sideBySide(der []byte, size int) ([]byte, error) {
-	var numbers struct{ R, S *big.Int }
-	if _, err := asn1.Unmarshal(der, &numbers); err != nil {
-		return nil, err
+func sideBySide(der cryptobyte.String, size int) ([]byte, error) {
+	var r, s []byte
+	if !der.ReadASN1(&der, asn1.SEQUENCE) || !der.ReadASN1Integer(&r) || !der.ReadASN1Integer(&s) || max(len(r), len(s)) > size {
+		return nil, errors.New("the ECDSA signature is malformed")
 	}
-	return append(numbers.R.FillBytes(make([]byte, size)), numbers.S.FillBytes(make([]byte, size))...), nil
+	both := make([]byte, 2*size)
+	copy(both[size-len(r):], r)
+	copy(both[2*size-len(s):], s)
+	return both, nil
 }

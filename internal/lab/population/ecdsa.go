@@ -4,10 +4,12 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"encoding/asn1"
 	"io"
 	"math/big"
 	"sync"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
 // Nearly all the work of an ECDSA signature is in its nonce. The lab's keys share a few, which
@@ -48,6 +50,9 @@ func (d *dice) ecdsaKey(c *curve) *ecdsaKey {
 	return &ecdsaKey{c, &must(ecdsa.ParseRawPrivateKey(c.Curve, scalar)).PublicKey, new(big.Int).SetBytes(scalar)}
 }
 
+// SiteKey returns a P-256 key for the sites' own TLS servers, which signs as cheaply as the owners' keys.
+func SiteKey() crypto.Signer { return new(dice(1)).ecdsaKey(p256) }
+
 func (k *ecdsaKey) Public() crypto.PublicKey { return k.public }
 
 // Sign takes a digest that is no longer than the key.
@@ -55,5 +60,10 @@ func (k *ecdsaKey) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) ([]byte
 	n := k.curve.nonces()[digest[0]]
 	s := new(big.Int).Mul(n.r, k.scalar)
 	s.Add(s, new(big.Int).SetBytes(digest)).Mul(s, n.inverse).Mod(s, k.curve.Params().N)
-	return asn1.Marshal(struct{ R, S *big.Int }{n.r, s})
+	b := cryptobyte.NewBuilder(make([]byte, 0, 128))
+	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+		b.AddASN1BigInt(n.r)
+		b.AddASN1BigInt(s)
+	})
+	return b.Bytes()
 }

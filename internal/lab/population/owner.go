@@ -2,9 +2,9 @@ package population
 
 import (
 	"crypto"
-	"crypto/x509"
 	"net/netip"
 
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -90,7 +90,7 @@ func (p *Population) account(o Owner) *Account {
 	default:
 		a.Key = d.ed25519Key()
 	}
-	a.SPKI = must(x509.MarshalPKIXPublicKey(a.Key.Public()))
+	a.SPKI = must(acmeclient.SPKI(a.Key))
 	a.Thumbprint = must(request.Thumbprint(a.SPKI))
 	first, _ := p.accounts.LoadOrStore(o.id(), a)
 	return first.(*Account)

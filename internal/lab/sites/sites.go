@@ -9,9 +9,7 @@ package sites
 import (
 	"cmp"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +49,7 @@ type Internet struct {
 	vantages      []*vantage // index i is operator i+1's
 	control       net.Listener
 	record        *record.Writer
-	tlsKey        *ecdsa.PrivateKey
+	tlsKey        crypto.Signer
 	zone          zone
 	world         atomic.Pointer[world] // nil until Populate
 	held          atomic.Int64          // connections that are being ignored
@@ -76,11 +74,7 @@ type vantage struct {
 // Listen starts the servers. Until Populate, they know only the names that
 // Point and AddRecord give them.
 func Listen(o Options) (*Internet, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	n := &Internet{record: o.Record, tlsKey: key}
+	n := &Internet{record: o.Record, tlsKey: population.SiteKey()}
 	n.alive, n.stop = context.WithCancel(context.Background())
 	if err := n.listen(o); err != nil {
 		n.Close()

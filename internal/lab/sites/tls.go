@@ -1,12 +1,10 @@
 package sites
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/base64"
 	"errors"
 	"net"
@@ -14,7 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte/asn1"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -53,21 +54,38 @@ func (v *visit) answerALPN(name string) (*tls.Config, error) {
 	}
 	digest := sha256.Sum256([]byte(authorization))
 	v.show(v.position, base64.RawURLEncoding.EncodeToString(digest[:]))
-	return v.selfSigned(name, alpnProtocol, pkix.Extension{
-		Id:       asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 31}, // id-pe-acmeIdentifier
-		Critical: true,
-		Value:    append([]byte{asn1.TagOctetString, sha256.Size}, digest[:]...),
-	})
+	const acmeIdentifier, critical = "\x06\x08\x2b\x06\x01\x05\x05\x07\x01\x1f", "\x01\x01\xff"
+	return v.selfSigned(name, alpnProtocol, extension(acmeIdentifier+critical, acmeclient.Element(asn1.OCTET_STRING, digest[:]))...)
 }
 
-func (n *Internet) selfSigned(name, protocol string, extensions ...pkix.Extension) (*tls.Config, error) {
-	template := &x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().Add(time.Hour), ExtraExtensions: extensions}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, n.tlsKey.Public(), n.tlsKey)
-	if err != nil {
+func sequence(parts ...[]byte) []byte { return acmeclient.Element(asn1.SEQUENCE, parts...) }
+
+// extension takes the DER of what comes before the value.
+func extension(head string, value []byte) []byte {
+	return sequence([]byte(head), acmeclient.Element(asn1.OCTET_STRING, value))
+}
+
+// selfSigned puts together what x509.CreateCertificate would, which spends most of its time on checking its own signature.
+func (n *Internet) selfSigned(name, protocol string, extensions ...byte) (*tls.Config, error) {
+	const (
+		version        = "\xa0\x03\x02\x01\x02"
+		algorithm      = "\x30\x0a\x06\x08\x2a\x86\x48\xce\x3d\x04\x03\x02" // ECDSA with SHA-256
+		since          = "\x18\x0f00010101000000Z"
+		subjectAltName = "\x06\x03\x55\x1d\x11\x01\x01\xff" // critical, since the subject is empty
+	)
+	der := acmeclient.Element
+	spki, unencoded := acmeclient.SPKI(n.tlsKey)
+	validity := sequence([]byte(since), der(asn1.UTCTime, time.Now().Add(time.Hour).UTC().AppendFormat(nil, "060102150405Z")))
+	names := extension(subjectAltName, sequence(der(asn1.Tag(2).ContextSpecific(), []byte(name))))
+	signed := sequence([]byte(version), der(asn1.INTEGER, []byte(rand.Text()[:20])), []byte(algorithm), sequence(), validity, sequence(), spki,
+		der(asn1.Tag(3).ContextSpecific().Constructed(), sequence(names, extensions)))
+	signature, err := crypto.SignMessage(n.tlsKey, nil, signed, crypto.SHA256)
+	if err := errors.Join(unencoded, err); err != nil {
 		return nil, err
 	}
+	certificate := sequence(signed, []byte(algorithm), der(asn1.BIT_STRING, []byte{0}, signature))
 	return &tls.Config{
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: n.tlsKey}},
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: n.tlsKey}},
 		NextProtos:             []string{protocol},
 		SessionTicketsDisabled: true,
 	}, nil
