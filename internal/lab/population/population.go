@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -47,6 +48,7 @@ type Population struct {
 	clients       weights
 	accounts      sync.Map // by Owner: *Account, filled on first use
 	primes        func() *primePools
+	lately        []atomic.Pointer[namedSite] // by index: those that Lookup has found
 }
 
 // Wave is a run of a batch's sites whose requests are sent at a steady rate.
@@ -83,6 +85,7 @@ func New(s *scenario.Scenario, p *policy.Policy) (*Population, error) {
 			s.Consortium.Operators, s.Consortium.Period, len(members), p.Period)
 	}
 	pop := &Population{
+		lately:   make([]atomic.Pointer[namedSite], 1<<14),
 		policy:   p,
 		seed:     s.Seed,
 		scenario: s,

@@ -233,7 +233,8 @@ func (p *Population) Lookup(name string) (s Site, position int, prefix string, o
 	for rest := name; rest != ""; {
 		label, after, _ := strings.Cut(rest, ".")
 		if serial, ok := p.parseLabel(label); ok {
-			if s = p.Site(serial); s.Base() == rest {
+			if found := p.named(serial); found.base == rest {
+				s = found.Site
 				position, prefix = s.split(strings.TrimSuffix(name[:len(name)-len(rest)], "."))
 				return s, position, prefix, true
 			}
@@ -241,6 +242,23 @@ func (p *Population) Lookup(name string) (s Site, position int, prefix string, o
 		rest = after
 	}
 	return Site{}, 0, "", false
+}
+
+type namedSite struct {
+	Site
+	base string
+}
+
+// named is Site, for one that is asked for a dozen times within seconds.
+func (p *Population) named(serial Serial) *namedSite {
+	slot := &p.lately[serial.Index()%len(p.lately)]
+	s := slot.Load()
+	if s == nil || s.Serial != serial {
+		s = &namedSite{Site: p.Site(serial)}
+		s.base = s.Base()
+		slot.Store(s)
+	}
+	return s
 }
 
 func (p *Population) parseLabel(label string) (Serial, bool) {

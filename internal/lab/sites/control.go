@@ -2,6 +2,7 @@ package sites
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 )
 
-// The control API takes and gives JSON, by POST.
+// The control API takes and gives JSON, by POST. Only responses, which every machine gets for each order, come in a form of their own.
 const (
 	pathShown    = "/v1/shown"
 	pathPresent  = "/v1/present"
@@ -45,7 +46,7 @@ func (n *Internet) controlHandler(private bool) http.Handler {
 	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.showing(serials) }))
 	mux.Handle("POST "+pathVisits, query(func(struct{}) (any, error) { return n.LimitedVisits(n.alive) }))
 	mux.Handle("POST "+pathLag, query(func(struct{}) (any, error) { return n.Lag(n.alive) }))
-	mux.Handle("POST "+pathPresent, command(func(list []Response) error { return n.Present(n.alive, list...) }))
+	mux.Handle("POST "+pathPresent, http.HandlerFunc(n.servePresent))
 	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
 	if private {
 		mux.Handle("POST "+pathPoint, command(n.Point))
@@ -53,6 +54,17 @@ func (n *Internet) controlHandler(private bool) http.Handler {
 		mux.Handle("POST "+pathRemove, command(n.RemoveRecord))
 	}
 	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (n *Internet) servePresent(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxControlSize))
+	list, malformed := parseResponses(body)
+	if err = cmp.Or(err, malformed); err == nil {
+		err = n.Present(n.alive, list...)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
 }
 
 func command[In any](do func(In) error) http.HandlerFunc {
@@ -139,11 +151,8 @@ func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]Marks
 
 // Present changes what owners have up, on every machine that can be reached.
 func (r Remote) Present(ctx context.Context, list ...Response) error {
-	body, err := json.Marshal(list)
-	if err != nil {
-		return err
-	}
-	return r.all(func(_ int, url string) error { return send(ctx, url+pathPresent, body, new(any)) })
+	body := marshalResponses(list)
+	return r.all(func(_ int, url string) error { return send(ctx, url+pathPresent, body, nil) })
 }
 
 // LimitedVisits adds up the machines' counts.
@@ -217,6 +226,9 @@ func send(ctx context.Context, url string, body []byte, out any) error {
 	}
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("the lab's sites refused: %.400s", strings.TrimSpace(string(body)))
+	}
+	if out == nil {
+		return nil
 	}
 	return json.Unmarshal(body, out)
 }

@@ -2,6 +2,7 @@ package sites
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"slices"
@@ -66,21 +67,43 @@ func (n *Internet) serveDNS(udp []*net.UDPConn, tcp net.Listener, answer answere
 
 // packet returns the reply to a UDP packet, if it gets one.
 func (answer answerer) packet(server netip.Addr, packet []byte) ([]byte, time.Duration) {
-	var query dns.Msg
-	if query.Unpack(packet) != nil {
+	query, size := unpack(packet)
+	if query == nil {
 		return nil, 0
 	}
-	reply, delay := answer(server, &query, true)
+	reply, delay := answer(server, query, true)
 	if reply == nil {
 		return nil, 0
 	}
-	size := dns.MinMsgSize
-	if edns := query.IsEdns0(); edns != nil {
-		size = int(edns.UDPSize())
+	if packet, _ = reply.Pack(); len(packet) > dns.MinMsgSize { // a reply that cannot be encoded is lost
+		reply.Truncate(size)
+		packet, _ = reply.Pack()
 	}
-	reply.Truncate(size)
-	packet, _ = reply.Pack() // a reply that cannot be encoded is lost
 	return packet, delay
+}
+
+// unpack returns a query, or nil, and the longest reply that its sender takes. It may leave out the OPT record.
+func unpack(packet []byte) (query *dns.Msg, size int) {
+	// The usual query has one question, and an OPT record with no options. That record costs as much to unpack as the rest.
+	const counts, header, opt = "\x00\x01\x00\x00\x00\x00\x00\x01", 12, 11
+	if end := len(packet) - opt; end > header && string(packet[4:header]) == counts && string(packet[end:end+3]) == "\x00\x00\x29" && string(packet[end+9:]) == "\x00\x00" {
+		name, rest, err := dns.UnpackDomainName(packet[:end], header)
+		if both := new(struct {
+			dns.Msg
+			question [1]dns.Question
+		}); err == nil && rest+4 == end && both.Unpack(packet[:header]) == nil {
+			both.question[0] = dns.Question{Name: name, Qtype: binary.BigEndian.Uint16(packet[rest:]), Qclass: binary.BigEndian.Uint16(packet[rest+2:])}
+			both.Question = both.question[:]
+			return &both.Msg, int(binary.BigEndian.Uint16(packet[end+3:]))
+		}
+	}
+	if query = new(dns.Msg); query.Unpack(packet) != nil {
+		return nil, 0
+	}
+	if edns := query.IsEdns0(); edns != nil {
+		return query, int(edns.UDPSize())
+	}
+	return query, dns.MinMsgSize
 }
 
 // resolve answers as a recursive resolver would.

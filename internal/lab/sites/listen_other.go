@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // listenAllLoopback fails: only Linux answers on all of 127.0.0.0/8.
@@ -23,4 +24,19 @@ func listenUDP(_ context.Context, address netip.AddrPort) ([]*net.UDPConn, error
 // listenAllLoopbackUDP fails, as listenAllLoopback does.
 func listenAllLoopbackUDP(context.Context, uint16) ([]*net.UDPConn, error) {
 	return nil, errors.ErrUnsupported
+}
+
+// servePlain takes a listener over, and serves HTTP/1.1 until the sites stop.
+func (v *vantage) servePlain(listener net.Listener) error {
+	context.AfterFunc(v.alive, func() { listener.Close() })
+	v.serving.Go(func() {
+		for stuck := time.Duration(0); v.alive.Err() == nil; {
+			if conn, err := listener.Accept(); err == nil {
+				v.serving.Go(func() { v.converse(conn, nil, 0) })
+			} else if !errors.Is(err, net.ErrClosed) {
+				stuck = v.cannotAccept(err, stuck)
+			}
+		}
+	})
+	return nil
 }

@@ -2,14 +2,13 @@ package sites
 
 import (
 	"bufio"
+	"bytes"
 	"context"
-	"errors"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -17,6 +16,7 @@ import (
 
 const (
 	maxRequestSize = 64 << 10
+	bufferSize     = 512
 	acceptPause    = 10 * time.Millisecond
 	requestTimeout = time.Minute
 	// A connection is kept as Apache keeps one by default.
@@ -29,41 +29,22 @@ const (
 	maxBuffered = 4 << 10
 )
 
-// servePlain serves HTTP/1.1 until the listener is closed. It stands in for
-// http.Server, which spends a second goroutine on each request, to watch for a
-// hang-up, and 8 KiB of buffers on each connection.
-func (v *vantage) servePlain(listener net.Listener) {
-	exchanges := sync.Pool{New: func() any {
-		return &exchange{in: bufio.NewReaderSize(nil, 512), out: bufio.NewWriterSize(nil, 512), header: make(http.Header)}
-	}}
-	for stuck := time.Duration(0); ; {
-		conn, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil { // such as running out of files
-			v.outOfFiles.Do(func() { log.Printf("the sites cannot accept a connection, so some will look slow: %v", err) })
-			pace.For(v.alive, acceptPause)
-			stuck += acceptPause
-			v.heldUp(stuck)
-			continue
-		}
-		v.serving.Go(func() {
-			e := exchanges.Get().(*exchange)
-			defer exchanges.Put(e)
-			v.converse(e, conn)
-		})
-	}
+// cannotAccept pauses after an error, such as running out of files, and returns for how long callers have now been kept waiting.
+func (v *vantage) cannotAccept(err error, stuck time.Duration) time.Duration {
+	v.outOfFiles.Do(func() { log.Printf("the sites cannot accept a connection, so some will look slow: %v", err) })
+	pace.For(v.alive, acceptPause)
+	v.heldUp(stuck + acceptPause)
+	return stuck + acceptPause
 }
 
-// converse answers a connection's requests, one after the other.
-func (v *vantage) converse(e *exchange, conn net.Conn) {
+// converse answers a connection's requests, one after the other. Some bytes may have been read, and some requests answered.
+// It stands in for http.Server, which spends a second goroutine on each request, and 8 KiB of buffers on each connection.
+func (v *vantage) converse(conn net.Conn, read []byte, answered int) {
 	defer conn.Close()
 	defer context.AfterFunc(v.alive, func() { conn.Close() })()
-	allowed := io.LimitedReader{R: conn}
-	e.conn = conn
-	e.in.Reset(&allowed)
-	e.out.Reset(conn)
-	for count, wait := 1, requestTimeout; ; count, wait = count+1, idleTimeout {
+	allowed := io.LimitedReader{R: io.MultiReader(bytes.NewReader(read), conn)}
+	e := &exchange{conn: conn, in: bufio.NewReaderSize(&allowed, bufferSize), out: bufio.NewWriterSize(conn, bufferSize), header: make(http.Header)}
+	for count, wait := answered+1, requestTimeout; ; count, wait = count+1, idleTimeout {
 		allowed.N = maxRequestSize
 		_ = conn.SetReadDeadline(time.Now().Add(wait)) // or the read fails
 		v.idle.Add(1)

@@ -2,8 +2,11 @@ package sites
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lantern-trust/lantern/internal/lab/population"
 )
@@ -11,14 +14,51 @@ import (
 // A Response is what an owner has up at a site, in place of the answers to its
 // first native request, which the site derives by itself.
 type Response struct {
-	Site population.Serial `json:"site"`
+	Site population.Serial
 	// Version grows with each change, since changes may arrive in any order.
-	Version int `json:"version"`
+	Version int
 	// Replaces says that the owner has had another request's responses up before.
-	Replaces bool `json:"replaces,omitempty"`
+	Replaces bool
 	// Tokens has one for each of the site's names, by position, or "" for a name
 	// with nothing up.
-	Tokens []string `json:"tokens,omitempty"`
+	Tokens []string
+}
+
+func marshalResponses(list []Response) []byte {
+	b := cryptobyte.NewBuilder(make([]byte, 0, 128*len(list)))
+	for _, r := range list {
+		b.AddUint64(uint64(r.Site))
+		b.AddUint32(uint32(r.Version))
+		b.AddASN1Boolean(r.Replaces)
+		b.AddUint32(uint32(len(r.Tokens)))
+		for _, token := range r.Tokens {
+			b.AddUint24(uint32(len(token)))
+			b.AddBytes([]byte(token))
+		}
+	}
+	return b.BytesOrPanic()
+}
+
+func parseResponses(s cryptobyte.String) (list []Response, _ error) {
+	for !s.Empty() {
+		var (
+			r              Response
+			site           uint64
+			version, count uint32
+			token          cryptobyte.String
+		)
+		ok := s.ReadUint64(&site) && s.ReadUint32(&version) && s.ReadASN1Boolean(&r.Replaces) && s.ReadUint32(&count)
+		for ; ok && count > 0; count-- {
+			ok = s.ReadUint24LengthPrefixed(&token)
+			r.Tokens = append(r.Tokens, string(token))
+		}
+		if !ok {
+			return nil, errors.New("the list of responses is malformed")
+		}
+		r.Site, r.Version = population.Serial(site), int(version)
+		list = append(list, r)
+	}
+	return list, nil
 }
 
 // responses holds the newest Response of each site. One that has nothing up takes four bytes.

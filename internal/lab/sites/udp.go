@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -12,86 +13,101 @@ import (
 
 const (
 	udpBuffer    = 4 << 20
-	udpBatch     = 64 // packets for one system call
 	maxQuerySize = 1232
 	tick         = time.Millisecond // to which delays are rounded up
 )
 
 // serveUDP answers the queries on one socket until it is closed. It stands in
-// for dns.Server, which spends a goroutine and two system calls on each: here
-// delayed replies wait in a table, and packets move in batches.
+// for dns.Server, which spends a goroutine on each: here delayed replies wait in a table.
 //
 // On a socket that is bound to many addresses, it tells answer which was asked.
 func serveUDP(socket *net.UDPConn, answer answerer) {
 	_ = socket.SetReadBuffer(udpBuffer) // with less, more queries are resent
-	conn, queries := ipv4.NewPacketConn(socket), make([]ipv4.Message, udpBatch)
-	shared := socket.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() && conn.SetControlMessage(ipv4.FlagDst, true) == nil
-	for i := range queries {
-		queries[i].Buffers = [][]byte{make([]byte, maxQuerySize)}
-		if shared {
-			queries[i].OOB = ipv4.NewControlMessage(ipv4.FlagDst)
-		}
+	query, control := make([]byte, maxQuerySize), []byte(nil)
+	if socket.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() && ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true) == nil {
+		control = ipv4.NewControlMessage(ipv4.FlagDst)
 	}
-	out := outbox{epoch: time.Now(), due: make(map[int64][]ipv4.Message)}
+	out := outbox{socket: socket, epoch: time.Now()}
 	for {
-		n, err := conn.ReadBatch(queries, 0)
+		var n, controlSize int
+		var r reply
+		var server netip.Addr
+		var err error
+		if control == nil {
+			n, r.to, err = socket.ReadFromUDPAddrPort(query)
+		} else if n, controlSize, _, r.to, err = socket.ReadMsgUDPAddrPort(query, control); err == nil {
+			if asked := new(ipv4.ControlMessage); asked.Parse(control[:controlSize]) == nil {
+				server, _ = netip.AddrFromSlice(asked.Dst.To4())
+				r.from = (&ipv4.ControlMessage{Src: asked.Dst}).Marshal()
+			}
+		}
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		for _, query := range queries[:max(n, 0)] {
-			var asked ipv4.ControlMessage
-			var from []byte
-			if shared && asked.Parse(query.OOB[:query.NN]) == nil {
-				from = (&ipv4.ControlMessage{Src: asked.Dst}).Marshal()
-			}
-			server, _ := netip.AddrFromSlice(asked.Dst.To4())
-			if reply, delay := answer.packet(server, query.Buffers[0][:query.N]); reply != nil {
-				out.add(ipv4.Message{Buffers: [][]byte{reply}, OOB: from, Addr: query.Addr}, delay)
-			}
+		var delay time.Duration
+		if err == nil {
+			r.packet, delay = answer.packet(server, query[:n])
 		}
-		for replies := out.takeDue(); len(replies) > 0; {
-			sent, _ := conn.WriteBatch(replies, 0)
-			replies = replies[max(sent, 1):] // one that cannot be sent is lost
+		if r.packet != nil {
+			out.add(r, delay)
 		}
-		_ = socket.SetReadDeadline(out.next()) // fails only once it is closed
+		out.sendDue()
 	}
 }
 
-// An outbox holds replies until they are due.
-type outbox struct {
-	epoch time.Time
-	ready []ipv4.Message
-	due   map[int64][]ipv4.Message // by ticks since the epoch
-	ticks []int64                  // the keys of due, in order
+type reply struct {
+	packet []byte
+	to     netip.AddrPort
+	from   []byte // a control message, or nil
 }
 
-func (o *outbox) add(reply ipv4.Message, delay time.Duration) {
+// An outbox holds replies until they are due, and then ends its socket's read.
+type outbox struct {
+	socket   *net.UDPConn
+	epoch    time.Time
+	held     []bundle // the soonest first
+	deadline int64    // the tick at which a read ends, or zero
+}
+
+// A bundle has the replies that are due so many ticks after the epoch.
+type bundle struct {
+	at      int64
+	replies []reply
+}
+
+func (o *outbox) add(r reply, delay time.Duration) {
 	if delay <= 0 {
-		o.ready = append(o.ready, reply)
+		o.send(r)
 		return
 	}
 	at := int64((time.Since(o.epoch)+delay)/tick) + 1
-	if i, known := slices.BinarySearch(o.ticks, at); !known {
-		o.ticks = slices.Insert(o.ticks, i, at)
+	i, known := slices.BinarySearchFunc(o.held, at, func(b bundle, at int64) int { return cmp.Compare(b.at, at) })
+	if !known {
+		o.held = slices.Insert(o.held, i, bundle{at, make([]reply, 0, 4)})
 	}
-	o.due[at] = append(o.due[at], reply)
+	o.held[i].replies = append(o.held[i].replies, r)
 }
 
-// takeDue removes the replies that are due. They are valid until the next add.
-func (o *outbox) takeDue() []ipv4.Message {
-	replies := o.ready
-	for now := int64(time.Since(o.epoch) / tick); len(o.ticks) > 0 && o.ticks[0] <= now; o.ticks = o.ticks[1:] {
-		replies = append(replies, o.due[o.ticks[0]]...)
-		delete(o.due, o.ticks[0])
+// send loses a reply that cannot be sent.
+func (o *outbox) send(r reply) {
+	if r.from == nil {
+		_, _ = o.socket.WriteToUDPAddrPort(r.packet, r.to)
+	} else {
+		_, _, _ = o.socket.WriteMsgUDPAddrPort(r.packet, r.from, r.to)
 	}
-	o.ready = replies[:0]
-	return replies
 }
 
-// next returns when the next reply is due, or the zero time if there is none.
-func (o *outbox) next() time.Time {
-	if len(o.ticks) == 0 {
-		return time.Time{}
+func (o *outbox) sendDue() {
+	for now := int64(time.Since(o.epoch) / tick); len(o.held) > 0 && o.held[0].at <= now; o.held = slices.Delete(o.held, 0, 1) {
+		for _, r := range o.held[0].replies {
+			o.send(r)
+		}
 	}
-	return o.epoch.Add(time.Duration(o.ticks[0]) * tick)
+	at, next := int64(0), time.Time{}
+	if len(o.held) > 0 {
+		at, next = o.held[0].at, o.epoch.Add(time.Duration(o.held[0].at)*tick)
+	}
+	if at != o.deadline {
+		o.deadline, _ = at, o.socket.SetReadDeadline(next) // fails only once it is closed
+	}
 }
