@@ -3,11 +3,15 @@ package version
 
 import "runtime/debug"
 
-// String returns the module version that the go command stamped into the
-// program: a tag, a pseudo-version that names the commit, or "(devel)".
+// Release is the number of the newest release in CHANGELOG.md.
+const Release = "0.7.0"
+
+// String returns the release, and the module version that the go command stamped
+// into the program: a tag, a pseudo-version that names the commit, or "devel".
 func String() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	built := "devel"
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
+		built = info.Main.Version
 	}
-	return "(devel)"
+	return Release + " (" + built + ")"
 }
