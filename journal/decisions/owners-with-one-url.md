@@ -4,7 +4,7 @@
 Nine stock clients were then measured against a mock CA: only a refused connection moves them cheaply, one 503 ends six of them, and a running Caddy keeps its directory.
 The target is now that 99.99% of good orders succeed in the first run of an unmodified client, with one URL. The lab could not measure that.
 
-**The choice.** `load.one_name` gives owners only the consortium's URL. [The manual](../../docs/reference/scenarios.md#owners-with-one-url) has the clients' habits and the rules of the count.
+**The choice.** `load.one_name` gives owners only the consortium's URL. [The manual](../../scenarios/README.md#owners-with-one-url) has the clients' habits and the rules of the count.
 The lab learns an order's door from the address that answered `newOrder`, and not from any URL. So the count will stay right if a directory's URLs, or an order's, move under the shared name.
 
 | Option | Why not |

@@ -15,7 +15,7 @@ and some ask and never read. An operator must serve them while it acknowledges r
   signature, and again at later ones. The tip is about 1 kB, and a mirror fetches the window from one source.
 
 All runs below were on one 32-core machine that other work kept at a load average of 30 to 440. Mirrors and operators
-shared its kernel and memory. [docs/reference/mirror-lab.md](../../docs/reference/mirror-lab.md) says how to repeat them on separate machines.
+shared its kernel and memory. [docs/reference/mirror-lab.md](../../internal/lab/mirrors.md) says how to repeat them on separate machines.
 
 ## 300 mirrors and one batch
 

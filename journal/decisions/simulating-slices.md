@@ -1,7 +1,7 @@
 # Simulating slices
 
 **Problem.** The core that issues in slices had two reviews and no run. The old simulator knows lanes, holds and cuts, and goes with them.
-`internal/lab/slicesim` is its successor, and [docs/design/testing.md](../../docs/design/testing.md#the-simulation) says what it does.
+`internal/lab/slicesim` is its successor, and [docs/design/testing.md](../../internal/lab/testing.md#the-simulation) says what it does.
 
 ## Choices
 

@@ -127,7 +127,7 @@ bin/lantern-lab compare scenarios/NAME.toml old/bin bin
 | Faults and overload, and the runs in turn | 637e7ea | The same |
 | Rate | 2931cfd | Much: an order now takes less disk and CPU at a core. It has not been measured on separate machines since |
 
-Separate machines use [`lantern-lab node`](../../docs/reference/lab.md#several-machines) on virtual machines that have the round trips of `hard-day.toml`, 90 to 300 ms.
+Separate machines use [`lantern-lab node`](../../internal/lab/README.md#several-machines) on virtual machines that have the round trips of `hard-day.toml`, 90 to 300 ms.
 A process may open 20,000 files. Each machine that checks also plays its sites and resolver, which costs it much CPU, and the owners are on others.
 The release's `acme-hour` had the same requests on other machines, whose speeds differ. "Slow" is half the CPU, and 20 s added to each validation.
 

@@ -2,7 +2,7 @@
 
 **Problem.** The core had passed the drills on real processes, which try a few dozen schedules. Its worst
 cases need three or four things to coincide within the milliseconds of a close.
-[docs/design/testing.md](../../docs/design/testing.md) says what the simulation does. This is what it found, and where it was blind.
+[docs/design/testing.md](../../internal/lab/testing.md) says what the simulation does. This is what it found, and where it was blind.
 
 ## Choices
 

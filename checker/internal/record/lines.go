@@ -7,7 +7,7 @@ import (
 )
 
 // A Line has the members of every type of line that the checker reads.
-// docs/reference/record.md says which type has which.
+// internal/lab/record.md says which type has which.
 type Line struct {
 	Type string
 	Time time.Time

@@ -1,4 +1,4 @@
-// Package record streams the lines of a run's record, as docs/reference/record.md
+// Package record streams the lines of a run's record, as internal/lab/record.md
 // describes it.
 package record
 

@@ -15,7 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
-// A Report is the verdict on a run. docs/reference/scenarios.md describes the main fields,
+// A Report is the verdict on a run. scenarios/README.md describes the main fields,
 // which have no comment here.
 type Report struct {
 	Version    int         `json:"version"`

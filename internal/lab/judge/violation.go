@@ -11,7 +11,7 @@ import (
 // that it guards.
 type Rule string
 
-// The rules. docs/reference/scenarios.md says what each checks.
+// The rules. scenarios/README.md says what each checks.
 const (
 	ForgedEntry     Rule = "P1/forged-entry"
 	Unvalidated     Rule = "P1/unvalidated"

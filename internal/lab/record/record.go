@@ -1,6 +1,6 @@
 // Package record writes down what a run's clients, sites and observers saw, as
 // JSON Lines. The lines carry raw signed bytes, so that a checker which shares
-// no code with the lab can test the promises. docs/reference/record.md is the reference.
+// no code with the lab can test the promises. internal/lab/record.md is the reference.
 package record
 
 import (

@@ -40,7 +40,7 @@ const (
 	Either   Outcome = "either"
 )
 
-// Behavior is what a site does. docs/reference/scenarios.md describes each.
+// Behavior is what a site does. scenarios/README.md describes each.
 type Behavior string
 
 // The behaviors.

@@ -43,7 +43,7 @@ type Event struct {
 	KeepMetadata bool   `toml:"keep_metadata"` // of PowerCut: names and lengths survive, and bytes do not
 }
 
-// Action is what an event does. docs/reference/lab.md describes each.
+// Action is what an event does. internal/lab/README.md describes each.
 type Action string
 
 // The actions.

@@ -117,7 +117,7 @@ type Liar struct {
 	MustLead bool `toml:"must_lead"`
 }
 
-// Lie is one way in which an operator can lie. docs/reference/lab.md describes each.
+// Lie is one way in which an operator can lie. internal/lab/README.md describes each.
 type Lie string
 
 // The lies.

@@ -1,6 +1,6 @@
 // Package scenario reads the file that describes a run of the lab: the
 // consortium and its faults, the load, the sites, and the bounds that the run
-// must keep. docs/reference/scenarios.md is the reference.
+// must keep. scenarios/README.md is the reference.
 package scenario
 
 import (
