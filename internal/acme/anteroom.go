@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
@@ -54,16 +55,14 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 	case polls || r.Method != http.MethodHead:
 		return false
 	}
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("Link", link(a.door.index(r), "index"))
-	a.door.answer(w, r.URL.Path, true, out, refusal)
+	a.door.answer(w, a.door.envelopeOf(r, r.URL.Path), out, refusal)
 	return true
 }
 
 // poll fails with a *problem, unless only a Server can tell. No log has the endings yet, so it goes by those on the disk.
 func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
 	s, id := a.door, mtc.Hash{}
-	body, err := readBody(r.Body, jws.MaxSize)
+	body, err := serve.ReadBody(r, jws.MaxSize+1)
 	if err := cmp.Or(err, id.UnmarshalText([]byte(hexID))); err != nil {
 		return response{}, err
 	}

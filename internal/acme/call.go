@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"mime"
 	"net/http"
 	"strings"
@@ -53,7 +52,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
 	limit := MaxBody(r.URL.Path)
-	body, err := readBody(r.Body, limit)
+	body, err := serve.ReadBody(r, limit+1)
 	if errors.Is(err, serve.ErrBusy) {
 		return nil, err
 	} else if err != nil {
@@ -96,13 +95,6 @@ func MaxBody(path string) int {
 		return order.MaxRevocationCall
 	}
 	return jws.MaxSize
-}
-
-func readBody(body io.Reader, limit int) ([]byte, error) {
-	if relayed, ok := body.(interface{ Bytes() []byte }); ok {
-		return relayed.Bytes(), nil
-	}
-	return io.ReadAll(io.LimitReader(body, int64(limit)+1))
 }
 
 // pause waits a moment for the operator to recover, and reports whether it is

@@ -25,12 +25,11 @@ type heldPoll struct {
 
 // hold answers a poll when there is news or at its deadline, and reports whether there
 // was room for that. That keeps a client from coming straight back, since some ignore Retry-After.
-func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
+func (s *Server) hold(w http.ResponseWriter, r *http.Request, e envelope, poll *heldPoll) bool {
 	if poll.optional && serve.RoomFor(r.Context()) < serve.Ample || !s.held.TryAcquire(1) {
 		return false
 	}
 	s.metrics.held.Inc()
-	pattern := r.Pattern
 	until, cancel := context.WithDeadline(poll.news, poll.deadline)
 	leave := func() {
 		cancel()
@@ -49,7 +48,7 @@ func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bo
 		}
 		out.held = nil
 		s.underWay.answered(poll.order, out)
-		s.answer(w, pattern, true, out, s.asProblem(context.Background(), pattern, err))
+		s.answer(w, e, out, s.asProblem(context.Background(), e.pattern, err))
 		return nil
 	}
 	if !poll.optional && serve.Await(until, r) && wake(w, nil) == nil {

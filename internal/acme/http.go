@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,15 +85,12 @@ func (s *Server) routes() *http.ServeMux {
 func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 	allow := strings.Join(methods, ", ")
 	return func(w http.ResponseWriter, r *http.Request) {
-		header := w.Header()
-		header.Set("Cache-Control", "no-store")
-		if r.Pattern != PathDirectory {
-			header.Set("Link", link(s.index(r), "index"))
-		}
-		if r.Header.Get("Origin") != "" && allowBrowsers(w, r) {
+		e := s.envelopeOf(r, r.Pattern)
+		if e.browser && r.Method == http.MethodOptions {
+			w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+			response{status: http.StatusNoContent}.write(w, e, "")
 			return
 		}
-
 		var (
 			out response
 			err error
@@ -100,43 +98,47 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 		if slices.Contains(methods, r.Method) {
 			out, err = h.untilAnswered(r)
 		} else {
-			header.Set("Allow", allow)
+			w.Header().Set("Allow", allow)
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		if err == nil && out.held != nil && s.hold(w, r, out.held) {
+		if err == nil && out.held != nil && s.hold(w, r, e, out.held) {
 			return
 		}
-		s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
+		s.answer(w, e, out, s.asProblem(r.Context(), r.Pattern, err))
 	}
 }
 
+// An envelope has what a call settles of its answer's header, whatever that answer is.
+type envelope struct {
+	pattern string
+	index   string // the URL of its directory, or ""
+	nonce   bool
+	browser bool // A page from any origin may be a client (RFC 8555, section 6.1).
+}
+
+func (s *Server) envelopeOf(r *http.Request, pattern string) envelope {
+	e := envelope{pattern: pattern, nonce: r.Method == http.MethodPost || r.URL.Path == pathNewNonce, browser: r.Header.Get("Origin") != ""}
+	if pattern != PathDirectory {
+		e.index = s.index(r)
+	}
+	return e
+}
+
 // answer sends a problem or, if that is nil, a response.
-func (s *Server) answer(w http.ResponseWriter, pattern string, withNonce bool, out response, p *problem) {
+func (s *Server) answer(w http.ResponseWriter, e envelope, out response, p *problem) {
 	result := "ok"
 	if p != nil {
 		out = response{status: p.Status, location: p.location, retryAfter: p.retryAfter, body: p}
 		result = strings.TrimPrefix(p.Type, errorNamespace)
 	}
-	resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
+	resource, _, _ := strings.Cut(strings.TrimPrefix(e.pattern, Prefix), "/")
 	s.metrics.responses.WithLabelValues(resource, result).Inc()
-	if withNonce {
-		w.Header().Set("Replay-Nonce", s.issueNonce())
+	var nonce string
+	if e.nonce {
+		nonce = s.issueNonce()
 	}
-	out.write(w)
-}
-
-// allowBrowsers lets a page from any origin be a client (RFC 8555, section
-// 6.1), and reports whether that is the whole answer.
-func allowBrowsers(w http.ResponseWriter, r *http.Request) bool {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Link, Location, Replay-Nonce, Retry-After")
-	if r.Method != http.MethodOptions {
-		return false
-	}
-	w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
-	w.WriteHeader(http.StatusNoContent)
-	return true
+	out.write(w, e, nonce)
 }
 
 // asProblem is the one place where the errors of the parts behind the server get their wire form.
@@ -169,49 +171,57 @@ func isPassing(err error) bool {
 	return isUnreadable(err) || errors.Is(err, runner.ErrNoQuorum) || errors.Is(err, account.ErrBehind)
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var replies = sync.Pool{New: func() any { return new(reply) }}
 
-func (out response) write(w http.ResponseWriter) {
-	header := w.Header()
-	if out.location != "" {
-		header.Set("Location", out.location)
-	}
-	for _, l := range [...][2]string{{out.up, "up"}, {out.next, "next"}, {out.alternate, "alternate"}, {out.optional, "acme-optional-alternate"}} {
-		if l[0] != "" {
-			header.Add("Link", link(l[0], l[1]))
-		}
+// A reply is the memory in which an answer is built.
+type reply struct {
+	fields serve.Fields
+	body   bytes.Buffer
+}
+
+func (out response) write(w http.ResponseWriter, e envelope, nonce string) {
+	r := replies.Get().(*reply)
+	defer replies.Put(r)
+	f := r.fields[:0].Add("Cache-Control", "no-store")
+	if e.browser {
+		f = f.Add("Access-Control-Allow-Origin", "*").Add("Access-Control-Expose-Headers", "Link, Location, Replay-Nonce, Retry-After")
 	}
 	if out.untilClose {
-		header.Set("Connection", "close")
+		f = f.Add("Connection", "close")
+	}
+	for _, l := range [...][2]string{{e.index, "index"}, {out.up, "up"}, {out.next, "next"}, {out.alternate, "alternate"}, {out.optional, "acme-optional-alternate"}} {
+		if l[0] != "" {
+			f = f.Add("Link", "<", l[0], `>;rel="`, l[1], `"`)
+		}
+	}
+	if out.location != "" {
+		f = f.Add("Location", out.location)
+	}
+	if nonce != "" {
+		f = f.Add("Replay-Nonce", nonce)
 	}
 	if out.retryAfter > 0 {
-		header.Set("Retry-After", strconv.Itoa(int((out.retryAfter+time.Second-1)/time.Second)))
+		f = f.Add("Retry-After", strconv.Itoa(int((out.retryAfter+time.Second-1)/time.Second)))
 	}
-
-	var body []byte
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	r.body.Reset()
 	switch value := out.body.(type) {
 	case nil:
 	case chain:
-		*buffer = append(appendPEM((*buffer)[:0], value.leaf), value.issuer...)
-		body = *buffer
-		header.Set("Content-Type", "application/pem-certificate-chain")
+		r.body.Grow(2*len(value.leaf) + len(value.issuer))
+		r.body.Write(append(appendPEM(r.body.AvailableBuffer(), value.leaf), value.issuer...))
+		f = f.Add("Content-Type", "application/pem-certificate-chain")
 	default:
-		body, _ = json.Marshal(value) // our own types always encode
-		header.Set("Content-Type", "application/json")
+		_ = json.NewEncoder(&r.body).Encode(value) // our own types always encode
+		r.body.Truncate(r.body.Len() - 1)          // the line's end
 		if _, ok := value.(*problem); ok {
-			header.Set("Content-Type", "application/problem+json")
+			f = f.Add("Content-Type", "application/problem+json")
+		} else {
+			f = f.Add("Content-Type", "application/json")
 		}
 	}
-	if body != nil {
-		header.Set("Content-Length", strconv.Itoa(len(body)))
-	}
-	w.WriteHeader(max(out.status, http.StatusOK))
-	_, _ = w.Write(body) // fails only if the client has gone
+	r.fields = f
+	serve.Reply{Status: out.status, Fields: f, Body: r.body.Bytes()}.Write(w)
 }
-
-func link(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }
 
 // jitter returns between d and twice d, so that clients do not come back together.
 func jitter(d time.Duration) time.Duration { return d + rand.N(d) }

@@ -16,7 +16,7 @@ func TestAClientsTextStaysTextInAnOrder(t *testing.T) {
 		answer := httptest.NewRecorder()
 		response{body: &orderObject{
 			Status: statusInvalid, Expires: timestamp(time.Now()), Replaces: replaces, Error: malformed("%s", replaces), Request: request.ID{1},
-		}}.write(answer)
+		}}.write(answer, envelope{}, "")
 		written := answer.Body.Bytes()
 		var got acmeclient.Order
 		if err := json.Unmarshal(written, &got); err != nil || got.Status != statusInvalid || got.Replaces != replaces ||

@@ -208,3 +208,5 @@ func TestConfigCheck(t *testing.T) {
 		}
 	}
 }
+
+func link(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }

@@ -85,6 +85,5 @@ func MayBeVouchedFor(path string, m *jws.Message) bool {
 // TryLater refuses a call that could not reach the server.
 func TryLater(w http.ResponseWriter, reason error) {
 	p := tryLater(time.Second, reason.Error())
-	w.Header().Set("Cache-Control", "no-store")
-	response{status: p.Status, retryAfter: p.retryAfter, body: p}.write(w)
+	response{status: p.Status, retryAfter: p.retryAfter, body: p}.write(w, envelope{}, "")
 }

@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -273,8 +272,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		relay.Resize(1 << 30)
 		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
 		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())), new(serve.Answer))
-		a := <-answers
-		return &http.Response{StatusCode: a.Status(), Header: a.Header(), Body: io.NopCloser(a)}, nil
+		(<-answers).Reply().Write(recorder)
+		return recorder.Result(), nil
 	}
 	o.server.ServeHTTP(recorder, r)
 	return recorder.Result(), nil

@@ -40,7 +40,8 @@ func (o *Operator) publicHandler() http.Handler {
 	}
 	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Log: o.store, Now: o.parts.Now})
 	mux.HandleFunc("GET "+acme.PathHealth, o.serveNamesHealth)
-	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
+	orders := o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) })
+	mux.Handle(acme.Prefix, orders)
 	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
 		Revoking: func(index uint64) (bool, error) {
@@ -61,7 +62,13 @@ func (o *Operator) publicHandler() http.Handler {
 	}
 	o.metrics.MustRegister(reads)
 	mux.Handle("/", o.whenCaughtUp(reads))
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && strings.HasPrefix(r.RequestURI, acme.Prefix) { // Most calls are, and ACME has its own routes.
+			orders.ServeHTTP(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
 }
 
 // whenCaughtUp keeps an old copy of the log from its readers.
@@ -177,7 +184,7 @@ func (o *Operator) listenPublic(ctx context.Context) error {
 	}
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, Monitor: o.monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, FastPrefix: acme.Prefix, Monitor: o.monitor,
 		Shared: o.shared, SharedAddresses: c.Listen.Consortium,
 	}.Run(ctx, o.public)
 }

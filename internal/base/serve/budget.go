@@ -97,7 +97,8 @@ func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 // admit returns raw as a connection of the budget. The caller has made room.
 func (b *budget) admit(raw net.Conn) *conn {
 	from := raw.RemoteAddr().String()
-	c := &conn{Conn: raw, budget: b, source: source.Of(from), outer: Ample}
+	c := &conn{Conn: raw, budget: b, peer: source.Of(from), outer: Ample}
+	c.source = c.peer
 	address := source.Address(from)
 	c.proxied = slices.ContainsFunc(b.proxies, func(p netip.Prefix) bool { return p.Contains(address) })
 	b.mu.Lock()

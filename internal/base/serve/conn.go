@@ -40,9 +40,11 @@ type conn struct {
 	serving *serving // nil if its calls cannot be parked
 	proxied bool     // it comes from a trusted proxy
 
-	outer   Room    // what another listener has, if that has passed the call on
-	courier Courier // if such a call came in one piece
-	kept    int64   // see Keep; only the handler's goroutine uses it
+	peer    source.Source // the sender's, whoever its calls are from
+	unread  []byte        // what the fast path has read for net/http
+	outer   Room          // what another listener has, if that has passed the call on
+	courier Courier       // if such a call came in one piece
+	kept    int64         // see Keep; only the handler's goroutine uses it
 
 	inCall      atomic.Bool
 	owesBody    atomic.Bool  // its call's body has not been read to the end
@@ -186,7 +188,7 @@ func (c *conn) endCall() {
 	c.owesBody.Store(false)
 	c.headCost.Store(0)
 	c.prepaid.Store(0)
-	c.reset(source.Of(c.RemoteAddr().String()), 0, forHead)
+	c.reset(c.peer, 0, forHead)
 	c.payForHead(c.lastLines.Load() * headerField) // they may be the next call's
 }
 
@@ -210,7 +212,13 @@ func (c *conn) reset(from source.Source, extra int64, waits wait) {
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
-		if c.beginCall(r); c.serving != nil {
+		c.beginCall(r)
+		if f, ok := w.(*fastConn); ok {
+			f.begin()
+			next.ServeHTTP(w, r)
+			return
+		}
+		if c.serving != nil {
 			k := &keeper{ResponseWriter: w, conn: c}
 			defer k.settle() // if the handler writes nothing
 			w = k

@@ -72,10 +72,11 @@ func (s stream) readOrPart(b []byte) (n int, err error) {
 		}
 	}
 	if nonce := c.nonce.Swap(nil); nonce != nil {
-		a := &Answer{status: http.StatusTemporaryRedirect, header: http.Header{"Location": {SameURL}, "Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}}
-		a.WriteString(unread)
-		_, _ = s.SetWriteDeadline(time.Now().Add(farewellTime)), a.send(s.Conn, false) // or the client has gone
-		_ = c.Close()                                                                  // below TLS, whose own last word can block for seconds
+		fields := Fields{}.Add("Location", SameURL).Add("Content-Type", "application/problem+json").Add(headerNonce, *nonce)
+		_ = s.SetWriteDeadline(time.Now().Add(farewellTime)) // or the client has gone
+		Reply{http.StatusTemporaryRedirect, fields, []byte(unread)}.send(s.Conn, c, "", func() bool { return false })
+		c.nonce.Store(nil)
+		_ = c.Close() // below TLS, whose own last word can block for seconds
 	}
 	return 0, cmp.Or(err, net.ErrClosed)
 }

@@ -1,11 +1,9 @@
 package serve
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -49,7 +47,10 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 	if c.serving == nil || c.budget.room(c) < Fair {
 		return false
 	}
-	p := &parked{conn: c, method: r.Method, path: strings.Clone(r.URL.Path), wake: wake, header: w.Header()}
+	p := &parked{conn: c, method: strings.Clone(r.Method), path: strings.Clone(r.URL.Path), wake: wake}
+	if len(w.Header()) > 0 {
+		p.header = w.Header()
+	}
 	if c.courier != nil {
 		c.away.Store(true)
 		c.courier.Parked()
@@ -167,12 +168,11 @@ func (p *parked) watch(client net.Conn, keep bool) {
 	p.finish = func(a *Answer) {
 		c := p.conn
 		_ = client.SetReadDeadline(time.Unix(1, 0)) // or it is closed, which ends the read too
-		keep = <-silent && keep && a != nil && a.header.Get("Connection") != "close" && !c.serving.returned.isClosed() && c.keep()
-		if a == nil || a.send(client, keep) != nil || !keep {
+		keep = <-silent && keep
+		if a == nil || !a.Reply().send(client, c, p.method, func() bool { return keep && !c.serving.returned.isClosed() && c.keep() }) {
 			_ = client.Close()
 			return
 		}
-		c.note(a.header)
 		c.endCall()
 		c.serving.returned.put(client)
 	}
@@ -194,33 +194,4 @@ func (c *conn) rest(kept int64) {
 		b.setWaiting(c, c.waits, false)
 		b.add(c, b.parkedCost+kept-c.cost)
 	}
-}
-
-// An Answer is the http.ResponseWriter of a call that is answered in one piece.
-type Answer struct {
-	header       http.Header
-	status       int
-	bytes.Buffer // the body
-}
-
-// Header implements http.ResponseWriter.
-func (a *Answer) Header() http.Header { return a.header }
-
-// WriteHeader implements http.ResponseWriter.
-func (a *Answer) WriteHeader(status int) { a.status = status }
-
-// Status returns the HTTP status.
-func (a *Answer) Status() int { return max(a.status, http.StatusOK) }
-
-// send writes the answer, and says whether its connection is kept.
-func (a *Answer) send(to io.Writer, keep bool) error {
-	response := http.Response{
-		ProtoMajor: 1, ProtoMinor: 1, StatusCode: a.Status(), Header: a.header,
-		ContentLength: int64(a.Len()), Body: io.NopCloser(a), Close: !keep,
-	}
-	var wire bytes.Buffer
-	wire.Grow(a.Len() + 512)
-	_ = response.Write(&wire) // a buffer takes anything
-	_, err := to.Write(wire.Bytes())
-	return err
 }

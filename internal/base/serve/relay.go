@@ -130,11 +130,8 @@ func (l Letter) Context(parent context.Context) context.Context {
 // Serve gives the courier h's answer, now or when the call wakes. It uses the memory of w, which
 // can serve again unless the call has been parked.
 func (l Letter) Serve(h http.Handler, req *http.Request, w *Answer) (parked bool) {
-	if clear(w.header); w.header == nil {
-		w.header = make(http.Header, 8)
-	}
 	w.Reset()
-	w.status = 0
+	w.header, w.fields, w.status = nil, w.fields[:0], 0
 	defer func() {
 		if parked = l.conn.away.Load(); recover() != nil { // the guard has reported it
 			l.conn.deliver(nil)

@@ -28,7 +28,7 @@ func Behind(proxies []netip.Prefix, doubted func(Doubt, *http.Request), next htt
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := r.Header["X-Forwarded-For"]
-		if !trusts(r.RemoteAddr) {
+		if len(proxies) == 0 || !trusts(r.RemoteAddr) {
 			if header != nil {
 				doubted(Untrusted, r)
 			}

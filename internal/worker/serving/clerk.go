@@ -46,14 +46,9 @@ type handlerState struct {
 	request http.Request
 	header  http.Header
 	values  [3]string
-	body    body
+	body    serve.WholeBody
 	answer  serve.Answer
 }
-
-// body lets the handler have the bytes with no copy.
-type body struct{ bytes.Buffer }
-
-func (*body) Close() error { return nil }
 
 // serve never waits.
 func (cs *clerks) serve(j job) {

@@ -57,12 +57,13 @@ type Door struct {
 	leaving  atomic.Bool
 	checks   acme.HealthChecks
 
-	mu      sync.Mutex
-	link    *link.Link[task, report] // nil unless the core has welcomed it
-	lost    time.Time                // when link last became nil
-	broken  error                    // why the last link ended
-	errands map[uint64]*errand
-	lastID  uint64
+	mu       sync.Mutex
+	link     *link.Link[task, report] // nil unless the core has welcomed it
+	lost     time.Time                // when link last became nil
+	broken   error                    // why the last link ended
+	errands  map[uint64]*errand
+	lastID   uint64
+	sweeping bool // see sweep
 }
 
 // NewDoor returns a door to the core at a host:port. The caller must call Serve, and keep calling Work.
@@ -215,11 +216,11 @@ func (d *Door) ServeHealth(w http.ResponseWriter, _ *http.Request) {
 
 // readBody reads up to limit bytes of a call's body, or answers the call. With the whole of
 // it, a call can be sent again, and no slow client keeps the core waiting.
-func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, ok bool) {
+func readBody(w http.ResponseWriter, r *http.Request, limit int) (body []byte, ok bool) {
 	if r.Body == http.NoBody {
 		return nil, true
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, limit))
+	body, err := serve.ReadBody(r, limit)
 	if errors.Is(err, serve.ErrBusy) {
 		tryLater(w, r.URL, err)
 	} else if err != nil {

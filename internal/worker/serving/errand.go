@@ -4,11 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -22,36 +23,55 @@ const HeaderReceived = "Lantern-Received"
 const handBackTime = 3 * time.Second
 
 func receivedAt(r *http.Request) (time.Time, bool) {
-	ms, err := strconv.ParseInt(r.Header.Get(HeaderReceived), 10, 64)
+	values := r.Header[HeaderReceived]
+	if values == nil {
+		return time.Time{}, false
+	}
+	ms, err := strconv.ParseInt(values[0], 10, 64)
 	return time.UnixMilli(ms), err == nil
 }
 
+// sweepPause is how often calls are looked at for the end of their [Patience], which saves each a timer.
+const sweepPause = 250 * time.Millisecond
+
 // An errand is an ACME call at the worker, until its client has an answer.
 type errand struct {
-	id     uint64
-	call   *call
-	target *url.URL
-	began  time.Time
-	park   chan struct{}
-	answer atomic.Pointer[answer]
-	done   context.Context // ends at the answer, or when there is no hope of one
-	finish context.CancelFunc
-
+	id             uint64
+	began, expires time.Time
 	// returnable, unless it is zero, is when the call may go back to its balancer.
 	returnable time.Time
+	news       chan struct{} // it is done, or may be parked
 	returned   atomic.Bool
+
+	// The door's lock guards the rest. Its answer does not change once it is done.
+	call   call
+	answer *serve.Reply
+	done   bool   // it has its answer, or no hope of one
+	wake   func() // or nil, unless it is parked
+}
+
+// finish needs the door's lock.
+func (e *errand) finish() {
+	if e.done = true; e.wake != nil {
+		e.wake()
+	}
+	pace.Wake(e.news)
 }
 
 // post serves a call by the link.
 func (d *Door) post(w http.ResponseWriter, r *http.Request) {
-	body, ok := readBody(w, r, int64(maxBody(r.URL.Path)))
+	body, ok := readBody(w, r, maxBody(r.URL.Path))
 	if !ok {
 		return
 	}
-	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
-		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
+	now, agent, target := time.Now(), r.UserAgent(), r.RequestURI
+	if !serve.IsPlainPath(target) {
+		target = r.URL.RequestURI()
+	}
+	e := &errand{began: now, expires: now.Add(Patience), news: make(chan struct{}, 1), call: call{
+		Method: r.Method, Target: target, Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
-		Agent: r.UserAgent()[:min(len(r.UserAgent()), maxAgent)], Host: r.Host[:min(len(r.Host), maxHost)],
+		Agent: agent[:min(len(agent), maxAgent)], Host: r.Host[:min(len(r.Host), maxHost)],
 	}}
 	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
@@ -63,36 +83,70 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	}
 	serve.Keep(r, e.call.size()+len(r.RequestURI))
 	e.call.SignedBy = d.keys.signerOf(r.URL.Path, body)
-	e.done, e.finish = context.WithTimeout(context.Background(), Patience)
 	d.mu.Lock()
 	d.lastID++
 	e.id, d.errands[d.lastID] = d.lastID, e
-	d.offer(e)
+	if d.offer(e); !d.sweeping {
+		d.sweeping = true
+		time.AfterFunc(sweepPause, d.sweep)
+	}
 	d.mu.Unlock()
 
-	for e.done.Err() == nil {
+	for {
 		select {
-		case <-e.park:
-			if serve.Park(e.done, w, r, func(w http.ResponseWriter, _ error) context.Context {
-				d.conclude(w, e)
-				return nil
-			}) {
-				return
-			}
+		case <-e.news:
 		case <-r.Context().Done():
-			e.finish()
-		case <-e.done.Done():
+			d.conclude(w, e)
+			return
+		}
+		until := d.untilDone(e)
+		if until == nil {
+			d.conclude(w, e)
+			return
+		}
+		if serve.Park(until, w, r, func(w http.ResponseWriter, _ error) context.Context {
+			d.conclude(w, e)
+			return nil
+		}) {
+			return
 		}
 	}
-	d.conclude(w, e)
+}
+
+// untilDone readies a call to be parked, or returns nil if it is done.
+func (d *Door) untilDone(e *errand) (until context.Context) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !e.done {
+		for _, text := range e.call.texts() {
+			*text = strings.Clone(*text) // or it would keep the whole header
+		}
+		until, e.wake = context.WithCancel(context.Background())
+	}
+	return until
+}
+
+// sweep ends the calls that have waited too long, and runs again while there are any.
+func (d *Door) sweep() {
+	now := time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, e := range d.errands {
+		if now.After(e.expires) {
+			e.finish()
+		}
+	}
+	if d.sweeping = len(d.errands) > 0; d.sweeping {
+		time.AfterFunc(sweepPause, d.sweep)
+	}
 }
 
 // offer sends a call to the core. With no link, it waits for resume or goes back to its balancer. It needs mu.
 func (d *Door) offer(e *errand) {
 	switch {
-	case e.done.Err() != nil:
+	case e.done:
 	case d.link != nil:
-		d.link.Send(&report{ID: e.id, Call: e.call, Waited: time.Since(e.began)})
+		d.link.Send(&report{ID: e.id, Call: &e.call, Waited: time.Since(e.began)})
 	case !e.returnable.IsZero():
 		time.AfterFunc(time.Until(e.returnable), func() {
 			d.mu.Lock()
@@ -121,14 +175,16 @@ func (d *Door) offerLater(l *link.Link[task, report], e *errand) {
 // conclude answers the client, and only then lets the core forget the call.
 func (d *Door) conclude(w http.ResponseWriter, e *errand) {
 	defer d.forget(e)
-	e.finish()
-	switch a := e.answer.Load(); {
-	case a != nil && a.Status != 0:
-		a.write(w)
+	d.mu.Lock()
+	e.done = true
+	d.mu.Unlock()
+	switch {
+	case e.answer != nil && e.answer.Status != 0:
+		e.answer.Write(w)
 	case e.returned.Load():
 		panic(http.ErrAbortHandler)
 	default:
-		tryLater(w, e.target, errNoCore)
+		acme.TryLater(w, errNoCore)
 	}
 	if flusher, ok := w.(http.Flusher); ok {
 		flusher.Flush()
@@ -144,17 +200,16 @@ func (d *Door) forget(e *errand) {
 
 func (d *Door) perform(l *link.Link[task, report], t *task) {
 	d.mu.Lock()
-	e := d.errands[t.ID]
-	d.mu.Unlock()
-	switch {
-	case e == nil: // its client has gone
+	defer d.mu.Unlock()
+	switch e := d.errands[t.ID]; {
+	case e == nil || e.done: // its client has gone
 	case t.NoRoom:
 		d.offerLater(l, e)
 	case t.Answer != nil:
-		e.answer.Store(t.Answer)
+		e.answer = t.Answer
 		e.finish()
 	case t.Park:
-		pace.Wake(e.park)
+		pace.Wake(e.news)
 	case t.Key != nil:
 		go func() { l.Send(&report{ID: t.ID, Signed: new(d.keys.learn(e.call.Body, t.Key))}) }()
 	}

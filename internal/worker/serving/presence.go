@@ -8,10 +8,10 @@ import (
 
 // A presence is the core's part in the consortium's name, which its workers play for it.
 type presence struct {
-	Hosts  []string `cbor:"1,keyasint,omitempty"`
-	Aside  string   `cbor:"2,keyasint,omitempty"` // why it has stepped aside, if it has
-	Busy   bool     `cbor:"3,keyasint,omitempty"`
-	Unsure bool     `cbor:"4,keyasint,omitempty"`
+	Hosts  []string
+	Aside  string // why it has stepped aside, if it has
+	Busy   bool
+	Unsure bool
 }
 
 const unlinked = "this server has no link to its core"

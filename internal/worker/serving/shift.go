@@ -109,7 +109,7 @@ func (s *shift) receive(r *report) error {
 }
 
 func (s *shift) begin(id uint64, c *call, began time.Time) error {
-	target, err := url.ParseRequestURI(c.Target)
+	target, err := parseTarget(c.Target)
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
 	}
@@ -128,6 +128,13 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	s.mu.Unlock()
 	s.clerks.serve(job{v, c, target})
 	return nil
+}
+
+func parseTarget(target string) (*url.URL, error) {
+	if serve.IsPlainPath(target) {
+		return &url.URL{Path: target}, nil
+	}
+	return url.ParseRequestURI(target)
 }
 
 // endCalls tells the handlers that the core is stopping.
@@ -181,21 +188,12 @@ func (v *visit) Began() time.Time { return v.began }
 
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
-var answers = sync.Pool{New: func() any { return new(answer) }}
-
 func (v *visit) Answer(a *serve.Answer) {
-	out := answers.Get().(*answer)
-	defer answers.Put(out)
-	*out = answer{Header: out.Header[:0]}
+	var reply serve.Reply
 	if a != nil && a.Len() < link.MaxItem/2 {
-		out.Status, out.Body = a.Status(), a.Bytes()
-		for name, values := range a.Header() {
-			for _, value := range values {
-				out.Header = append(out.Header, name, value)
-			}
-		}
+		reply = a.Reply()
 	}
-	v.shift.link.Send(&task{ID: v.id, Answer: out})
+	v.shift.link.Send(&task{ID: v.id, Answer: &reply})
 	v.settle(&v.answered)
 }
 
