@@ -109,6 +109,7 @@ func TestTheFastPathAnswersAsGoDoesAndTakesOnlyPlainCalls(t *testing.T) {
 			r, err := http.ReadResponse(in, &http.Request{Method: method})
 			must(t, err)
 			body, _ := io.ReadAll(r.Body)
+			r.Body.Close()
 			wasFast = r.Header.Get("Fast") == "true"
 			r.Header.Del("Fast")
 			fields := slices.Sorted(maps.Keys(r.Header))
@@ -144,6 +145,7 @@ func TestNoByteOfTheNextCallIsLost(t *testing.T) {
 			if got, _ := io.ReadAll(r.Body); string(got) != want {
 				t.Errorf("%q: got %q, want %q", parts, got, want)
 			}
+			r.Body.Close()
 		}
 		<-called
 	}

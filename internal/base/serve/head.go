@@ -79,7 +79,7 @@ func (h *head) add(line string) bool {
 // IsPlainPath reports whether a request's target is a path with nothing to unescape, and no query.
 func IsPlainPath(target string) bool {
 	for _, c := range []byte(target) {
-		if !('a' <= c && c <= 'z' || '-' <= c && c <= '9' || 'A' <= c && c <= 'Z' || c == '_') {
+		if plain := 'a' <= c && c <= 'z' || '-' <= c && c <= '9' || 'A' <= c && c <= 'Z' || c == '_'; !plain {
 			return false
 		}
 	}
