@@ -85,6 +85,76 @@ func TestAFloodOfFalsePagesCostsOneCheckForEachAsk(t *testing.T) {
 	}
 }
 
+// withLongGap returns a cast whose operator 7 starts without the records of batch 0, which are seven pages that all can serve.
+func withLongGap(t *testing.T) *cast {
+	c := newCast(t, policy.Policy{Instant: true, Period: time.Minute}, 7)
+	for range 6 {
+		c.op(1).event(func(core *Core) {
+			for range pageRecords - 1 {
+				core.Submit(c.request(), c.newest.Everyone())
+			}
+		})
+		c.wait(2 * time.Second)
+	}
+	c.passClose()
+	c.wait(time.Second)
+	a := c.op(7)
+	tiles, before, chain := map[uint64][]apply.Record{}, map[uint64]mtc.Hash{}, mtc.Hash{}
+	for slice := range a.windows[0].Closing.Number {
+		for _, r := range a.steps[slice+1].Change.Records {
+			if r.Index%bundle.Width == 0 {
+				before[r.Index/bundle.Width] = chain
+			}
+			tiles[r.Index/bundle.Width], chain = append(tiles[r.Index/bundle.Width], r), apply.ChainEntries(c.newest, chain, r)
+		}
+	}
+	for _, other := range c.actors {
+		other.tiles, other.before = tiles, before
+	}
+	a.crash()
+	a.gap = apply.Gap{To: 1, End: a.windows[0].Size}
+	a.boot()
+	return c
+}
+
+func TestPagesAreAskedOfSeveralPeersAtOnce(t *testing.T) {
+	c := withLongGap(t)
+	// Each peer reads only when the test lets it, which stands for a round trip.
+	reading, asks := false, 0
+	for _, a := range c.actors {
+		a.stalls = func(task Task) bool { return is[*Recall](task) && !reading }
+	}
+	c.lose = func(from, _ int, m *message.Message) bool {
+		if r, ok := m.Body.(*message.Recall); ok && from == 7 && r.Kind == message.SliceRecords {
+			asks++
+		}
+		reading = reading && m.Kind != message.SliceRecords
+		return false
+	}
+	trips := 0
+	for ; !c.op(7).gap.IsEmpty() && trips < 20; trips++ {
+		c.wait(200 * time.Millisecond)
+		reading = true
+		c.settle()
+	}
+	if trips > 4 || asks != 7 {
+		t.Errorf("seven pages took %d round trips and %d questions", trips, asks)
+	}
+}
+
+func TestFalsePagesForLaterDoNotKeepOutTheTrueOnes(t *testing.T) {
+	c := withLongGap(t)
+	c.lose = func(from, _ int, m *message.Message) bool {
+		if r, ok := m.Body.(*message.Records); ok && from <= 2 {
+			r.Page.Records[0].Door++
+		}
+		return false
+	}
+	if c.wait(2 * time.Second); !c.op(7).gap.IsEmpty() {
+		t.Errorf("it still lacks %+v", c.op(7).gap)
+	}
+}
+
 // A tiled archive has one batch's records, from index [bundle.Width] on.
 type tiled struct {
 	Archive
@@ -107,15 +177,15 @@ func TestPagesOfLargeRecordsAreBoundedAndJoinUp(t *testing.T) {
 		large.Names = append(large.Names, fmt.Sprintf("z%02d.%stest", i, strings.Repeat(strings.Repeat("a", 60)+".", 2)))
 	}
 	a := tiled{policy: p}
-	for i := range uint64(400) {
+	for i := range uint64(800) {
 		a.records = append(a.records, apply.Record{Request: large, Index: bundle.Width + i})
 	}
-	chain, end, pages := apply.ChainEntries(p, mtc.Hash{}, a.records...), uint64(bundle.Width+400), 0
+	chain, end, pages := apply.ChainEntries(p, mtc.Hash{}, a.records...), uint64(bundle.Width+800), 0
 	for ; chain != (mtc.Hash{}); pages++ {
 		task := &Recall{policy: p, asked: message.Recall{Kind: message.SliceRecords, From: 1, To: end}}
 		err := task.readRecords(a, end, nil)
 		m, parsing := message.ParseSliced(p, task.answer)
-		if err = errors.Join(err, parsing); err != nil || len(task.answer) > pageSize+request.MaxSize {
+		if err = errors.Join(err, parsing); err != nil || len(task.answer) > pageOfRecordsSize+request.MaxSize {
 			t.Fatalf("a page of %d bytes: %v", len(task.answer), err)
 		}
 		page := m.Body.(*message.Records).Page

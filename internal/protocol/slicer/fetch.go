@@ -88,6 +88,15 @@ func (f *fetcher) answered(r message.Recall, peer int) bool {
 	return true
 }
 
+// isRepeated reports whether a recall that is needed has been sent more than once.
+func (f *fetcher) isRepeated(r message.Recall) bool {
+	tries := 0
+	for _, a := range f.wants[f.nameOf(r)].asks {
+		tries += a.tries
+	}
+	return tries > 1
+}
+
 // fetch sends the asks that are due.
 func (f *fetcher) fetch() {
 	names := map[int]message.Want{}

@@ -30,7 +30,8 @@ type disk struct {
 	wards     map[seal.Ward]*request.Request
 	endings   *endingtest.Store
 	leaps     int
-	tiles     map[uint64][]apply.Record // only where a test puts them, each the first of its batch
+	tiles     map[uint64][]apply.Record // only where a test puts them
+	before    map[uint64]mtc.Hash       // the chain before each of those, unless it is the first of its batch
 	gap       apply.Gap                 // likewise
 	unindexed bool                      // no request is ever found, which is right if each comes once
 	wholeFrom uint64                    // the first batch that is neither leapt over nor dropped
@@ -63,7 +64,7 @@ func (d *disk) Closing(batch uint64) (*window.Signed, []byte, error) {
 }
 
 func (d *disk) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
-	return before, d.tiles[number], nil
+	return d.before[number], d.tiles[number], nil
 }
 
 func (d *disk) Endings(from, to uint64, size int) (ending.Page, error) {

@@ -15,7 +15,14 @@ import (
 // pageSize is the size that only one change or record of an answer may take it past.
 const pageSize = 2 << 20
 
-// mostGrantsSent take about half of that.
+// A page of records begins at a multiple of pageRecords, so that the asker knows where the next ones end and can ask
+// for several at once. Only if they are unusually large does it stop sooner, past pageOfRecordsSize.
+const pageRecords, pageOfRecordsSize = 8 * bundle.Width, 2 * pageSize
+
+// pageStart returns where the page of the records before an index begins, unless its batch begins later.
+func pageStart(end uint64) uint64 { return (max(end, 1) - 1) / pageRecords * pageRecords }
+
+// mostGrantsSent take about half of pageSize.
 const mostGrantsSent = 64 * apply.GrantsPerPage
 
 // An Archive has what [Append], [Publish] and [Follow] have stored, from the horizon on, and the closings
@@ -74,7 +81,7 @@ func (t *Recall) Run(a Archive) error {
 // readRecords goes back from an index, at most to the null entries that open its batch.
 func (t *Recall) readRecords(a Archive, end uint64, opening []byte) error {
 	page := apply.Page{Opening: opening}
-	for room := pageSize; room > 0 && end > 0; {
+	for room, start := pageOfRecordsSize, pageStart(end); room > 0 && end > start; {
 		before, records, err := a.Tile((end - 1) / bundle.Width)
 		if err != nil {
 			return err
