@@ -1,6 +1,7 @@
 package account_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +110,29 @@ func TestLongFeedIsCopiedToItsEndBeforeItCounts(t *testing.T) {
 	}
 	if o.has(ordertest.NewKey(2*account.PageRecords)).Key == nil {
 		t.Error("it has recovered without the last page")
+	}
+}
+
+func TestAPageHasSeveralReadsUnlessTheyAreLarge(t *testing.T) {
+	for size, want := range map[int][]int{100: {1024, 513}, 4096: {256, 256, 256, 256, 256, 256, 1}} {
+		o, at := newOperator(), account.Cursor{}
+		var records []account.Record
+		for i := range 6*account.PageRecords + 1 {
+			records = append(records, account.Record{ID: fmt.Sprintf("%043d", i), Key: make([]byte, size)})
+		}
+		o.store.Commit(1, account.Ready{Records: records})
+		for _, count := range want {
+			o.Receive(2, account.Pull{After: at})
+			var page account.Page
+			for _, m := range o.step().Send {
+				if sent, ok := m.Message.(account.Page); ok {
+					page = sent
+				}
+			}
+			if at = page.Next; len(page.Records) != count {
+				t.Fatalf("with keys of %d bytes a page has %d records, want %d", size, len(page.Records), count)
+			}
+		}
 	}
 }
 

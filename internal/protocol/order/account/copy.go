@@ -102,11 +102,23 @@ func (m *Machine) answerPulls() {
 		if !ok {
 			continue
 		}
-		if records, next, err := m.Storage.Changes(pull.After); !m.failed(err) {
+		if records, next, err := m.readPage(pull.After); !m.failed(err) {
 			m.send(peer, Page{pull, records, next, m.Importing, m.Clock.Unix()})
 		}
 	}
 	clear(m.copier.asked)
+}
+
+func (m *Machine) readPage(at Cursor) (records []Record, _ Cursor, err error) {
+	for reads, size := 0, 0; reads < pageReads && len(records) == reads*PageRecords && size < pageBytes && err == nil; reads++ {
+		var more []Record
+		more, at, err = m.Storage.Changes(at)
+		for _, r := range more {
+			size += len(r.Key) + len(r.Contacts.Signed) + len(r.Contacts.URLs)*MaxContactSize
+		}
+		records = append(records, more...)
+	}
+	return records, at, err
 }
 
 func (m *Machine) takePage(from int, page Page) {
@@ -129,7 +141,7 @@ func (m *Machine) takePage(from int, page Page) {
 		}
 		m.copier.cursors[from], m.out.Cursors[from] = page.Next, page.Next
 	}
-	if len(page.Records) == PageRecords {
+	if count := len(page.Records); count > 0 && count%PageRecords == 0 {
 		m.pull(from)
 	} else if page.Sent >= m.copier.joined {
 		m.copier.whole = m.copier.whole.With(from)

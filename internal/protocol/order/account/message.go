@@ -14,8 +14,13 @@ import (
 // again, but in another life.
 type Cursor struct{ Change, Life uint64 }
 
-// PageRecords is the most records in a page.
-const PageRecords = 256
+const (
+	// PageRecords is the most records that are read from a feed at a time.
+	PageRecords = 256
+	// A [Page] takes further reads while it has under pageBytes. One comes in each round trip, so a feed can be copied at
+	// about 4,000 records a second.
+	pageReads, pageBytes = 4, 1 << 20
+)
 
 // A Message goes from one operator to another.
 type Message interface{ Write(*wire.Writer) }
@@ -46,7 +51,7 @@ type Pull struct {
 	Sent  time.Duration // since that life began
 }
 
-// A Page answers a Pull. One with fewer than [PageRecords] ends the feed.
+// A Page answers a Pull. It ends the feed, unless its last read had [PageRecords].
 type Page struct {
 	Pull
 	Records []Record
@@ -150,7 +155,7 @@ func Parse(packet []byte) ([]Message, error) {
 			messages = append(messages, readPull(r))
 		case kindPage:
 			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}, Importing: r.Bool(), Clock: int64(r.U64())}
-			for range r.Count(PageRecords) {
+			for range r.Count(pageReads * PageRecords) {
 				page.Records = append(page.Records, ReadRecord(r))
 			}
 			messages = append(messages, page)
