@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Measures where the time goes in the main job: the mix of reissue.toml, at doors that are evenly loaded.
+With --scenario it plays another as it is written, whose load must then last for --length.
 
 Run `play` on every machine, with the same arguments but for --here. Gather each machine's --out in one
 directory, and run `table` on that. It needs Linux, and `table` needs Go for the profiles.
@@ -32,31 +33,38 @@ from typing import Any
 
 JSON = dict[str, Any]
 
-SCENARIO_RATE = 1550  # good orders a second in reissue.toml
+SCENARIO_RATE, SCENARIO_LENGTH = 1550, 3600  # good orders a second in reissue.toml, and its seconds
 PORT = 9000  # the lab's first
 TICKS = os.sysconf("SC_CLK_TCK")
 BUSY = ["user", "nice", "system", "irq", "softirq"]  # of the columns of /proc/stat
 SETTLING = 30  # seconds at the start of the load that the shares leave out
 
 
+def reissue(a: argparse.Namespace, operators: int) -> list[str]:
+    """Returns the lab's arguments for the main job. Its events shrink with its length."""
+    outage = a.outage * SCENARIO_LENGTH / a.length
+    span = f'batch = 0, when = "close", at = "-{outage / 2}s", for = "{outage}s"'
+    events = f'{{ action = "partition", operators = [3], {span} }}, {{ action = "power-cut", operators = [1], with_workers = true, {span} }}'
+    return [f"{os.path.dirname(__file__)}/reissue.toml", f"--length={a.length}s", f"--scale={a.rate / SCENARIO_RATE}",
+            f"--set=event=[{events if outage else ''}]", f'--set=load.drain="{a.drain}s"', f"--set=consortium.cores={os.cpu_count()}",
+            f"--set=load.operators={[1] * operators}", f"--set=load.acme_providers.count={operators}"]
+
+
 def play(a: argparse.Namespace, flags: list[str]) -> None:
-    cores, beside = a.cores.split(","), a.beside.split(",") if a.beside else []
-    # With a second machine, an operator has one worker beside its core and two on that.
-    workers = [host for core, other in zip(cores, beside) for host in (core, other, other)]
+    cores, beside = a.cores.split(","), [hosts.split(",") for hosts in a.beside]
+    each = a.at_core + a.at_others * len(beside) if beside else 0
+    workers = [host for core, *others in zip(cores, *beside) for host in [core] * a.at_core + others * a.at_others] if each else []
     os.makedirs(a.out)
     os.makedirs(a.data)
     output = os.open(f"{a.out}/lab.log", os.O_WRONLY | os.O_CREAT, 0o644)
     node = subprocess.Popen(
-        [f"{a.bin}/lantern-lab", "node", f"{os.path.dirname(__file__)}/reissue.toml", "--allow-slow", "--distance",
-         f"--length={a.length}s", f"--scale={a.rate / SCENARIO_RATE}", f"--processes={a.processes}",
-         "--set=event=[]", f'--set=load.drain="{a.drain}s"', f"--set=consortium.cores={os.cpu_count()}",
-         f"--set=load.operators={[1] * len(cores)}", f"--set=load.acme_providers.count={len(cores)}",
+        [f"{a.bin}/lantern-lab", "node", *([a.scenario] if a.scenario else reissue(a, len(cores))), "--allow-slow", "--distance", f"--processes={a.processes}",
          f"--operators={a.cores}", f"--sites={a.cores}", f"--load={a.load}", f"--here={a.here}", f"--start={a.start}",
-         *(["--workers=3", "--worker-hosts=" + ",".join(workers)] if workers else []),
+         *([f"--workers={each}", "--worker-hosts=" + ",".join(workers)] if workers else []),
          f"--dir={a.data}", f"--profiles={a.out}", f"--report={a.out}/report.json", *flags],
         stdout=output, stderr=subprocess.STDOUT)
-    operator = next((hosts.index(a.here) + 1 for hosts in (cores, beside) if a.here in hosts), 0)
-    admins = {f"worker-{i % 3 + 1}": PORT + 302 + 10 * i for i, host in enumerate(workers) if host == a.here}
+    operator = next((hosts.index(a.here) + 1 for hosts in (cores, *beside) if a.here in hosts), 0)
+    admins = {f"worker-{i % each + 1}": PORT + 302 + 10 * i for i, host in enumerate(workers) if host == a.here}
     found: JSON = {"here": a.here, "operator": operator, "start": a.start, "length": a.length, "rate": a.rate,
              "cpus": os.cpu_count(), "samples": [], "slices": []}
     if a.here in cores:
@@ -65,7 +73,7 @@ def play(a: argparse.Namespace, flags: list[str]) -> None:
     judge = a.here == a.load.split(",")[0]
     try:
         while node.poll() is None and (judge or time.time() < a.start + a.length + a.drain + a.linger):
-            found["samples"].append(sample(node.pid, admins))
+            found["samples"].append(sample(node.pid, admins, a.data))
             time.sleep(5 - time.time() % 5)
     finally:
         node.terminate()
@@ -86,11 +94,11 @@ def read(path: str) -> str:
         return ""
 
 
-def sample(lab: int, admins: dict[str, int]) -> JSON:
+def sample(lab: int, admins: dict[str, int], data: str) -> JSON:
     """Returns the machine's counters, and those of the lab and its children."""
     counts: dict[str, float] = collections.defaultdict(float)
     counts.update(zip([*BUSY[:3], "idle", "iowait", *BUSY[3:], "steal"], (int(n) / TICKS for n in read("/proc/stat").split()[1:9])))
-    counts["time"] = time.time()
+    counts["time"], counts["disk_free"] = time.time(), shutil.disk_usage(data).free
     for resource in "cpu", "io":
         counts[f"{resource}_stall"] = int(re.findall(r"total=(\d+)", read(f"/proc/pressure/{resource}") or "total=0")[0]) / 1e6
     counts["sent"] = max([int(line.split(":")[1].split()[8]) for line in read("/proc/net/dev").splitlines()[2:] if "lo:" not in line] or [0])
@@ -151,6 +159,7 @@ def table(a: argparse.Namespace) -> None:
         show_orders(json.loads(Path(path).read_bytes()))
     show_slices([m for m in machines if m["slices"]])
     show_machines(machines)
+    show_operators(machines)
     for role, pattern in ("cores", "operator-?.cpu"), ("workers", "operator-*-worker-*.cpu"):
         if profiles := glob.glob(f"{a.dir}/*/at-*/{pattern}"):
             show_shares(role, profiles)
@@ -159,6 +168,8 @@ def table(a: argparse.Namespace) -> None:
 def show_orders(r: JSON) -> None:
     print(f"{r['issued']:,} of {r['good']:,} good owners were served, {r['rate']:,.0f} a second. By twelfths: {r['rates']}.")
     print(f"Losses: {r.get('losses')}. The lab was up to {max(r['held_up_s']['max'], r['sites_held_up_s'])} s late.")
+    print(f"While two were out: {r.get('outage_rate')} a second. Catching up: {r.get('catch_up_s')} s. Lost with a door: {r.get('lost_with_door')}.")
+    print(f"First runs that were not excused: {r.get('missed_by')}.")
     print(f"Broken: {sorted({v['rule'] for v in r['violations']})}.")
     rows = []
     for group in "small", "providers":
@@ -214,6 +225,24 @@ def show_machines(machines: list[JSON]) -> None:
                                           "With a disk queue", "Sent, MB/s", "Written, MB/s", "Core's MiB", "Worker's MiB", "Most files"], rows)
 
 
+def show_operators(machines: list[JSON]) -> None:
+    rows = []
+    for operator, group in itertools.groupby((m for m in machines if m["operator"]), lambda m: m["operator"]):
+        core, *others = group
+        steady = [[s for s in m["samples"] if m["start"] + SETTLING <= s["time"] <= m["start"] + m["length"]] for m in (core, *others)]
+        if min(map(len, steady)) < 4:
+            continue
+        quarters = [steady[0][i * len(steady[0]) // 4:(i + 1) * len(steady[0]) // 4] for i in range(4)]
+        forgetful = [(s["time"] - core["start"], "lantern_forgetful" in s["metrics"].get("core", {})) for s in core["samples"]]
+        spells = [list(spell) for so, spell in itertools.groupby(forgetful, lambda sample: sample[1]) if so]
+        rows.append([operator, sum(rate_of(some, "core_cpu") + rate_of(some, "worker_cpu") for some in steady),
+                     "; ".join(f"{most_of(some, 'core_rss') / 2**20:,.0f}" for some in quarters), min(s["disk_free"] for s in steady[0]) / 1e9,
+                     "; ".join(f"{spell[0][0]:.0f} to {spell[-1][0]:.0f}" for spell in spells if spell[-1][0] > 0)])
+    show("Each operator", ["Operator", "Cores", "Core's MiB, by quarters", "Least GB free", "Seconds in which it still lacked data"], rows)
+    if used := [row[1] for row in rows]:
+        print(f"\nThe busiest over the least busy: {max(used) / min(used):.2f}.")
+
+
 # A sample of a CPU profile counts for the first of these that one of its frames matches.
 USES = {
     "Collector": r"gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge",
@@ -250,11 +279,13 @@ def main() -> None:
     for name, text in {"bin": "has the programs", "out": "a new directory for the findings", "data": "a new directory for the disks, which is removed",
                        "here": "this host", "cores": "the operators' hosts", "load": "the owners' hosts"}.items():
         player.add_argument(f"--{name}", required=True, help=text)
-    player.add_argument("--beside", help="a second host for each operator, which then has three workers")
+    player.add_argument("--beside", action="append", default=[], help="another host for each operator, which then has workers; it may be repeated")
+    player.add_argument("--scenario", help="a file to play in place of the main job")
     player.add_argument("--start", type=int, required=True, help="when the load begins, in Unix seconds")
     for name, default, text in [("rate", SCENARIO_RATE, "good orders a second"), ("length", 180, "seconds of load, with a close in the middle"),
                                 ("drain", 45, "seconds for the last orders"), ("linger", 25, "seconds for the judge's audit"),
-                                ("processes", 3, "on each of the owners' hosts")]:
+                                ("processes", 3, "on each of the owners' hosts"), ("outage", 0, "seconds around the close for which two are out"),
+                                ("at-core", 1, "workers beside a core"), ("at-others", 2, "workers on each other host")]:
         player.add_argument(f"--{name}", type=int, default=default, help=text)
     a, flags = parser.parse_known_args()
     if a.command == "play":
