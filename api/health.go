@@ -31,6 +31,8 @@ type Health struct {
 	BatchFull bool `json:"batch_full,omitempty"`
 	// Forgetful says that the operator counts among the faulty, if its disk was lost or restored before this start.
 	Forgetful bool `json:"forgetful"`
+	// Halted is the reason for which the operator endorses no new certificate, if it has halted. That is no fault.
+	Halted string `json:"halted,omitempty"`
 	// Failing names what of the operator's own keeps it from issuing, such as "disk".
 	Failing string `json:"failing,omitempty"`
 	// Problems lists what is broken besides: such as damaged files, or a disk that is nearly full.
@@ -55,6 +57,7 @@ type Peer struct {
 	Up          bool          `json:"up"` // each hears the other
 	Recovering  bool          `json:"recovering"`
 	Unable      bool          `json:"unable,omitempty"` // by its own word, to endorse a certificate from this front door
+	Halted      string        `json:"halted,omitempty"` // its reason, when it was last heard
 	ClockOffset time.Duration `json:"clock_offset_ns"`  // its clock less ours
 	Published   uint64        `json:"published"`
 	Slice       uint64        `json:"slice"`

@@ -114,6 +114,10 @@ func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
 	}
 	clean(&health.Failing)
 	clean(&health.Release)
+	clean(&health.Halted)
+	for i := range health.Peers {
+		clean(&health.Peers[i].Halted)
+	}
 	for i := range health.Problems {
 		clean(&health.Problems[i])
 	}

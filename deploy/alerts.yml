@@ -21,9 +21,16 @@ groups:
           summary: "Requests have waited {{ $value | humanizeDuration }} for a signed slice here."
           runbook: Issuance has stalled
 
+      - alert: LanternHalted
+        expr: lantern_halted_operators > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Operators that have halted: {{ $value }}."
+          runbook: An operator has halted
+
       # Nothing is endorsed without a quorum, so nothing waits for a slice.
       - alert: LanternNoQuorum
-        expr: lantern_spare_operators < 0
+        expr: lantern_spare_operators < 0 unless lantern_spare_operators + lantern_halted_operators >= 0
         for: 30s
         labels: {severity: page}
         annotations:

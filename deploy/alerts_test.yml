@@ -4,6 +4,18 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'lantern_halted_operators', values: '0x9 3x9'}
+      - {series: 'lantern_spare_operators', values: '2x9 -1x9'}
+    alert_rule_test:
+      - {alertname: LanternHalted, eval_time: 5m}
+      - {alertname: LanternNoQuorum, eval_time: 15m}
+      - alertname: LanternHalted
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Operators that have halted: 3.", runbook: An operator has halted}
+  - interval: 1m
+    input_series:
       - {series: 'up{job="lantern",instance="a"}', values: '1x9 0x9'}
     alert_rule_test:
       - {alertname: LanternDown, eval_time: 10m}

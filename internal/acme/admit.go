@@ -65,6 +65,9 @@ func (s *Server) awaitRoom(c *call, account, key string) error {
 // It refuses it only when the client can wait no longer, or there is no room to hold it.
 func (s *Server) awaitOpen(c *call) error {
 	for owner := (line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}); ; {
+		if err := s.checkNotHalted(); err != nil {
+			return err
+		}
 		var (
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
 			closed, _  = s.closed()
@@ -72,7 +75,7 @@ func (s *Server) awaitOpen(c *call) error {
 			reason     string
 			room       = serve.Tight
 		)
-		switch {
+		switch closed = cmp.Or(closed, s.halted()); {
 		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < min(s.Policy.Period/2, 3*line.Patience):
 			reason = "this operator has no recent batch"
 		case closed != nil:

@@ -59,6 +59,9 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (
 		return nil, err
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
+		if err := s.checkNotHalted(); err != nil { // The order stays ready.
+			return nil, err
+		}
 		if err := s.checkNotListed(order.AccountKeys(s.Policy, r)...); err != nil { // The door may have been catching up when it took the order.
 			return nil, err
 		}
@@ -109,7 +112,7 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		case !inTime && stage == slicer.Sealed:
 			return response{}, tryLater(time.Second, "five operators have endorsed the order, but have yet to sign it into the log; repeat the call, or poll the order")
 		case !inTime:
-			return response{}, tryLater(time.Second, "five operators have yet to endorse the order; repeat the call, or poll the order")
+			return response{}, s.errUnendorsed()
 		}
 		inTime = c.await(news, changed)
 	}

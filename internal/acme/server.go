@@ -95,6 +95,8 @@ type Options struct {
 	Checked func(body, key []byte, names []string) (subject []byte)
 	// Proven, which may be nil, hears of requests that are known to pass [order.VerifyProof].
 	Proven func(*request.Request)
+	// Halted, which may be nil, returns why no new certificate can be had, if halts have a part in that. It does not block.
+	Halted func() *api.RetryError
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders

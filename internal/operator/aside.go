@@ -168,7 +168,7 @@ func (o *Operator) serveNamesHealth(w http.ResponseWriter, _ *http.Request) {
 func (o *Operator) load() slicer.Load {
 	load, serves := o.desk.Load(), o.unfit() == "" && o.service().Aside == ""
 	for door, l := range load.For {
-		l.Serves = serves
+		l.Serves, l.Halted = serves, o.halted()
 		load.For[door] = l
 	}
 	return load

@@ -209,8 +209,11 @@ func (e *endorser) GrantAll(candidates []verdict.Candidate) []request.Verdict {
 	return verdicts
 }
 
-// admit charges the ration.
+// admit charges the ration, unless the operator has halted.
 func (e *endorser) admit(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if no := e.refusalForHalt(it); !no.Yes() {
+		return no
+	}
 	if !it.Held && it.Request.Revocation != nil && order.CitesAnotherDoors(it.Request, parcel.Door, e.acme.Orders.Store) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: "it cannot be sure that the revocation cites only this front door's own orders"}
 	}

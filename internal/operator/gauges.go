@@ -3,6 +3,7 @@ package operator
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,7 +32,11 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 		m.Gauge("backlog", "Requests that await this operator's verdict.", float64(h.Backlog))
 		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))
 		m.Gauge("lab_allowances", "Settings in force that are meant only for tests.", float64(len(h.Allowances)))
-		m.Gauge("spare_operators", "Operators taking part, as seen from here, less the quorum.", float64(h.Active().Len()-p.Quorum))
+		m.Gauge("spare_operators", "Operators that take part and have not halted, as seen from here, less the quorum.", float64(h.Issuing().Len()-p.Quorum))
+		m.Gauge("halted_operators", "Operators that have halted, as seen from here.", float64(len(h.Halts())))
+		for operator, reason := range h.Halts() {
+			m.With("operator", strconv.Itoa(operator)).With("reason", strings.ToValidUTF8(reason, "?")).Flag("halted", "1 for each operator that has halted, with its reason.", true)
+		}
 		for _, w := range h.Workers {
 			m := m.With("worker", w.Name)
 			for _, state := range []api.WorkerState{api.WorkerOK, api.WorkerFailing, api.WorkerMissing} {

@@ -72,7 +72,7 @@ func (o *Operator) Health() api.Health {
 func (o *Operator) currentHealth() api.Health {
 	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Forgetful: true, Published: o.store.Count()}
 	o.describeCore(&health)
-	health.Release = version.String()
+	health.Release, health.Halted = version.String(), o.halted()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.evidence.all()), o.config.Validation.Allowances(o.policy)
 	for _, err := range []error{o.monitor.Err(), o.upgrade.Archive().Err(), o.space.Err(), o.disk.slowness(), o.membershipProblem()} {
@@ -117,7 +117,7 @@ func (o *Operator) describeCore(health *api.Health) {
 	}
 	for _, p := range own.Peers {
 		health.Peers = append(health.Peers, api.Peer{
-			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: p.Up && p.Load.Unable, Published: p.Windows, Slice: p.Published,
+			Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Unable: p.Up && p.Load.Unable, Halted: p.Load.Halted, Published: p.Windows, Slice: p.Published,
 			OtherRelease: !p.Up && o.network.RunsOtherRelease(p.Operator), ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
 		})
 	}

@@ -22,7 +22,7 @@ func (o *Operator) openDesk() {
 	o.desk = desk.New(nativeDoor{o}, desk.Options{
 		Self: o.number, Validator: o.validator, Check: func(job validate.Job) { o.checker.Submit(job) },
 		Send:    func(to int, packet []byte) { o.network.Send(to, peer.Native, packet) },
-		Rations: o.rations, DiskFull: o.space.Full, Unable: o.isUnable,
+		Rations: o.rations, DiskFull: o.space.Full, Unable: o.isUnable, Halted: o.stoppedByHalts,
 		Now: o.parts.Now, Weigh: o.weigh, PerSource: o.config.Intake.PerSource, Logger: o.log,
 		Refused:      func(count int) { o.counters.refused.Add(float64(count)) },
 		Acknowledged: func(count int) { o.counters.acknowledged.Add(float64(count)) },

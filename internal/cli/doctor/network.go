@@ -79,7 +79,10 @@ func (e *exam) faults(h *api.Health) {
 			e.note(Fail, "health", f.Why, `see "It is not healthy" in docs/operators/runbooks.md`)
 		}
 	}
-	if len(faults) == 0 {
+	if halts := h.Halts(); len(halts) > 0 {
+		e.note(Warn, "halt", halts.String(), "each ends its own halt with `lantern resume`; see docs/operators/halting.md")
+	}
+	if len(faults) == 0 && h.Halted == "" {
 		e.ok("health", "it takes part in issuance, and has nothing broken")
 	}
 }

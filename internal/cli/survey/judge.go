@@ -51,17 +51,19 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 		if s.Serves != nil {
 			has = *s.Serves + 1
 		}
-		if (s.State == OK || s.State == Isolated || s.State == Impaired) && has+1 < next {
+		if (s.State == OK || s.State == Halted || s.State == Isolated || s.State == Impaired) && has+1 < next {
 			s.State = Behind
 		}
 	}
 	count := map[State]int{}
 	var reports []*api.Health
 	var ready policy.Set
+	halts := api.Halts{}
 	for i := range r.Operators {
 		o := &r.Operators[i]
 		if o.Health != nil {
 			reports = append(reports, o.Health)
+			halts.Add(o.Number, o.Health.Halted)
 		}
 		r.appraise(o, view, next)
 		state := o.State
@@ -72,11 +74,17 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 			ready = ready.With(o.Number)
 		}
 	}
+	ready &^= halts.Operators()
 	spare, unlinked := api.Spare(p, ready, reports)
 	if unlinked != 0 {
 		r.warn("links between operators are down, at %v", unlinked)
 	}
+	for number := range halts.Operators().All() {
+		r.warn("%v", api.Halts{number: halts[number]})
+	}
 	switch stall := api.Stall(p, reports); {
+	case halts.Stop(p):
+		r.problem("issuance is halted, by operators %v", halts.Operators())
 	case spare < 0:
 		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, ready.Len(), count[Isolated]+count[Recovering])
 	case stall > 0:
@@ -167,7 +175,7 @@ func (r *Report) warnOfState(who string, s Source) {
 	r.warnOfExpiry(who, s)
 	if s.Error != "" {
 		r.warn("%s is %s: %s", who, s.State, s.Error)
-	} else if s.State != OK {
+	} else if s.State != OK && s.State != Halted {
 		r.warn("%s is %s", who, s.State)
 	}
 }

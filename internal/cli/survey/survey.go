@@ -44,6 +44,7 @@ const (
 	Stalled          = State(api.Stalled)
 	Behind           = State(api.Behind)
 	Impaired         = State(api.Impaired)
+	Halted     State = "halted" // it endorses no new certificate, and has no fault
 	OK         State = "ok"
 )
 
@@ -224,7 +225,9 @@ func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator
 		for _, fault := range slices.Backward(h.Diagnose(p, time.Now())) {
 			o.State, why = State(fault.Kind), slices.Insert(why, 0, fault.Why)
 		}
-		o.Error = strings.Join(why, "; ")
+		if o.Error = strings.Join(why, "; "); why == nil && h.Halted != "" {
+			o.State = Halted
+		}
 	}
 	if o.Health != nil && h.Evidence > 0 {
 		o.examine(ctx, p, c)

@@ -82,13 +82,13 @@ func (r *Recorder) look(h api.Health, slice uint64) {
 			if peer.Up {
 				heard = heard.With(peer.Operator)
 			}
-			if !peer.TakesPart() {
+			if !peer.TakesPart() || peer.Halted != "" {
 				s.Absent[peer.Operator], absent = s.Absent[peer.Operator]+lookSeconds, absent.With(peer.Operator)
 			} else if peer.Slice < slice {
 				s.Behind[peer.Operator] += lookSeconds
 			}
 		}
-		if h.Active().Len() >= r.policy.Quorum {
+		if h.Issuing().Len() >= r.policy.Quorum {
 			return
 		}
 		if s.Stopped += lookSeconds; heard.Len() < r.policy.Faults() {

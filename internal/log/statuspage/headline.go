@@ -27,6 +27,9 @@ func (now *situation) headline() *headline {
 	case now.heard == 0:
 		h.state = state{"bad", "No operator answers"}
 		h.Why = []string{"Either issuance has stopped, or this mirror cannot reach the operators.", "None has answered for " + now.age(now.since)}
+	case now.halts.Stop(p):
+		h.state = state{"bad", "Issuance is halted"}
+		h.Why = append(now.faults(), "Certificates that are already issued stay valid. Revocation, renewal information and the log go on.")
 	case spare < 0:
 		h.state, h.Why = state{"bad", "Issuance has stopped"}, now.whyStopped()
 	case now.stall > 0:
@@ -71,7 +74,7 @@ func (now *situation) whyStopped() []string {
 		why = []string{fmt.Sprintf("It takes %d of the %d operators, and no %d can reach each other.", p.Quorum, len(p.Operators), p.Quorum)}
 	}
 	since := slices.MinFunc([]time.Time{now.since, p.Close(now.published), now.time.Add(-now.apart)}, time.Time.Compare)
-	why = append(append(why, now.name(unreachable, recovering, failing)...), "It has been stopped for "+now.age(since))
+	why = append(slices.Concat(why, now.whyHalted(), now.name(unreachable, recovering, failing)), "It has been stopped for "+now.age(since))
 	if now.own != nil && now.heard == 1 && running <= 1 {
 		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
 	}
@@ -83,8 +86,15 @@ func (now *situation) age(since time.Time) string {
 	return fmt.Sprintf("at least %s, since %s.", about(now.time.Sub(since)), utc(since))
 }
 
+func (now *situation) whyHalted() (sentences []string) {
+	for number := range now.halts.Operators().All() {
+		sentences = append(sentences, fmt.Sprintf("Operator %d has halted, and says: %.200q.", number, now.halts[number]))
+	}
+	return sentences
+}
+
 func (now *situation) faults() []string {
-	sentences := now.name(unreachable, cutOff, recovering, failing, impaired)
+	sentences := append(now.whyHalted(), now.name(unreachable, cutOff, recovering, failing, impaired)...)
 	if now.unlinked != 0 {
 		sentences = append(sentences, fmt.Sprintf("Links between operators are down, at %v.", now.unlinked))
 	}

@@ -17,7 +17,7 @@ func (o *outages) stoppedSince(now *situation) time.Time {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
-	case now.heard > 0 && !now.stopped():
+	case now.heard > 0 && !now.issuesNothing():
 		o.first = time.Time{}
 	case o.first.IsZero() || now.time.Sub(o.last) > 2*followFront*time.Second || now.apart > 0 && now.apart < now.time.Sub(o.last):
 		o.first = now.time

@@ -106,7 +106,7 @@ func (l *lookUp) nextForPending(status *api.Status) []string {
 		}
 	}
 	when, batch := "within seconds", p.OpenBatch(l.now.time)
-	if l.now.stopped() || l.now.stall > 0 {
+	if l.now.stopped() || l.now.stall > 0 || l.now.issuesNothing() && !status.Revokes {
 		when = "once issuance resumes"
 	} else if !p.Instant && !status.Revokes {
 		when = fmt.Sprintf("when batch %d is published, just after it closes at %s (in %s)", batch, utc(p.Close(batch)), about(p.Close(batch).Sub(l.now.time)))

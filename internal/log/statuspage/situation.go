@@ -33,6 +33,7 @@ const (
 	recovering  condition = "recovering"
 	failing     condition = "failing"
 	impaired    condition = "impaired" // taking part, with something broken
+	halted      condition = "halted"   // endorsing no new certificate
 	cutOff      condition = "cut off"  // running, and in touch with less than a quorum
 )
 
@@ -65,7 +66,8 @@ type situation struct {
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
-	submitted  []string       // the changes of each amendment that waits to be recorded
+	halts      api.Halts
+	submitted  []string // the changes of each amendment that waits to be recorded
 	// This server has the first held batches. At least published exist.
 	held, published uint64
 }
@@ -152,6 +154,7 @@ func (s *Page) askHealth() poll {
 func (now *situation) weigh(reports map[int]*api.Health) {
 	now.heard, now.conditions, now.reasons = len(reports), map[int]condition{}, map[int]string{}
 	all := slices.Collect(maps.Values(reports))
+	now.halts = api.Halts{}
 	now.stall, now.full = api.Stall(now.policy, all), api.BatchIsFull(now.policy, all)
 	var counts []uint64
 	var apart []time.Duration
@@ -170,6 +173,10 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 			now.conditions[number], now.reasons[number] = now.diagnose(h)
 		} else {
 			now.conditions[number] = hearsay(number, reports)
+		}
+		now.halts.Add(number, haltOf(number, reports))
+		if c := now.conditions[number]; now.halts[number] != "" && (c == up || c == impaired) {
+			now.conditions[number] = halted
 		}
 	}
 	for number := range (now.newest.Members() &^ now.policy.Members()).All() {
@@ -224,6 +231,21 @@ func hearsay(number int, reports map[int]*api.Health) condition {
 	return unreachable
 }
 
+// haltOf returns an operator's reason for a halt, by its own word or else by that of most others.
+func haltOf(number int, reports map[int]*api.Health) string {
+	if h := reports[number]; h != nil {
+		return h.Halted
+	}
+	heard := map[string]int{}
+	for _, h := range reports {
+		reason := h.Halts()[number]
+		if heard[reason]++; 2*heard[reason] > len(reports) {
+			return reason
+		}
+	}
+	return ""
+}
+
 // those returns the operators that are in any of the conditions.
 func (now *situation) those(conditions ...condition) (operators policy.Set) {
 	for number, c := range now.conditions {
@@ -234,8 +256,13 @@ func (now *situation) those(conditions ...condition) (operators policy.Set) {
 	return operators
 }
 
-// stopped reports whether too few operators are up to issue.
+// stopped reports whether too few operators are up to sign anything.
 func (now *situation) stopped() bool {
+	return now.heard > 0 && now.those(up, impaired, halted).Len() < now.policy.Quorum
+}
+
+// issuesNothing is stopped, and is also true if halts have stopped only new certificates.
+func (now *situation) issuesNothing() bool {
 	return now.heard > 0 && now.those(up, impaired).Len() < now.policy.Quorum
 }
 

@@ -231,7 +231,7 @@ func (s *Page) resultPage(ctx context.Context, q query) *document {
 	if link := q.link(); len(link) > maxLinkSize {
 		p.Form = link[len("?"):]
 	}
-	if now.stopped() || now.stall > 0 || now.forked {
+	if now.issuesNothing() || now.stall > 0 || now.forked {
 		if p.Headline = now.headline(); p.Headline.Elsewhere != nil {
 			p.Headline.Elsewhere = l.elsewhere()
 		}

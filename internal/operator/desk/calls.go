@@ -102,15 +102,27 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 	}
 	d.report(ctx, c)
 	for i, r := range c.results {
-		switch {
-		case r.Status == nil || r.Status.State != api.Pending:
-		case closed != nil: // The answers may not be reaching this door.
-			c.results[i] = frontdoor.Result{Err: closed}
-		default:
+		if r.Status == nil || r.Status.State != api.Pending {
+			continue
+		}
+		// The answers may not be reaching a door that is closed.
+		if why := cmp.Or(closed, d.halted(entries[i].Request)); why != nil {
+			c.results[i] = frontdoor.Result{Err: why}
+		} else {
 			r.Status.RetryAfter = away.Seconds()
 		}
 	}
 	return c.results, nil
+}
+
+// halted returns an *api.RetryError if halts keep a request from a first entry.
+func (d *Desk) halted(r *request.Request) error {
+	if d.with.Halted != nil && r.Revocation == nil {
+		if why := d.with.Halted(); why != nil {
+			return why
+		}
+	}
+	return nil
 }
 
 // Submit takes requests whose proofs are good, with no line and no allowance, and returns once all are
@@ -197,7 +209,12 @@ func (d *Desk) seat(s seat, logged *api.Status, wasOpen bool) {
 	case s.inside:
 		d.open(e.ID, e.Request, &admitted{seats: seats{s}})
 	default:
-		d.queue(s)
+		if s.results[s.index].Err = d.halted(e.Request); s.results[s.index].Err == nil {
+			d.queue(s)
+			return
+		}
+		d.with.Refused(1)
+		s.advance(done)
 	}
 }
 

@@ -83,6 +83,8 @@ type Options struct {
 	DiskFull func() bool
 	// Unable reports whether no request for a certificate can have a yes here.
 	Unable func() bool
+	// Halted returns why no new certificate can be had, if halts have a part in that. It may be nil.
+	Halted func() *api.RetryError
 
 	Now   func() time.Time // the operator's clock, for batches
 	Weigh func(line.Owner) line.Weights

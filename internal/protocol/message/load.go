@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A Load is what an operator tells one front door of its room. The zero value has none.
@@ -16,6 +17,8 @@ type Load struct {
 	Unable bool
 	// Serves says that its own front door takes new orders, and has room for them.
 	Serves bool
+	// Halted is why it endorses no new certificate, or "". It may be any bytes.
+	Halted string
 }
 
 func (l Load) write(w *wire.Writer) {
@@ -25,6 +28,7 @@ func (l Load) write(w *wire.Writer) {
 	w.U64(uint64(l.Disk))
 	w.Bool(l.Unable)
 	w.Bool(l.Serves)
+	w.Bytes([]byte(l.Halted))
 }
 
 func readLoad(r *wire.Reader) Load {
@@ -40,5 +44,6 @@ func readLoad(r *wire.Reader) Load {
 		l.Fit[standing] = names()
 	}
 	l.Disk, l.Unable, l.Serves = int64(r.U64()), r.Bool(), r.Bool()
+	l.Halted = string(r.Raw(r.Count(request.MaxReason)))
 	return l
 }

@@ -19,15 +19,28 @@ type Load struct {
 // SetLoad sets what the next pulses say. The core keeps the map.
 func (c *Core) SetLoad(l Load) { c.peers.load = l }
 
-// Able returns the operators in force that are up, less any that can store no yes. One that is
+// Able returns the operators in force that are up, less any that can store no yes or have halted. One that is
 // recovering is among them, since it is worth waiting for.
 func (s *Summary) Able() (able policy.Set) {
 	for _, p := range s.present() {
-		if !p.Load.Unable {
+		if !p.Load.Unable && p.Load.Halted == "" {
 			able = able.With(p.Operator)
 		}
 	}
 	return able
+}
+
+// Halted returns the operators in force whose last word was that they have halted, even if they are down now.
+func (s *Summary) Halted() (halted policy.Set) {
+	for i := range s.Peers {
+		if s.Peers[i].Load.Halted != "" {
+			halted = halted.With(s.Peers[i].Operator)
+		}
+	}
+	if s.Self.Load.Halted != "" {
+		halted = halted.With(s.Self.Operator)
+	}
+	return halted
 }
 
 // Credit returns how many names the front door may have let in so far: what had arrived, and

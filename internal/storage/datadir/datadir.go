@@ -106,13 +106,25 @@ func writeIdentity(dir wal.FS, id identity) error {
 	return errors.Join(err, f.Sync(), f.Close(), dir.Sync())
 }
 
+func readIdentity(dir string) ([]byte, error) {
+	data, err := os.ReadFile(filepath.Join(dir, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a data directory: mount its disk, or create it with `lantern init`", dir)
+	}
+	return data, err
+}
+
+// Exists reports whether dir is some operator's data directory.
+func Exists(dir string) error {
+	_, err := readIdentity(dir)
+	return err
+}
+
 // Check reports whether dir is a whole data directory of the given operator.
 // It takes no lock.
 func Check(dir string, p *policy.Policy, number int) error {
-	data, err := os.ReadFile(filepath.Join(dir, identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is not a data directory: mount its disk, or create it with `lantern init`", dir)
-	} else if err != nil {
+	data, err := readIdentity(dir)
+	if err != nil {
 		return err
 	}
 	var id identity

@@ -1,0 +1,125 @@
+//go:build drill
+
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// awaitText waits until a URL answers with a status, and all the texts.
+func (o *owner) awaitText(url string, status int, texts ...string) {
+	o.Helper()
+	o.eventually(func() error {
+		answer, err := http.Get(url)
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		body, _ := io.ReadAll(answer.Body)
+		for _, text := range texts {
+			if answer.StatusCode != status || !strings.Contains(string(body), text) {
+				return fmt.Errorf("%s answers %d, and may lack %q: %.3000s", url, answer.StatusCode, text, body)
+			}
+		}
+		return nil
+	})
+}
+
+func TestThreeHaltsStopNewCertificatesAndNothingElse(t *testing.T) {
+	t.Parallel()
+	const reason = `Looking into <b>"http-01"</b>`
+	lab := startLab(t, labtest.Options{Scenario: consortium(10 * time.Second)})
+	ctx, site := t.Context(), newOwner(t, lab, 1, "native.test")
+	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
+	begin := func(name string) *acmeclient.Order {
+		o := must(a.NewOrder(ctx, name))
+		token := must(a.Challenge(ctx, o.Authorizations[0], request.DNS01)).Token
+		check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(a.Key))))))))
+		return o
+	}
+	finish := func(o *acmeclient.Order) *mtc.Certificate {
+		check(t, a.Validate(ctx, o, request.DNS01))
+		check(t, a.Finalize(ctx, o, newKey()))
+		return must(mtc.ParseCertificate(must(a.Collect(ctx, o))[0]))
+	}
+	says := func(ok bool, want string, args ...string) {
+		t.Helper()
+		began := time.Now()
+		out, err := site.command(ctx, lab.Lantern, args...).CombinedOutput()
+		if t.Logf("%v took %v:\n%s", args, time.Since(began), out); (err == nil) != ok || !strings.Contains(string(out), want) {
+			t.Errorf("%v ends with %v, and should say %q", args, err, want)
+		}
+	}
+	halt := func(n int, want string) {
+		says(true, want, "halt", "--config", lab.Operator(n).Config, "--reason", reason)
+	}
+	native := func(out string) []string {
+		return []string{"request", "--policy", lab.PolicyPath, "--operator", "1", "--standalone", site.address(), "--out", out, site.name}
+	}
+
+	// Two halts stop nobody, even at their own doors.
+	says(false, "one line", "halt", "--config", lab.Operator(1).Config, "--reason", "two\nlines")
+	halt(1, "Operator 1 has halted")
+	halt(2, "Operator 2 has halted")
+	first := begin("two.test")
+	if c := finish(first); policy.Set(c.Validators) != policy.Set(0).With(3).With(4).With(5).With(6).With(7) {
+		t.Errorf("with 1 and 2 halted, the validators are %v", c.Validators)
+	}
+	says(true, "", native("first")...)
+	says(true, "operator 2 has halted", "status", "--policy", lab.PolicyPath)
+
+	// The third halts while it is stopped, with one order ready and another pending.
+	ready, pending := begin("ready.test"), begin("pending.test")
+	check(t, a.Validate(ctx, ready, request.DNS01))
+	check(t, lab.Operator(3).Stop())
+	halt(3, "holds from its next start")
+	check(t, lab.Operator(3).Start())
+	lab.Operator(2).Kill()
+	check(t, lab.Operator(2).Start())
+	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_halted_operators 3", `lantern_halted{operator="3",reason="Looking`, "lantern_spare_operators -1")
+	for n := 1; n <= 7; n++ {
+		site.awaitText(lab.Operator(n).URL+"/v1/health", http.StatusOK, "Looking into")
+		site.awaitText(lab.Operator(n).URL+"/acme/health", http.StatusOK, "ok")
+	}
+	_, refused := a.NewOrder(ctx, "late.test")
+	for _, err := range []error{refused, a.Finalize(ctx, ready, newKey())} {
+		p, _ := errors.AsType[*acmeclient.Problem](err)
+		if p == nil || p.Status != http.StatusServiceUnavailable || p.RetryAfter < 30*time.Second || !strings.Contains(p.Detail, fmt.Sprintf("have halted: %q", reason)) {
+			t.Errorf("in a halt, a client gets %#v", err)
+		}
+	}
+	check(t, a.Validate(ctx, pending, request.DNS01))
+	says(false, "issuance is halted", append(native("second"), "--timeout", "3s")...)
+	says(false, "issuance is halted", "status", "--policy", lab.PolicyPath)
+	if out, _ := site.command(ctx, lab.Lantern, "doctor", "--quick", "--config", lab.Operator(5).Config).CombinedOutput(); !strings.Contains(string(out), "have halted") {
+		t.Errorf("doctor says:\n%s", out)
+	}
+	site.awaitText(lab.Operator(5).URL, http.StatusOK, "Issuance is halted", "Operator 3 has halted", "&lt;b&gt;")
+
+	// Downloads, key changes, revocation by a challenge, and closes go on.
+	entry := must(mtc.ParseCertificate(must(a.Collect(ctx, first))[0])).Index
+	changeKey(t, must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey())), newKey())
+	victim := newOwner(t, lab, 1, "two.test")
+	says(true, "has revoked certificate", "revoke", "--policy", lab.PolicyPath, "--entry", fmt.Sprint(entry), "--standalone", victim.address())
+	if check(t, a.Poll(ctx, ready)); ready.Status != "ready" {
+		t.Errorf("the order that was ready is %s", ready.Status)
+	}
+
+	says(true, "Operator 3 has resumed", "resume", "--config", lab.Operator(3).Config)
+	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_halted_operators 2")
+	finish(ready)
+	finish(pending)
+	says(true, "", native("third")...)
+}
