@@ -33,7 +33,7 @@ linters:
           deny:
             - { pkg: github.com/lantern-trust/lantern/internal/log, desc: it is above }
         protocol:
-          files: ["**/internal/protocol/**", "!$test"]
+          files: ["**/internal/protocol/**", "**/internal/legacy/lane/*", "**/internal/legacy/tally/*", "**/internal/legacy/pledge/*", "!$test"]
           deny:
             - { pkg: github.com/lantern-trust/lantern/internal/storage, desc: the protocol does no I/O }
             - { pkg: github.com/lantern-trust/lantern/internal/base, desc: the protocol does no I/O }
@@ -55,7 +55,7 @@ linters:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|Tick)$', msg: the protocol has no clock }
   exclusions:
     rules:
-      - { linters: [forbidigo], path-except: internal/protocol/ }
+      - { linters: [forbidigo], path-except: "internal/(protocol|legacy/(lane|tally|pledge))/" }
       - { linters: [forbidigo], path: _test\.go }
     presets:
       - std-error-handling

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+	"github.com/lantern-trust/lantern/internal/legacy/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"

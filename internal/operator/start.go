@@ -11,8 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/legacy/upgrade"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/operator/upgrade"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 )
 
@@ -39,7 +40,7 @@ func (o *Operator) peerCalls() http.Handler {
 // written that would keep an earlier release from the data directory.
 func (o *Operator) issue(ctx context.Context) error {
 	defer o.anteroom.Close()
-	start, err := o.upgrade.Start(ctx)
+	start, err := o.firstSlice(ctx)
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -67,6 +68,15 @@ func (o *Operator) issue(ctx context.Context) error {
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.collectFromLeavers(ctx) })
 	return g.Wait()
+}
+
+// firstSlice returns slice 0, which is nil if the log began in format 3. Only a policy that formats 1
+// and 2 could run under leaves that for the operators to agree on.
+func (o *Operator) firstSlice(ctx context.Context) (*apply.State, error) {
+	if o.policy.Founding().NeedsSlices() {
+		return nil, o.dir.Upgrade()
+	}
+	return o.upgrade.Start(ctx)
 }
 
 // awaitACME is openACME, tried each second while damaged orders cannot be copied, until ctx ends.

@@ -9,8 +9,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"

@@ -13,11 +13,11 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
+	"github.com/lantern-trust/lantern/internal/legacy/upgrade"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
-	"github.com/lantern-trust/lantern/internal/operator/upgrade"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"

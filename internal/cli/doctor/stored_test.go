@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"

@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/legacy/tally"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/revocation"
@@ -64,7 +65,7 @@ func (a *Author) closeWhole(number uint64, outline bundle.Outline) {
 	}
 	edge, head := a.Format.AppendBatch(a.edge, outline.Full, outline.Last)
 	list := tally.NewList(a.Policy, tally.Header{Format: window.Format1, Batch: number, Previous: previous, Edge: edge}, nil)
-	kept := a.Lists[max(len(a.Lists)-int(number-tally.FirstKept(a.Policy, number)), 0):]
+	kept := a.Lists[max(len(a.Lists)-int(number-apply.FirstKept(a.Policy, number)), 0):]
 	a.Lists = append(kept[:len(kept):len(kept)], list)
 	a.Window, a.edge = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name), edge
 }

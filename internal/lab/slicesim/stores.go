@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/legacy/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/ending/endingtest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/legacy/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
-	"github.com/lantern-trust/lantern/internal/protocol/pledge"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/request"

@@ -14,10 +14,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/legacy/upgrade"
+	"github.com/lantern-trust/lantern/internal/legacy/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
-	"github.com/lantern-trust/lantern/internal/operator/upgrade"
-	"github.com/lantern-trust/lantern/internal/operator/upgrade/upgradetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"

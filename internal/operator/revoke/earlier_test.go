@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"

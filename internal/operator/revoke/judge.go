@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"

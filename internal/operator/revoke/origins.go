@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/legacy/archive"
+	"github.com/lantern-trust/lantern/internal/legacy/tally"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
-	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )

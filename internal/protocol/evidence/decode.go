@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/legacy/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"

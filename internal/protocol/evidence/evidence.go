@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lantern-trust/lantern/internal/legacy/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -49,14 +48,14 @@ func readTerms(r *wire.Reader) Terms {
 func writeVerdict(w *wire.Writer, v request.Verdict) {
 	w.Bool(!v.Yes())
 	if !v.Yes() {
-		lane.WriteNo(w, v)
+		wire.WriteNo(w, v)
 	}
 }
 
 // readVerdict decodes a verdict, whose detail is short and printable.
 func readVerdict(r *wire.Reader) request.Verdict {
 	if r.Bool() {
-		return lane.ReadNo(r)
+		return wire.ReadNo(r)
 	}
 	return request.Verdict{}
 }

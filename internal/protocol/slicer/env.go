@@ -8,7 +8,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -55,7 +54,7 @@ func (e *env) serves(batch uint64) bool {
 
 // horizon returns the oldest batch that can have entries of a request which counts in the given one.
 // No amendment moves it back, to where peers have pruned.
-func (e *env) horizon(batch uint64) uint64 { return tally.FirstKept(e.newest, batch) }
+func (e *env) horizon(batch uint64) uint64 { return apply.FirstKept(e.newest, batch) }
 
 // others returns every peer, those about to join and those just gone among them.
 func (e *env) others() policy.Set { return e.roster &^ only(e.Self) }
