@@ -201,11 +201,11 @@ groups:
           runbook: Lost disk
 
       - alert: LanternWitnessNotCosigning
-        expr: lantern_witness_cosigning == 0
+        expr: lantern_witnesses_failing > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The witness {{ $labels.witness }} does not cosign the checkpoints of {{ $labels.instance }}."
+          summary: "An outside witness does not cosign the checkpoints of {{ $labels.instance }}."
           runbook: A witness does not cosign
 
       - alert: LanternPanic

@@ -57,9 +57,7 @@ func (o *Operator) publicHandler() http.Handler {
 	mux.Handle(nameindex.Pattern, o.whenCaughtUp(o.names))
 	mux.HandleFunc(api.PathNotice, o.board.ServePublic(clerk{o}.Current))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
-	if o.witnesses != nil {
-		reads.ServeWitnessed(o.witnesses.Cosigned)
-	}
+	reads.ServeWitnessed(o.witnesses.Cosigned)
 	o.metrics.MustRegister(reads)
 	mux.Handle("/", o.whenCaughtUp(reads))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -42,17 +43,17 @@ type Pusher struct {
 	store     *logstore.Store
 	http      *http.Client
 	log       *slog.Logger
-	cosigning *prometheus.GaugeVec
+	failing   prometheus.Gauge
 	held      sync.Map // of checkpoints, by the path that serves each
 }
 
-// NewPusher returns a pusher to the witnesses of a policy.
+// NewPusher returns a pusher to the witnesses of a policy, which may be nil.
 func NewPusher(p *Policy, store *logstore.Store, metrics prometheus.Registerer, log *slog.Logger) *Pusher {
 	return &Pusher{
-		witnesses: p.witnesses, store: store, http: logclient.NewHTTPClient(), log: log,
-		cosigning: promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
-			Name: "lantern_witness_cosigning", Help: "1 if an outside witness cosigned the last checkpoint that it was offered, and 0 if not.",
-		}, []string{"witness"}),
+		witnesses: cmp.Or(p, new(Policy)).witnesses, store: store, http: logclient.NewHTTPClient(), log: log,
+		failing: promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+			Name: "lantern_witnesses_failing", Help: "Outside witnesses that did not cosign the last checkpoint that they were offered.",
+		}),
 	}
 }
 
@@ -67,25 +68,30 @@ func (p *Pusher) Cosigned(path string) []byte {
 func (p *Pusher) Run(ctx context.Context, operator int) {
 	var all sync.WaitGroup
 	for _, w := range p.witnesses {
-		all.Go(func() {
-			var reported string
-			for wait := time.Duration(0); pace.For(ctx, wait); wait = p.untilTurn(operator) {
-				err := p.push(ctx, w)
-				if ctx.Err() != nil || errors.Is(err, errNoCheckpoint) {
-					continue
-				}
-				if err == nil {
-					p.cosigning.WithLabelValues(w.Key.Name()).Set(1)
-					reported = ""
-				} else if p.cosigning.WithLabelValues(w.Key.Name()).Set(0); err.Error() != reported {
-					reported = err.Error()
-					p.log.Warn("a witness has not cosigned", "witness", w.Key.Name(), "error", err)
-				}
-			}
-		})
+		all.Go(func() { p.follow(ctx, w, operator) })
 	}
 	all.Wait()
 	p.http.CloseIdleConnections()
+}
+
+// follow pushes to one witness, and logs each new cause of failure.
+func (p *Pusher) follow(ctx context.Context, w witness.Witness, operator int) {
+	var last error
+	for wait := time.Duration(0); pace.For(ctx, wait); wait = p.untilTurn(operator) {
+		err := p.push(ctx, w)
+		switch {
+		case ctx.Err() != nil, errors.Is(err, errNoCheckpoint):
+			continue
+		case last == nil && err != nil:
+			p.failing.Inc()
+		case last != nil && err == nil:
+			p.failing.Dec()
+		}
+		if err != nil && (last == nil || err.Error() != last.Error()) {
+			p.log.Warn("a witness has not cosigned", "witness", w.Key.Name(), "error", err)
+		}
+		last = err
+	}
 }
 
 func (p *Pusher) untilTurn(operator int) time.Duration {
