@@ -41,6 +41,8 @@ func (s *Server) awaitRoom(c *call, account, key string) error {
 		Owner: line.Owner{Source: sourceOf(c.Request), Account: account}, rank: newcomers, key: key,
 		repeated: !s.encores.of(s.idOf(c)).began.IsZero(), room: serve.RoomFor(c.Context()), outlasted: c.outlasted,
 	}
+	follows, stays := c.goesRound()
+	a.once = !follows && !stays
 	own, special := s.limits.overrideOf(account)
 	switch standing := s.Orders.Line.Standing(a.Owner); {
 	case special || c.customer != nil:

@@ -137,10 +137,7 @@ func (s *Server) encore(c *call, err error) error {
 	case time.Until(c.deadline) > leastHold:
 		return err
 	}
-	var (
-		follows = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
-		stays   = strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
-	)
+	follows, stays := c.goesRound()
 	switch {
 	case !follows && !stays, time.Since(s.encores.note(s.idOf(c), c.tour, c.arrived)) >= encoreTime:
 		return err
@@ -148,4 +145,10 @@ func (s *Server) encore(c *call, err error) error {
 		return again(c.signed)
 	}
 	return redirect("this operator is busy, catching up, cut off or out of disk; send the call again")
+}
+
+// goesRound reports whether a call can outlast one hold: by a redirect that its client follows, or since that stays for its answer.
+func (c *call) goesRound() (follows, stays bool) {
+	follows = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
+	return follows, strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
 }

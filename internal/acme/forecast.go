@@ -15,8 +15,10 @@ import (
 // lately finished, which by Little's law each take about [orderTime]. The rest wait before they exist, where they cost nothing.
 
 const (
-	// orderTime is well over what an order takes at a door that keeps up.
-	orderTime = 8 * time.Second
+	// orderTime is twice what an order takes across continents, at a door that keeps up. With less, a slow door stands idle.
+	orderTime = 12 * time.Second
+	// Small accounts may exceed the limit by as many as the others have taken, up to one part in smallExcess. So they do not wait for those to finish.
+	smallExcess = 3
 	// leastUnderWay is how many orders may be under way with none to show.
 	leastUnderWay = 64
 	// idleTime is how long an order counts before its client asks for a challenge.
@@ -24,21 +26,24 @@ const (
 	// An order counts until one that began so much later has its certificate, and for so long at most.
 	overtakenBy, longestCounted = 10 * time.Second, time.Minute
 
-	// burstTime is how long after it began a queue may keep those who have joined it. Later they wait for one call's time at most.
-	burstTime = time.Minute
+	// burstTime is how long after it began a queue may keep those who have joined it. Later they wait for longestWait at most,
+	// which with the orders under way a door at half its load works off in a minute.
+	burstTime, longestWait = time.Minute, 15 * time.Second
 	// lookEvery is how often a door with a queue looks whether it has time to spare.
 	lookEvery = 50 * time.Millisecond
 	// sparePerCore is how many more orders it then takes.
 	sparePerCore = 8
 	// promptLook is how late those looks are, on average, while the CPU keeps up.
 	promptLook = 3 * time.Millisecond
+	// surePerCore is how many may be under way however late they are, since a virtual machine's timers are late at any load.
+	surePerCore = 128
 	// probeEvery is how often a door with no time to spare takes one order anyway, since only a new one can overtake those that are stuck.
 	probeEvery = time.Second
 
 	// fullAt is the wait of a small account at which a door is full.
 	fullAt = 2 * time.Second
 	// paceSpan is how far back a door looks to say how fast its queue moves.
-	paceSpan = 3 * orderTime
+	paceSpan = 2 * orderTime
 )
 
 // The ranks of those who wait for room.
@@ -49,13 +54,15 @@ var (
 	providers = line.Rank{Name: "providers", Weight: 1}
 )
 
+func isSmall(r line.Rank) bool { return r == returning || r == newcomers }
+
 // roomToWait is what the listener must have for one more of a rank. Small accounts have it shed new clients before it is that
 // short. The calls that an outage has held take as much, and all come here when that ends.
 var roomToWait = map[line.Rank]serve.Room{returning: serve.Tight, newcomers: serve.Tight, failing: serve.Fair, providers: serve.Ample}
 
 // A forecast decides when a door takes an order. It is safe for concurrent use.
 type forecast struct {
-	spareStep int
+	spareStep, sure int
 	// keepsUp takes a trip through the door's queues, and reports whether those for other operators' work are short.
 	keepsUp func() bool
 	// full says that a small account would have to wait, and sheds that it is near a refusal, as of the last look.
@@ -64,9 +71,12 @@ type forecast struct {
 	mu              sync.Mutex
 	underWay        map[string]progressOf // by order, or by an account or a call that is about to make one
 	finished, taken line.Recent
-	overtaken       time.Time // when the newest order began that has its certificate
+	takenByOthers   line.Recent // than small accounts
+	overtaken       time.Time   // when the newest order began that has its certificate
 	swept           time.Time
 	lastTaken       time.Time
+	nextTurn        time.Time     // of those who wait
+	took            time.Duration // on average, from the first challenge. That is less than an order counts for, so the limit can still be reached.
 	spare           int
 
 	waiting line.Queue[*applicant]
@@ -93,6 +103,7 @@ type applicant struct {
 	rank     line.Rank
 	key      string     // under which it will count
 	repeated bool       // it has waited in an earlier call
+	once     bool       // it cannot wait in a later one, so in a burst it goes before those that can
 	room     serve.Room // that the listener has for it
 	turn     chan bool
 	// outlasted says that an outage has held it. Those come together, when the door has no pace to go by, so they are a new burst.
@@ -107,8 +118,8 @@ type refusal struct {
 
 func newForecast(cores int, keepsUp func() bool) *forecast {
 	f := &forecast{
-		spareStep: sparePerCore * cores, keepsUp: keepsUp, underWay: map[string]progressOf{}, spells: map[line.Rank]*spell{},
-		finished: line.Recent{Span: orderTime}, taken: line.Recent{Span: paceSpan},
+		spareStep: sparePerCore * cores, sure: surePerCore * cores, keepsUp: keepsUp, underWay: map[string]progressOf{}, spells: map[line.Rank]*spell{},
+		finished: line.Recent{Span: orderTime}, taken: line.Recent{Span: paceSpan}, takenByOthers: line.Recent{Span: orderTime},
 	}
 	for _, rank := range []line.Rank{returning, newcomers, failing, providers} {
 		f.spells[rank] = new(spell)
@@ -145,8 +156,9 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	a, now := p.Value, time.Now()
-	if f.serve(now); f.hasRoom(now) {
-		f.take(now, a.key)
+	f.serve(now)
+	if small := isSmall(a.rank); (f.waiting.Len() == 0 || small && !f.smallWait()) && f.claim(now, small, false) {
+		f.take(now, a)
 		return nil, true
 	}
 	s := f.spells[a.rank]
@@ -160,7 +172,8 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 	a.turn = make(chan bool, 1)
 	s.waiting++
 	f.crowded = f.crowded || a.room < serve.Fair && roomToWait[a.rank] < serve.Fair
-	if dropped := f.waiting.Join(p, a.rank, a.repeated, a.room < roomToWait[a.rank]); dropped != nil {
+	front := a.repeated || a.once && isSmall(a.rank) && now.Sub(s.began) < burstTime
+	if dropped := f.waiting.Join(p, a.rank, front, a.room < roomToWait[a.rank]); dropped != nil {
 		f.spells[dropped.Value.rank].waiting--
 		dropped.Value.turn <- false
 	}
@@ -181,7 +194,7 @@ func (f *forecast) look() {
 		f.mu.Lock()
 		now := time.Now()
 		f.late, f.spare = f.late+(min(now.Sub(due), lookEvery)-f.late)/8, 0
-		if keepsUp && f.late < promptLook {
+		if keepsUp && (f.late < promptLook || len(f.underWay) < f.sure) {
 			f.spare = f.spareStep
 		} else if now.Sub(f.lastTaken) >= probeEvery {
 			f.spare = min(f.spareStep, 1)
@@ -223,8 +236,11 @@ func (f *forecast) finish(key string, issued bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if since := f.underWay[key].since; issued && since.After(f.overtaken) {
-		f.overtaken = since
+	if o, counts := f.underWay[key]; counts && issued {
+		f.took += (min(now.Sub(o.since), orderTime) - f.took) / time.Duration(f.limit(now, false))
+		if o.since.After(f.overtaken) {
+			f.overtaken = o.since
+		}
 	}
 	delete(f.underWay, key)
 	f.finished.Add(now, 1)
@@ -254,27 +270,47 @@ func (f *forecast) serve(now time.Time) {
 			return !o.begun && now.Sub(o.since) >= idleTime || f.overtaken.Sub(o.since) >= overtakenBy || now.Sub(o.since) >= longestCounted
 		})
 	}
-	for f.waiting.Len() > 0 && f.hasRoom(now) {
+	for f.waiting.Len() > 0 && f.claim(now, f.smallWait(), true) {
 		a := f.waiting.Next().Value
 		f.spells[a.rank].waiting--
-		f.take(now, a.key)
+		f.take(now, a)
 		a.turn <- true
 	}
 }
 
-func (f *forecast) hasRoom(now time.Time) bool { return f.spare > 0 || f.fits(now) }
-
-func (f *forecast) fits(now time.Time) bool {
-	return len(f.underWay) < leastUnderWay+f.finished.Sum(now)
+func (f *forecast) smallWait() bool {
+	return f.spells[returning].waiting+f.spells[newcomers].waiting > 0
 }
 
-func (f *forecast) take(now time.Time, key string) {
-	if !f.fits(now) {
+// limit returns how many orders may be under way.
+func (f *forecast) limit(now time.Time, small bool) int {
+	limit := max(leastUnderWay, f.finished.Sum(now))
+	if small {
+		limit += min(limit/smallExcess, f.takenByOthers.Sum(now))
+	}
+	return limit
+}
+
+// claim reports whether there was room for one more order. Orders that are taken together finish together, and leave each
+// stage idle in turn. So a queue's turns are spread over an order's time, as TCP spreads its window over a round trip.
+func (f *forecast) claim(now time.Time, small, queued bool) bool {
+	limit := f.limit(now, small)
+	if len(f.underWay) >= limit || queued && now.Before(f.nextTurn) {
+		if f.spare <= 0 {
+			return false
+		}
 		f.spare--
 	}
-	f.underWay[key] = progressOf{since: now}
-	f.taken.Add(now, 1)
-	f.lastTaken = now
+	ahead := max(f.nextTurn.Sub(now), -4*lookEvery) + f.took/time.Duration(limit)
+	f.nextTurn = now.Add(min(ahead, time.Second))
+	return true
+}
+
+func (f *forecast) take(now time.Time, a *applicant) {
+	f.underWay[a.key], f.lastTaken = progressOf{since: now}, now
+	if f.taken.Add(now, 1); !isSmall(a.rank) {
+		f.takenByOthers.Add(now, 1)
+	}
 }
 
 // wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.
@@ -287,7 +323,7 @@ func (f *forecast) wait(now time.Time, o line.Owner, rank line.Rank) time.Durati
 // has no pace to go by, so a queue is not taken to be over twice as long as it has lasted.
 func (f *forecast) outlook(now time.Time, o line.Owner, rank line.Rank) (wait, most time.Duration) {
 	age := now.Sub(f.spells[rank].began)
-	return min(f.wait(now, o, rank), 2*age), max(holdPoll-time.Second, burstTime-age)
+	return min(f.wait(now, o, rank), 2*age), max(longestWait, burstTime-age)
 }
 
 func (f *forecast) refuse(now time.Time, a *applicant, mayRepeat bool) *refusal {
@@ -301,7 +337,7 @@ func (f *forecast) report(now time.Time) {
 	for _, rank := range [...]line.Rank{returning, newcomers} {
 		if f.spells[rank].waiting > 0 {
 			wait, most := f.outlook(now, line.Owner{}, rank)
-			full, sheds = full || wait >= fullAt, sheds || f.wait(now, line.Owner{}, rank) >= most-holdPoll*2/3
+			full, sheds = full || wait >= fullAt, sheds || f.wait(now, line.Owner{}, rank) >= most-longestWait*2/3
 		}
 	}
 	f.crowded = false

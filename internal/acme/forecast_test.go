@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -27,6 +28,7 @@ type modelDoor struct {
 	work            chan string
 	outlasted       atomic.Bool
 	room            serve.Room
+	rank            line.Rank
 	owners          sync.WaitGroup
 	serial          atomic.Int64
 	issued, longest atomic.Int64 // the latter is a wait for a turn
@@ -52,9 +54,13 @@ func atModelDoor(t *testing.T, rate int, test func(*modelDoor)) {
 // apply is one call by a new owner, and returns its key.
 func (d *modelDoor) apply() (string, *refusal) {
 	key := strconv.FormatInt(d.serial.Add(1), 10)
+	return key, d.call(applicant{Owner: line.Owner{Source: key}, rank: cmp.Or(d.rank, newcomers), key: key, room: d.room, outlasted: d.outlasted.Load()})
+}
+
+func (d *modelDoor) call(a applicant) *refusal {
 	ctx, cancel := context.WithTimeout(context.Background(), holdPoll)
 	defer cancel()
-	return key, d.admit(ctx, &applicant{Owner: line.Owner{Source: key}, rank: newcomers, key: key, room: d.room, outlasted: d.outlasted.Load()})
+	return d.admit(ctx, &a)
 }
 
 // offer returns the certificates a second while owners come at a rate.
@@ -81,7 +87,7 @@ func TestAnOverloadedDoorKeepsItsRateAndShortQueues(t *testing.T) {
 		atModelDoor(t, rate, func(d *modelDoor) {
 			d.offer(times*rate, 80)
 			for range 6 {
-				if got := d.offer(times*rate, 10); got < rate*9/10 || len(d.work) > leastUnderWay+8*rate || d.length() > 22*rate || !d.full.Load() || !d.sheds.Load() {
+				if got := d.offer(times*rate, 10); got < rate*9/10 || len(d.work) > leastUnderWay+12*rate || d.length() > 18*rate || !d.full.Load() || !d.sheds.Load() {
 					t.Fatalf("at %d times its rate it issues %d, with %d under way and %d waiting; full: %v", times, got, len(d.work), d.length(), d.full.Load())
 				}
 			}
@@ -91,6 +97,92 @@ func TestAnOverloadedDoorKeepsItsRateAndShortQueues(t *testing.T) {
 			}
 		})
 	}
+}
+
+// distantDoor has time for any number of orders, each of which takes some time. Its timers are always late.
+// It returns how many of those who come at a rate it takes in each ten seconds.
+func distantDoor(t *testing.T, cores, rate, spans int, takes time.Duration) (taken []int64) {
+	synctest.Test(t, func(*testing.T) {
+		d := &modelDoor{room: serve.Ample}
+		d.forecast = newForecast(cores, func() bool { time.Sleep(2 * promptLook); return true })
+		d.late = 2 * promptLook
+		for range spans {
+			for range 10 * rate {
+				time.Sleep(time.Second / time.Duration(rate))
+				d.owners.Go(func() {
+					if key, refused := d.apply(); refused == nil {
+						d.issued.Add(1)
+						d.begin(key)
+						time.Sleep(takes)
+						d.finish(key, true)
+					}
+				})
+			}
+			taken = append(taken, d.issued.Swap(0))
+		}
+		d.owners.Wait()
+		time.Sleep(time.Hour)
+	})
+	return taken
+}
+
+func TestADistantDoorWithLateTimersTakesAllThatItCanFinish(t *testing.T) {
+	if taken := distantDoor(t, 8, 400, 12, 9*time.Second); taken[0] < 1000 || taken[11] < 3600 {
+		t.Errorf("of 4,000 in each ten seconds it took %v", taken)
+	}
+}
+
+func TestOrdersThatFinishTogetherAreNotReplacedTogether(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		d.offer(80, 60)
+		d.mu.Lock()
+		keys, before := slices.Collect(maps.Keys(d.underWay)), d.waiting.Len()
+		d.mu.Unlock()
+		for _, key := range keys {
+			d.finish(key, true)
+		}
+		if time.Sleep(time.Second); before-d.length() > len(keys)/3 {
+			t.Errorf("%d finished, and in a second it took %d", len(keys), before-d.length())
+		}
+	})
+}
+
+func TestSmallAccountsDoNotWaitForProvidersOrdersToFinish(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		d.rank = providers
+		d.offer(80, 60)
+		synctest.Wait()
+		d.rank = newcomers
+		for i := range 100 {
+			began := time.Now()
+			if _, refused := d.apply(); refused != nil || time.Since(began) > 0 {
+				t.Fatalf("small account %d waited for %v: %v", i, time.Since(began), refused)
+			}
+		}
+	})
+}
+
+func TestABurstLosesNoClientThatCannotWaitPastOneCall(t *testing.T) {
+	atModelDoor(t, 40, func(d *modelDoor) {
+		var lost atomic.Int64
+		for i := range 1600 { // 40 s of work
+			time.Sleep(10 * time.Second / 1600)
+			d.owners.Go(func() {
+				a := applicant{Owner: line.Owner{Source: strconv.Itoa(i)}, rank: newcomers, key: strconv.Itoa(i), room: serve.Ample, once: i%4 == 0}
+				for refused := d.call(a); refused != nil; refused = d.call(a) {
+					if a.repeated = true; a.once || !refused.repeat {
+						lost.Add(1)
+						return
+					}
+				}
+				d.begin(a.key)
+				d.work <- a.key
+			})
+		}
+		if d.owners.Wait(); lost.Load() > 0 {
+			t.Errorf("%d were lost", lost.Load())
+		}
+	})
 }
 
 // A door with no quorum holds calls until its listener's room is tight.

@@ -26,7 +26,8 @@ type Shared struct {
 	Aside bool
 	// Unsure says that those servers may all stand aside too. It then goes on listening, since a client that they all refuse gives up.
 	Unsure bool
-	// Busy says that it has no time for more of them. They are left in the kernel's queue at those addresses, and dropped beyond it.
+	// Busy says that it has no time for more of them. They are left in the kernel's queue at those addresses, and dropped
+	// beyond it. If that lasts, they are refused.
 	Busy bool
 }
 
@@ -120,30 +121,34 @@ func (s *sharedSocket) set(ln *net.TCPListener) {
 	s.changed.Broadcast()
 }
 
-// follow keeps the socket open unless its server stands aside, until ctx ends. Somebody must accept meanwhile.
+// follow keeps the socket open unless its server stands aside or has long been busy, until ctx ends. Somebody must accept meanwhile.
 func (s *sharedSocket) follow(ctx context.Context, shared func() Shared, failed func(error)) {
 	for running, backlog := true, 0; ; running = pace.For(ctx, followPause) {
 		s.mu.Lock()
 		open := s.open
 		s.mu.Unlock()
 		now := shared()
-		switch want := running && (!now.Aside || now.Unsure); {
+		next := s.valve.look(time.Now(), now.Busy)
+		if now.Unsure {
+			next = max(next, leastQueued)
+		} else if now.Aside {
+			next = 0
+		}
+		switch want := running && next > 0; {
 		case open != nil && !want:
 			s.valve.open()
 			s.shut(open)
-		case open != nil:
-			if next := s.valve.look(time.Now(), now.Busy); next != backlog {
-				backlog = next
-				setBacklog(open, backlog)
-			}
-		case want:
-			backlog = 0
+		case open == nil && want:
 			if ln, err := listenTCP(s.address.String()); err != nil {
 				failed(err)
 			} else {
+				setBacklog(ln.(*net.TCPListener), next)
 				s.set(ln.(*net.TCPListener))
 			}
+		case open != nil && next != backlog:
+			setBacklog(open, next)
 		}
+		backlog = next
 		if !running {
 			return
 		}

@@ -12,7 +12,8 @@ import (
 )
 
 // To refuse a client in words takes a handshake and three calls, which is a fifth of what it takes to serve it.
-// To drop its SYN takes nothing, and it tries again or goes to the name's next address.
+// To drop its SYN takes nothing, and it tries again or goes to the name's next address. That serves a burst. But such a
+// client keeps trying for minutes, so an overload would long outlast its cause. Once it has lasted, the port is closed instead.
 
 const (
 	// queued is how many seconds of handshakes the kernel keeps for a server that sheds, and leastQueued how many at least.
@@ -21,12 +22,15 @@ const (
 	leastPace = 2
 	// shedding is how long a server goes on so after it was last busy or kept a connection waiting, and how far back it looks for its pace.
 	shedding = 10 * time.Second
+	// lasting is how long it sheds before a busy server refuses connections.
+	lasting = 40 * time.Second
 )
 
 // A valve paces the connections of a shared name while its server is busy. It is safe for concurrent use.
 type valve struct {
 	mu      sync.Mutex
 	busyAt  time.Time
+	began   time.Time // to shed
 	limited bool
 	taken   int     // since the last look
 	refused bool    // the last that asked since then
@@ -51,12 +55,15 @@ func (v *valve) take() bool {
 	return true
 }
 
-// look is called after each followPause, and returns how long the kernel's queue may be. The server learns of a
+// look is called after each followPause, and returns how long the kernel's queue may be, or zero for no socket at all. The server learns of a
 // connection only some calls later, so when it has room again it gets no more than twice its late pace.
 func (v *valve) look(now time.Time, busy bool) (backlog int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.pace += (float64(v.taken) - v.pace*followPause.Seconds()) / shedding.Seconds()
+	if now.Sub(v.busyAt) >= shedding {
+		v.began = now
+	}
 	if busy || v.limited && v.refused {
 		v.busyAt = now
 	}
@@ -66,6 +73,9 @@ func (v *valve) look(now time.Time, busy bool) (backlog int) {
 	}
 	if v.limited = now.Sub(v.busyAt) < shedding; !v.limited {
 		return math.MaxInt32 // The kernel has a limit of its own.
+	}
+	if busy && now.Sub(v.began) >= lasting {
+		return 0
 	}
 	return max(int(queued*v.pace), leastQueued)
 }

@@ -1,10 +1,12 @@
 package serve
 
 import (
+	"errors"
 	"io"
 	"math"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,5 +71,49 @@ func TestAValveOpensAtTwiceItsPaceUntilNobodyWaits(t *testing.T) {
 	}
 	if offer(10, shedding+time.Second, false); backlog != math.MaxInt32 {
 		t.Errorf("after the crowd its queue is %d", backlog)
+	}
+}
+
+func TestAServerThatHasLongBeenBusyRefusesConnections(t *testing.T) {
+	t.Parallel()
+	var busy, unsure atomic.Bool
+	busy.Store(true)
+	shared := func() Shared { return Shared{Busy: busy.Load(), Unsure: unsure.Load()} }
+	f := start(t, Server{Shared: shared, SharedAddresses: []string{"127.0.0.79:0"}, Memory: 64 << 20}, sayOK)
+	socket := f.shared[0].Listener.(*sharedSocket)
+	dial := func() error {
+		c, err := net.DialTimeout("tcp", socket.Addr().String(), time.Second/2)
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}
+	refuses := func() bool { return errors.Is(dial(), syscall.ECONNREFUSED) }
+	await(t, "it sheds", func() bool { return !socket.valve.take() })
+	must(t, dial())
+	socket.valve.mu.Lock()
+	socket.valve.began = time.Now().Add(-lasting)
+	socket.valve.mu.Unlock()
+	await(t, "it refuses", refuses)
+	unsure.Store(true)
+	await(t, "it listens while it is cut off", func() bool { return dial() == nil })
+	unsure.Store(false)
+	await(t, "it refuses again", refuses)
+	busy.Store(false)
+	await(t, "it listens again", func() bool { return dial() == nil })
+}
+
+func TestEachBurstHasItsTimeBeforeAValveRefuses(t *testing.T) {
+	var v valve
+	now := time.Now()
+	for range 2 {
+		began := now
+		for v.look(now, true) > 0 && now.Sub(began) < 2*lasting {
+			now = now.Add(followPause)
+		}
+		if now.Sub(began) != lasting {
+			t.Errorf("it refuses after %v", now.Sub(began))
+		}
+		now = now.Add(shedding)
 	}
 }
