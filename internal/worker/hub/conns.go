@@ -35,9 +35,10 @@ func (h *Hub) receive(ctx context.Context, conn net.Conn) context.Context {
 
 // track follows the connections. One for calls becomes active as soon as it speaks HTTP/2.
 func (h *Hub) track(conn net.Conn, state http.ConnState) {
-	if state == http.StateActive {
+	switch state {
+	case http.StateActive:
 		h.welcome(conn.(*tls.Conn))
-	} else if state == http.StateClosed {
+	case http.StateClosed:
 		for _, places := range []*sync.Map{&h.guests, &h.conns} {
 			if leave, ok := places.LoadAndDelete(conn); ok {
 				leave.(func())()

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -51,6 +52,12 @@ func newCore(t *testing.T, workers map[string][]credential.Role) core {
 			})
 		}))
 	}
+	c.HandleLinks("/link", credential.Check, link.Handler(func(ctx context.Context, l *link.Link[int, int]) error {
+		return l.Run(ctx, func(n *int) error {
+			l.Send(new(1 / *n))
+			return nil
+		})
+	}))
 	c.HandleClients("/clients", clientsMemory, http.NotFoundHandler())
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -73,6 +80,16 @@ func (c core) call(as, path string) (int, error) {
 	}
 	c.Cleanup(func() { resp.Body.Close() })
 	return resp.StatusCode, nil
+}
+
+// link returns when the core has answered an item, on a link that lasts as long as the test.
+func (c core) link(as, path string, item int) error {
+	own, err := credential.Load(filepath.Join(c.dir, as))
+	check(c.T, err)
+	l, outcomes := link.Dial[int, int](link.NewTransport(c.address, own.TLS()), path), make(chan error, 2)
+	l.Send(&item)
+	go func() { outcomes <- l.Run(c.Context(), func(*int) error { outcomes <- nil; return nil }) }()
+	return <-outcomes
 }
 
 func (c core) await(what string, condition func() bool) {
@@ -111,6 +128,24 @@ func TestAWorkerOfAnotherReleaseIsFailingUntilItIsUpgraded(t *testing.T) {
 			t.Errorf("after a call of %s, %s", step[0], got)
 		}
 	}
+}
+
+func TestALinkOfAnotherReleaseIsKnownAtBothEnds(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both()})
+	if err := c.link("a", "/later-link", 1); !errors.Is(err, link.ErrOtherRelease) {
+		t.Errorf("the link ended with %v", err)
+	}
+	if got := fmt.Sprint(c.Roll()[0]); !strings.HasPrefix(got, "a is failing: it runs a release") {
+		t.Error(got)
+	}
+}
+
+func TestAPanicAtAnItemEndsOnlyItsLink(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both()})
+	if err := c.link("a", "/link", 0); err == nil {
+		t.Error("the core divided by zero")
+	}
+	check(t, c.link("a", "/link", 1))
 }
 
 func TestADismissedWorkerIsCutOff(t *testing.T) {

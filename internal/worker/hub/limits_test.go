@@ -54,6 +54,19 @@ func TestAWorkerHasFewConnectionsAndLinks(t *testing.T) {
 	check(t, err)
 }
 
+func TestLinksCountAsAWorkersConnections(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"thief": both()})
+	for range limit.WorkerConnections.Most {
+		check(t, c.link("thief", "/link", 1))
+	}
+	if err := c.link("thief", "/link", 1); err == nil {
+		t.Error("it has one more link")
+	}
+	if _, err := c.call("thief", "check"); err == nil {
+		t.Error("it has one more connection")
+	}
+}
+
 func TestAnswersThatAWorkerDoesNotTakeAreChargedToIt(t *testing.T) {
 	for path, most := range map[string]int{"/clients": clientsMemory / callCost, "/check": limit.WorkerCalls.Most, "/nowhere": limit.WorkerCalls.Most} {
 		t.Run(path, func(t *testing.T) {
