@@ -226,8 +226,13 @@ func TestAnEndorserKeepsTheRequestAcrossARestartAndDoesNotSubmitIt(t *testing.T)
 	inWorld(t, Config{}, func(w *world) {
 		o := w.finalized(w.owner(), "a.test")
 		time.Sleep(time.Minute)
-		w.restartFrom(2, w.dirs[2])
 		orders, r := w.operator(2).Orders, w.requests[o.Request]
+		if orders.Request(idOf(o)) != nil || !orders.Keep(1, seal.Item{Request: r, ID: o.Request, Stamp: r.Batch}) {
+			t.Fatal("a yes has put the request with the orders, or they cannot keep it")
+		}
+		time.Sleep(time.Second)
+		w.restartFrom(2, w.dirs[2])
+		orders = w.operator(2).Orders
 		want := seal.Ward{ID: o.Request, Order: idOf(o), Door: 1, Stamp: r.Batch, Size: r.Size()}
 		if !slices.Equal(orders.Wards(), []seal.Ward{want}) || !slices.Equal(orders.Request(want.Order).Proof, r.Proof) || w.operator(2).server.Status(o.Request) != nil {
 			t.Fatalf("it keeps %+v", orders.Wards())

@@ -15,6 +15,17 @@ func (s *Orders) Wards() (wards []seal.Ward) {
 	return wards
 }
 
+// Keep is [order.Machine.Keep].
+func (s *Orders) Keep(door int, it seal.Item) (possible bool) {
+	if s.DiskFails() {
+		return true
+	}
+	c := order.NewCase(s.Policy, it.Request)
+	s.warmIn(c.Order, it.Request.Batch)
+	s.ahead(func(m *order.Machine) { possible = m.Keep(c, door, it) })
+	return possible
+}
+
 // Request returns that of a ward, or nil.
 func (s *Orders) Request(id mtc.Hash) (r *request.Request) {
 	if o := s.warm(id); o != nil {

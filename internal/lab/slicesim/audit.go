@@ -132,6 +132,10 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 					r.noteChange(l.process, outcome.Change)
 				}
 			}
+		case message.SliceParcel:
+			if c, err := seal.ParseParcel(r.newest, body); err == nil {
+				l.noteParcel(c, e.Batch)
+			}
 		case message.SliceSnapshot:
 			if state, err := apply.ParseState(r.newest, body); err == nil {
 				noted = max(noted, state.Number())

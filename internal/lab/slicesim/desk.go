@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -116,10 +117,6 @@ func (d desk) Grant(parcel seal.Ref, it seal.Item, was verdict.Order) request.Ve
 		if f.evidence = true; s.isOrder() && !mending {
 			f.order = was.Bind(it)
 		}
-		if s.order.placed == nil && parcel.Door != d.number && it.MakesWard() {
-			f.ward = it.Ward(it.Request.OrderID(d.run.policy), parcel.Door)
-			d.run.byOrder[f.ward.Order] = s.order
-		}
 		if f != d.fileOf(s) {
 			d.unsynced[s.order] = f
 		}
@@ -147,6 +144,51 @@ func (l *life) Wards() []seal.Ward {
 	}
 	slices.SortFunc(wards, func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	return wards
+}
+
+func (d desk) Keep(door int, it seal.Item) (possible bool) {
+	d.run.count("requests that outlasted their parcels")
+	s := d.run.byID[it.ID]
+	if s.order.placed != nil {
+		possible = true
+		d.atOrders(func() { possible = d.orderer.Keep(order.NewCase(d.run.policy, it.Request), door, it) })
+		return possible
+	}
+	f := d.fileOf(s)
+	f.ward = it.Ward(it.Request.OrderID(d.run.policy), door)
+	d.run.byOrder[f.ward.Order], d.unsynced[s.order] = s.order, f
+	_ = d.Sync() // The core asks again.
+	return true
+}
+
+// A writtenAt is a parcel or a request in one operator's write-ahead log.
+type writtenAt struct {
+	operator int
+	parcel   mtc.Hash
+	request  request.ID
+}
+
+// noteParcel takes one that is being written.
+func (l *life) noteParcel(c *seal.Parcel, until uint64) {
+	l.run.until[writtenAt{operator: l.number, parcel: c.Name}] = until
+	for _, it := range c.Items {
+		at := writtenAt{operator: l.number, request: it.ID}
+		l.run.until[at] = max(l.run.until[at], until)
+	}
+}
+
+// read is that of a write-ahead log which drops all that pruning may.
+func (l *life) read(name mtc.Hash) ([]byte, error) {
+	if l.run.until[writtenAt{operator: l.number, parcel: name}] < l.pruned {
+		return nil, wal.ErrNotFound
+	}
+	return l.wal.Read(name)
+}
+
+// hasRequest reports whether an order's request is on the disk, in a parcel or with the orders.
+func (p *process) hasRequest(s *site) bool {
+	until, written := p.run.until[writtenAt{operator: p.number, request: s.id}]
+	return written && until >= p.pruned || p.Request(s.OrderID(p.run.policy)) != nil
 }
 
 func (p *process) Request(id mtc.Hash) (q *request.Request) {

@@ -63,7 +63,7 @@ func (r *run) auditGuardians(s *site) {
 			return e.validators == r.newest.At(e.batch).Members() || p.signersOf(e, p.writtenSize).Len() >= r.policy.Quorum
 		}
 		owes := first.validators.Has(p.number) && p.number != s.door && p.forgotAt == 0 && r.open <= r.lastEntryBatch(s)
-		if owes && !slices.ContainsFunc(s.entries, suffices) && p.Request(s.OrderID(r.policy)) == nil {
+		if owes && !slices.ContainsFunc(s.entries, suffices) && !p.hasRequest(s) {
 			r.violate("entered", "operator %d has validated %v, with entries %v, and lacks its request", p.number, s, s.entries)
 		}
 	}

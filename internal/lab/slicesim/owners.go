@@ -22,6 +22,7 @@ type owners struct {
 	sites    []*site
 	byID     map[request.ID]*site
 	byOrder  map[mtc.Hash]*site
+	until    map[writtenAt]uint64 // the last slice for which each was written
 	pursuits []*pursuit
 
 	subscribers []*subscriber
@@ -32,7 +33,7 @@ type owners struct {
 
 func (r *run) newOwners() owners {
 	o := owners{
-		secrets: map[mtc.Hash]*ecdsa.PrivateKey{}, byID: map[request.ID]*site{}, byOrder: map[mtc.Hash]*site{},
+		secrets: map[mtc.Hash]*ecdsa.PrivateKey{}, byID: map[request.ID]*site{}, byOrder: map[mtc.Hash]*site{}, until: map[writtenAt]uint64{},
 		signatures: map[string]signature{}, verified: map[string]error{},
 	}
 	for i := range int64(6) {

@@ -36,7 +36,8 @@ type Tools struct {
 	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)
 	// TakeCore waits for one of the cores that long computations share, and returns how to give it back. It may be nil.
 	TakeCore func() (release func())
-	// Prune is that of the write-ahead log.
+	// Read and Prune are those of the write-ahead log.
+	Read  func(name mtc.Hash) ([]byte, error)
 	Prune func(below uint64) error
 	// Keep stores a proof that an operator lied.
 	Keep func(evidence []byte)

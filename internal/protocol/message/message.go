@@ -53,6 +53,7 @@ const (
 	SliceRecords                   // *Records
 	SliceEndings                   // *Endings
 	SliceGrants                    // only the Kind of a *Recall
+	SliceWards                     // items of stored parcels that an endorser must keep; stored, and never a Message
 )
 
 // IsBulk reports whether a message is one of those that votes and signatures must not wait behind.

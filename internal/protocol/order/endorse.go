@@ -105,7 +105,7 @@ type Grounds struct {
 	Checked int64  // as in the pass
 }
 
-// Grant gives an order its one key and its one stamp, and keeps its request, before a yes. Two quorums share an honest
+// Grant gives an order its one key and its one stamp, before a yes. Two quorums share an honest
 // operator, so at most one key gets a certificate, and none does after the order has ended.
 // Any front door may pack an order that has an entry, and that gives it no stamp.
 func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
@@ -124,7 +124,10 @@ func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 	if err := m.bind(o, c.keyHash, it.Stamp); err != nil {
 		return grounds, err
 	}
-	return grounds, m.guard(o, door, it)
+	if door != m.Self && it.MakesWard() && len(o.Unsent) == 0 && m.wards.bytes[door] >= mostWardBytes(m.Policy) {
+		return grounds, errManyWards
+	}
+	return grounds, nil
 }
 
 // finalize gives an order its key, unless it has one.

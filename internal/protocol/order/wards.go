@@ -48,17 +48,22 @@ func (ws *wards) remove(order mtc.Hash) (had bool) {
 	return had
 }
 
-// guard keeps the request of an order that is about to get a yes.
-func (m *Machine) guard(o *Order, door int, it seal.Item) error {
-	switch {
-	case door == m.Self || !it.MakesWard() || len(o.Unsent) > 0:
-	case m.wards.bytes[door] >= mostWardBytes(m.Policy):
-		return errManyWards
-	default:
-		m.edit(o).Unsent = it.Request.Append(nil)
-		m.wards.add(it.Ward(o.ID, door))
+// Keep stores the request of another door's order that has had this operator's yes. It reports false if the
+// order has since been lost, and bound to another key.
+func (m *Machine) Keep(c *Case, door int, it seal.Item) (possible bool) {
+	o, err := m.orderOrNew(c.Order, c.terms)
+	if err != nil || len(o.Unsent) > 0 { // The caller tries again until it is on disk.
+		return true
 	}
-	return nil
+	if errors.Is(m.bind(o, c.keyHash, it.Stamp), ErrOtherKey) {
+		return false
+	}
+	if o = m.edit(o); len(o.Passes) == 0 { // It has shrunk.
+		o.Passes = c.passes.trimmed(m.Policy)
+	}
+	o.Unsent = it.Request.Append(nil)
+	m.wards.add(it.Ward(o.ID, door))
+	return true
 }
 
 // Wards returns the orders whose requests are kept for other front doors, in no order.

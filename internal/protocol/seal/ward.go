@@ -7,6 +7,7 @@ import (
 
 // A Ward names an ACME order whose request an endorser keeps on disk, since the log has no proofs. Any quorum
 // that could enter the order again has an honest validator of its first entry, and so the request.
+// That stays in its parcel at first, and goes to the ACME orders only if it must outlast that.
 type Ward struct {
 	ID    request.ID
 	Order mtc.Hash

@@ -59,6 +59,8 @@ type actor struct {
 	wakeAt time.Time
 	tasks  []Task
 
+	ordersFail bool // no ward is copied
+
 	lingered time.Duration // in all its lives
 
 	sees    func(Ready)

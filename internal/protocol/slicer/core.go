@@ -26,7 +26,7 @@
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
-//	heir.go     other doors' orders, until their entries are complete
+//	heir.go     other doors' orders, until their entries are complete; wardlog.go keeps them on disk
 //
 // The caller loops: [Core.Tick], any events, [Core.Advance], and then the Ready.
 package slicer
@@ -92,6 +92,8 @@ type Core struct {
 	heir     *heir
 
 	snapshot uint64 // the slice of the last one written
+	// pruned is the Below of the last [Prune], and prunable what the snapshot allows.
+	pruned, prunable uint64
 }
 
 func newCore(config Config, clock time.Time) *Core {
@@ -113,7 +115,7 @@ func newCore(config Config, clock time.Time) *Core {
 	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
 	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
-	c.heir = &heir{env: e, peers: c.peers, storer: c.storer, notary: c.notary, door: c.door, wards: map[request.ID]*ward{}}
+	c.heir = &heir{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool, door: c.door, wards: map[request.ID]*ward{}}
 	c.endorser.own = func(r *message.Reply) { c.sealer.receiveReply(e.Self, r) }
 	return c
 }
@@ -144,6 +146,7 @@ func (c *Core) Advance() Ready {
 		c.saveIfDue()
 	}
 	c.heir.review()
+	c.prune()
 	c.door.answer()
 	c.door.prepare(c.sealer.room())
 	c.endorser.examine()

@@ -23,19 +23,36 @@ const (
 // Inherit is the [Task] by which a core reaches the wards on its operator's disk. Its parts are done in this order.
 type Inherit struct {
 	task
+	Policy *policy.Policy
 	// Ended are the orders whose requests need no longer be kept.
 	Ended []mtc.Hash
-	// If List is set, Wards is a result: all that are kept.
-	List  bool
-	Wards []seal.Ward
-	Items []Inheriting
+	// If List is set, Wards is a result: all that the ACME orders have.
+	List   bool
+	Wards  []seal.Ward
+	Copies []Copying
+	Items  []Inheriting
 	// OldestOrder is a result, as in [Prepare].
 	OldestOrder uint64
+}
+
+// A Place is an item of a parcel in the write-ahead log.
+type Place struct {
+	Parcel mtc.Hash
+	Item   int
+}
+
+// Copying is one ward whose request an [Inherit] copies from its parcel to the ACME orders. It comes again until it is done.
+type Copying struct {
+	seal.Ward
+	Place Place
+	// Done is a result: the orders have it on disk, or never can.
+	Done bool
 }
 
 // Inheriting is one ward that an [Inherit] looks up.
 type Inheriting struct {
 	seal.Ward
+	Place Place // of its request; zero if the ACME orders have that
 	// Entries and Copying are results, as in [Preparing].
 	Entries []Entry
 	Copying bool
@@ -52,9 +69,11 @@ type heir struct {
 	peers  *peers
 	storer *storer
 	notary *notary
+	pool   *pool
 	door   *door
 
 	wards   map[request.ID]*ward
+	parcels []*wardParcel
 	estates [policy.MaxOperator + 1]estate
 	listed  int // the door's epoch at the last [Inherit.List], plus one
 	lookAt  time.Time
@@ -75,6 +94,9 @@ type estate struct {
 type ward struct {
 	seal.Ward
 	ticket ticket
+	in     *wardParcel // nil once the ACME orders have its request
+	item   int         // in that
+	copied bool        // they may have it
 	// lookUpAt is set if slices that the heir has not seen may have entries of it.
 	lookUpAt time.Time
 	shortAt  time.Time // when it was first found so
@@ -84,25 +106,41 @@ type ward struct {
 	tries, hopes int
 }
 
-func (h *heir) keep(kept seal.Ward, lookUpAt time.Time) {
-	if h.wards[kept.ID] == nil {
-		w, e := &ward{Ward: kept, lookUpAt: lookUpAt}, &h.estates[kept.Door]
-		w.ticket = ticket{Item: seal.Item{ID: kept.ID, Stamp: kept.Stamp}, epoch: -1, adopted: true}
+func (h *heir) keep(kept seal.Ward, lookUpAt time.Time) *ward {
+	w := h.wards[kept.ID]
+	if w == nil {
+		e := &h.estates[kept.Door]
+		w = &ward{Ward: kept, lookUpAt: lookUpAt, ticket: ticket{Item: seal.Item{ID: kept.ID, Stamp: kept.Stamp}, epoch: -1, adopted: true}}
 		h.wards[kept.ID], e.waiting = w, append(e.waiting, w)
 	}
+	return w
 }
 
-// examined takes the wards that a task has put on the disk.
+// keepAll takes the new wards among some items of a parcel that is written. It returns nil if there are none.
+func (h *heir) keepAll(parcel *seal.Parcel, until uint64, has func(item int) bool, lookUpAt time.Time) []*wardParcel {
+	c := &wardParcel{name: parcel.Name, until: until}
+	for i, it := range parcel.Items {
+		if has(i) && h.wards[it.ID] == nil && it.MakesWard() {
+			w := h.keep(it.Ward(it.Request.OrderID(h.newest), parcel.Door), lookUpAt)
+			w.in, w.item, c.wards = c, i, append(c.wards, w)
+		}
+	}
+	if c.wards == nil {
+		return nil
+	}
+	h.parcels = append(h.parcels, c)
+	return []*wardParcel{c}
+}
+
+// examined follows the endorser's, and lists the wards in the commit that its yeses wait for.
 func (h *heir) examined(t *Examine) {
 	var lookUpAt time.Time
 	if t.Slice != h.storer.stored.Number() {
 		lookUpAt = h.now.Add(h.shortWait()) // Most have ended by then.
 	}
 	for i, parcel := range t.Parcels {
-		for j, it := range parcel.Items {
-			if parcel.Door != h.Self && t.Verdicts[i][j].Yes() && it.MakesWard() {
-				h.keep(it.Ward(it.Request.OrderID(h.newest), parcel.Door), lookUpAt)
-			}
+		if held := h.pool.byName[parcel.Name]; parcel.Door != h.Self && held != nil && held.reply != nil {
+			h.list(h.keepAll(parcel, held.written, func(item int) bool { return t.Verdicts[i][item].Yes() }, lookUpAt)...)
 		}
 	}
 }
@@ -123,20 +161,28 @@ func (h *heir) review() {
 	if list || h.door.reachable&^h.reachable != 0 {
 		h.hopeAt = h.now
 	}
-	if h.reachable = h.door.reachable; h.busy || !h.peers.recovered || !list && (len(h.wards) == 0 || !h.due(h.lookAt)) {
+	task := &Inherit{Policy: h.newest, List: list && h.peers.recovered}
+	if h.reachable = h.door.reachable; h.busy || !task.List && (len(h.wards) == 0 || !h.due(h.lookAt)) {
 		return
 	}
-	h.listed, h.lookAt = h.door.epoch+1, h.now.Add(h.tick/2)
-	h.due(h.lookAt)
-	task := &Inherit{List: list}
+	h.lookAt = h.now.Add(h.tick / 2)
+	if h.due(h.lookAt); h.peers.recovered {
+		h.reviewEstates(task)
+	}
+	h.copyLasting(task) // Catching up fills the write-ahead log too.
+	h.forgetSpent()
+	if h.busy = task.List || len(task.Ended)+len(task.Copies)+len(task.Items) > 0; h.busy {
+		h.start(task)
+	}
+}
+
+func (h *heir) reviewEstates(task *Inherit) {
+	h.listed = h.door.epoch + 1
 	for door := range h.estates {
 		if h.reachable.Has(door) {
 			h.estates[door].doorSeen = h.now
 		}
 		h.reviewEstate(&h.estates[door], task)
-	}
-	if h.busy = task.List || len(task.Ended)+len(task.Items) > 0; h.busy {
-		h.start(task)
 	}
 }
 
@@ -155,10 +201,12 @@ func (h *heir) reviewEstate(e *estate, task *Inherit) {
 		switch e.waiting[0], e.waiting = nil, e.waiting[1:]; {
 		case h.isOver(w):
 			delete(h.wards, w.ID)
-			task.Ended = append(task.Ended, w.Order)
+			if w.in = nil; w.copied {
+				task.Ended = append(task.Ended, w.Order)
+			}
 		case h.isDue(w, e) && room > 0:
 			w.begin(h.now, h.hopeAt)
-			room, e.trying, task.Items = room-w.Size, append(e.trying, w), append(task.Items, Inheriting{Ward: w.Ward, Load: true})
+			room, e.trying, task.Items = room-w.Size, append(e.trying, w), append(task.Items, Inheriting{Ward: w.Ward, Place: w.place(), Load: true})
 		case !w.lookUpAt.IsZero() && !h.now.Before(w.lookUpAt):
 			e.waiting, task.Items = append(e.waiting, w), append(task.Items, Inheriting{Ward: w.Ward})
 		default:
@@ -215,7 +263,12 @@ func (h *heir) isNext(w *ward, e *estate) bool {
 func (h *heir) inherited(task *Inherit) {
 	h.busy, h.oldestOrder = false, task.OldestOrder
 	for _, kept := range task.Wards {
-		h.keep(kept, h.now)
+		h.keep(kept, h.now).copied = true
+	}
+	for _, c := range task.Copies {
+		if c.Done {
+			h.wards[c.ID].in = nil
+		}
 	}
 	for _, found := range task.Items {
 		w := h.wards[found.ID]

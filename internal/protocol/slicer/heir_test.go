@@ -21,12 +21,30 @@ func (a *actor) inherit(t *Inherit) {
 	if t.OldestOrder = a.oldestOrder(); t.List {
 		t.Wards = slices.SortedFunc(maps.Keys(a.wards), func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	}
-	for i := range t.Items {
-		it := &t.Items[i]
-		if it.Entries, _ = a.find(it.ID); it.Load {
-			it.Request = a.wards[it.Ward]
+	for i := range t.Copies {
+		c := &t.Copies[i]
+		if c.Done = a.wards[c.Ward] != nil; !c.Done && !a.ordersFail {
+			a.wards[c.Ward] = a.requestAt(c.Place)
 		}
 	}
+	for i := range t.Items {
+		it := &t.Items[i]
+		if it.Entries, _ = a.find(it.ID); it.Load && it.Place == (Place{}) {
+			it.Request = a.wards[it.Ward]
+		} else if it.Load {
+			it.Request = a.requestAt(it.Place)
+		}
+	}
+}
+
+func (a *actor) requestAt(at Place) *request.Request {
+	i := slices.IndexFunc(a.wal, func(w Write) bool { return w.Name == at.Parcel })
+	if i < 0 {
+		a.Fatalf("operator %d has pruned the parcel of a ward", a.number)
+	}
+	m, err := message.ParseSliced(a.newest, a.wal[i].Raw)
+	a.check(err)
+	return m.Body.(*seal.Parcel).Items[at.Item].Request
 }
 
 // orphan gives door 1 an order that operators 1 to 5 validate. Of those, 1 and 2 never sign.

@@ -205,9 +205,6 @@ func (a *actor) examine(t *Examine) {
 				}
 			}
 			t.Verdicts[i][j] = verdict.Decide(t.Policy, parcel.Ref, it, facts)
-			if t.Verdicts[i][j].Yes() && parcel.Door != a.number && it.MakesWard() {
-				a.wards[it.Ward(it.Request.OrderID(t.Policy), parcel.Door)] = it.Request
-			}
 		}
 	}
 }

@@ -39,7 +39,19 @@ func (c *Core) save() {
 			c.notary.save(h)
 		}
 	}
-	c.start(&Prune{Below: back(c.snapshot, c.newest.Lapse())})
+	c.heir.list(c.heir.parcels...)
+	c.prunable, c.needsSync = back(c.snapshot, c.newest.Lapse()), true
+}
+
+// prune spares the parcels that wards need.
+func (c *Core) prune() {
+	if c.pruned >= c.prunable {
+		return
+	}
+	if below := min(c.prunable, c.heir.oldestParcel()); below > c.pruned {
+		c.pruned = below
+		c.start(&Prune{Below: below})
+	}
 }
 
 // Restore starts a core from all that it has written and not pruned, in the order of writing.
@@ -67,6 +79,9 @@ func Restore(config Config, clock time.Time, writes []Write) (*Core, error) {
 		if err == nil {
 			err = c.restore(byKind[kind])
 		}
+	}
+	if err == nil {
+		err = c.heir.restore(writes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the write-ahead log: %w", err)

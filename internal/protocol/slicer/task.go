@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -23,8 +24,10 @@ func (task) isTask() {}
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
 	switch t := t.(type) {
-	case *Prepare, *Examine, *Inherit, *Publish, *Recall, *Compare, *Backfill, *CopyEndings:
+	case *Prepare, *Examine, *Publish, *Recall, *Compare, *Backfill, *CopyEndings:
 		return true
+	case *Inherit: // A parcel that it reads may be among them.
+		return !slices.ContainsFunc(t.Items, func(it Inheriting) bool { return it.Place != Place{} }) && len(t.Copies) == 0
 	case *Append:
 		return !t.voted
 	case *Sign:
