@@ -148,7 +148,7 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 		}
 	}
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
-	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.SignedSince(first)}
+	proof := order.Proof{Finalize: order.CompactFinalize(c.signed, c.subject), Passes: o.Passes, KeyChanges: c.account.SignedSince(first)}
 	if o.MayPack(s.Self) && !o.IsOwn() && len(o.Unsent) == 0 && !s.outcome(c.Context(), o).isFinal() {
 		var err error
 		if proof.Passes, err = s.Orders.SeekPasses(c.Context(), o); err != nil { // This door has lost its disk, and needs its own pass too.

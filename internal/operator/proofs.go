@@ -46,7 +46,11 @@ func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []re
 }
 
 // nameWithProof tells apart two requests with one ID.
-func nameWithProof(r *request.Request) mtc.Hash { return sha256.Sum256(r.Append(nil)) }
+func nameWithProof(r *request.Request) mtc.Hash {
+	short, proof := *r, sha256.Sum256(r.Proof)
+	short.Proof = proof[:]
+	return sha256.Sum256(short.Append(make([]byte, 0, 2<<10))) // on the stack, even with an ML-DSA key
+}
 
 func (o *Operator) noteProven(r *request.Request) { o.proven.Add(nameWithProof(r), struct{}{}) }
 

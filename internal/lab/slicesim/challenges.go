@@ -30,7 +30,7 @@ func (l *life) auditCheck(s *site, c order.Check) {
 
 // signerOf returns the account key that truly finalized a site's order with the site's key, or nil.
 func (r *run) signerOf(s *site, q *request.Request) *accountKey {
-	call, _, _ := bytes.Cut(q.Proof, []byte{0})
+	call := order.ParseProof(r.policy, q.Proof).Finalize
 	if signed := r.signatures[string(call)]; signed.of == s {
 		return signed.by
 	}

@@ -212,6 +212,7 @@ func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Re
 		panic(err)
 	}
 	proof.Finalize = key.Sign(order.PathFinalize+s.order.placed.ID.String(), fmt.Sprintf(`{"csr":%q}`, base64.RawURLEncoding.EncodeToString(csr)))
+	proof.Finalize = order.CompactFinalize(proof.Finalize, s.Key)
 	s.order.finalized = true
 	r.signatures[string(proof.Finalize)] = signature{key, s}
 	return s.order.placed.Request(s.Key, proof.Marshal(r.policy))

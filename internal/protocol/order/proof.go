@@ -26,7 +26,7 @@ const PathFinalize = "/acme/finalize/"
 // which JSON never has, the founders' Passes, and each of KeyChanges with its length.
 // Any other passes follow in the form of one more, which begins with a zero.
 type Proof struct {
-	Finalize []byte // the client's JWS
+	Finalize []byte // the client's JWS, or its [CompactFinalize]
 	Passes   Passes
 	// KeyChanges lead from the key in the order's terms to the one that signed
 	// Finalize, if the account has changed its key in between.
@@ -49,7 +49,7 @@ func (proof Proof) Marshal(p *policy.Policy) []byte {
 
 // ParseProof decodes what it can. All of it is checked where it is used.
 func ParseProof(p *policy.Policy, b []byte) Proof {
-	signed, rest, _ := bytes.Cut(b, []byte{0})
+	signed, rest := cutFinalize(b)
 	r := wire.NewReader(rest)
 	proof := Proof{Finalize: signed, Passes: r.Raw(passesSize(p))}
 	for r.More() {
@@ -113,7 +113,7 @@ func VerifyProof(p *policy.Policy, r *request.Request) error {
 	if err != nil {
 		return err
 	}
-	m, err := jws.Parse(proof.Finalize)
+	m, err := parseFinalize(proof.Finalize, r.Key)
 	if err != nil {
 		return fmt.Errorf("finalize request: %w", err)
 	}
