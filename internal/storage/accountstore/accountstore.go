@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -47,6 +48,11 @@ type Store struct {
 	last   atomic.Uint64 // the feed's last change
 	cache  cache
 	damage atomic.Pointer[error]
+
+	present    atomic.Pointer[filter] // nil until the first [Store.Scrub] has made it
+	scrubbing  sync.Mutex
+	committing sync.Mutex
+	coming     *filter // is being made; it needs committing
 }
 
 // Open opens the store in a folder. It creates one if there is none, and converts that of an earlier release.
@@ -90,6 +96,9 @@ func (s *Store) Close() error { return s.db.Close() }
 
 // Record implements [account.Records].
 func (s *Store) Record(id string) (account.Record, error) {
+	if s.present.Load().rulesOut(id) {
+		return account.Record{ID: id}, nil
+	}
 	cached := s.cache.of(id)
 	r, ok, changes := cached.get(id)
 	if ok {
@@ -146,6 +155,8 @@ func (s *Store) Commit(records []account.Record, cursors map[int]account.Cursor)
 	if len(records)+len(cursors) == 0 {
 		return nil
 	}
+	s.committing.Lock()
+	defer s.committing.Unlock()
 	d := draft{last: s.last.Load()}
 	stored := make([]account.Record, len(records))
 	for i, r := range records {
@@ -154,6 +165,8 @@ func (s *Store) Commit(records []account.Record, cursors map[int]account.Cursor)
 			return err
 		}
 		s.cache.of(r.ID).beginChange(old)
+		s.present.Load().add(r.ID)
+		s.coming.add(r.ID)
 		value := r.Marshal()
 		stored[i] = account.Unmarshal(value)
 		d.addRecord(s.life, r.ID, value)

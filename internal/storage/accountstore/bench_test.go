@@ -28,6 +28,7 @@ func BenchmarkNewAccount(b *testing.B) {
 	for n := 0; n < old && err == nil; n += old / 20 {
 		err = s.Commit(made(n, old/20), nil)
 	}
+	err = errors.Join(err, s.Scrub())
 	look := func(records []account.Record, failure error) {
 		for _, r := range records {
 			_, unread := s.Record(r.ID)

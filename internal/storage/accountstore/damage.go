@@ -1,6 +1,7 @@
 package accountstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -40,13 +41,22 @@ func (s *Store) Damage() error {
 }
 
 // Scrub reads the whole store, so that damage is met while a twin or the peers can still make it good.
+// It also makes a new filter, for the number of records that there now are.
 func (s *Store) Scrub() error {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	found := newFilter(s.last.Load())
+	s.committing.Lock() // Each commit is either in what is read, or adds its own.
+	s.coming = found
+	s.committing.Unlock()
 	for from := []byte{0}; from != nil; {
 		start, read := from, 0
 		from = nil
 		err := s.db.Scan(start, nil, func(key, _ []byte) bool {
 			if read++; read > scrubStep {
 				from = key
+			} else if id, ok := bytes.CutPrefix(key, []byte(recordKind)); ok {
+				found.add(string(id))
 			}
 			return from == nil
 		})
@@ -54,6 +64,7 @@ func (s *Store) Scrub() error {
 			return s.judge(err)
 		}
 	}
+	s.present.Store(found)
 	return nil
 }
 
