@@ -101,6 +101,7 @@ type commit struct {
 	loose            segment
 	cells            []uint64                        // those that it adds to loose
 	runs             map[uint64][]byte               // those that it adds, by first index
+	tiles            [][]byte                        // the runs of those that it ends
 	repeats          map[request.ID]*revocation.List // those that it changes
 }
 
@@ -124,7 +125,7 @@ func (c *commit) reach(head *window.Slice) {
 
 func (c *commit) add(s Slice) error {
 	c.reach(s.Head)
-	c.put(&c.recent, kindChange, kindChange.at(c.last), s.Change.Marshal())
+	c.putChange(s.Change)
 	var entered []apply.Record
 	var lists []*revocation.List
 	for _, r := range s.Change.Records {
@@ -197,7 +198,8 @@ func (c *commit) endTile(end uint64, last []byte) error {
 		return err
 	}
 	if runs = append(runs, last...); len(runs) > 0 {
-		c.put(&c.requests, kindTile, kindTile.at(end/bundle.Width), runs)
+		c.putTile(end/bundle.Width, runs)
+		c.tiles = append(c.tiles, runs[mtc.HashSize:])
 	}
 	return nil
 }
@@ -220,6 +222,11 @@ func (c *commit) write() error {
 	}
 	if err := c.o.recent.Commit(c.recent); err != nil {
 		return fmt.Errorf("storing slice %d: %w", c.last, err)
+	}
+	for _, runs := range c.tiles {
+		if some, err := cutRuns(runs); err == nil {
+			c.o.remember(some)
+		}
 	}
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()

@@ -70,7 +70,7 @@ func (o *Origins) storePage(gap apply.Gap, page *apply.Page) error {
 			return err
 		}
 		later := slices.DeleteFunc(slices.Clone(held), func(r apply.Record) bool { return r.Index <= rest[count-1].Index })
-		c.put(&c.requests, kindTile, kindTile.at(number), slices.Concat(chain[:], marshalRun(slices.Concat(rest[:count], later))))
+		c.putTile(number, slices.Concat(chain[:], marshalRun(slices.Concat(rest[:count], later))))
 		chain, rest = apply.ChainEntries(o.policy, chain, rest[:count]...), rest[count:]
 	}
 	if err := o.requests.Commit(c.requests); err != nil {

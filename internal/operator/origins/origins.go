@@ -3,7 +3,7 @@
 //
 // There are two tables, since they are kept for different times:
 //
-//	recent    for a request's lifetime: each slice's head and change, the revocations,
+//	recent    for a request's lifetime: each slice's head, its change less the entries' records, the revocations,
 //	          and the records of an unfinished tile
 //	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
 //	          the indexes of each request that has several entries, the grants, and the hash tables of IDs
@@ -56,25 +56,27 @@ type reader interface {
 type kind uint8
 
 const (
-	kindHead        kind = iota + 1 // by slice
-	kindChange                      // by slice
-	kindOpening                     // by the batch that closed
-	kindGrant                       // by ID
-	kindRun                         // records within a tile, by the index of the first
-	kindTile                        // the chain of the records before, and runs, by entry tile
-	kindRevoked                     // a list; no key
-	kindLast                        // marks; no key
-	kindRepeats                     // a list of entries, by ID
-	kindEnd                         // the index after a closed batch whose segments may be missing, by batch
-	kindBucket                      // cells, by their segment's end and their bucket
-	kindWritten                     // as in marks, at zero
-	kindSegment                     // no key
-	kindFilter                      // by its segment's end
-	kindOpenGrants                  // those after the last full page, by batch
-	kindGrantPage                   // by batch and number
-	kindGrantBucket                 // cells, by batch and bucket
-	kindGrantEnd                    // the end of a chain whose pages and cells are all stored, by batch
-	kindCopied                      // a mark, by each batch that Fill has brought
+	kindHead           kind = iota + 1 // by slice
+	kindChange                         // by slice
+	kindOpening                        // by the batch that closed
+	kindGrant                          // by ID
+	kindRun                            // records within a tile, by the index of the first
+	kindTile                           // the chain of the records before, and runs, by entry tile
+	kindRevoked                        // a list; no key
+	kindLast                           // marks; no key
+	kindRepeats                        // a list of entries, by ID
+	kindEnd                            // the index after a closed batch whose segments may be missing, by batch
+	kindBucket                         // cells, by their segment's end and their bucket
+	kindWritten                        // as in marks, at zero
+	kindSegment                        // no key
+	kindFilter                         // by its segment's end
+	kindOpenGrants                     // those after the last full page, by batch
+	kindGrantPage                      // by batch and number
+	kindGrantBucket                    // cells, by batch and bucket
+	kindGrantEnd                       // the end of a chain whose pages and cells are all stored, by batch
+	kindCopied                         // a mark, by each batch that Fill has brought
+	kindCompressedTile                 // by entry tile; it takes the place of any kindTile, which earlier releases wrote
+	kindBriefChange                    // by slice, in the place of a kindChange
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -93,7 +95,7 @@ type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
 	ends             map[uint64]uint64 // as in kindEnd; only for Open and Fill
-	lastRead         [tilesKept]atomic.Pointer[[]byte]
+	lastRead         [tilesKept]atomic.Pointer[encodedRecords]
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -26,10 +28,35 @@ func marshalRun(records []apply.Record) []byte {
 	return w
 }
 
+// Compression takes out what a tile's records share: their framing, most of each salt, and a provider's account key.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxTileKept))
+	decompressor, _ = zstd.NewReader(nil) // Only a bad option makes either fail.
+)
+
+func (c *commit) putTile(number uint64, value []byte) {
+	c.put(&c.requests, kindCompressedTile, kindCompressedTile.at(number), compressor.EncodeAll(value, make([]byte, 0, len(value))))
+}
+
+// readTile returns nil if there is none.
+func (o *Origins) readTile(number uint64) ([]byte, error) {
+	compressed, err := read(o.requests, kindCompressedTile.at(number))
+	if err != nil {
+		return nil, err
+	} else if compressed == nil {
+		return read(o.requests, kindTile.at(number))
+	}
+	value, err := decompressor.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, damaged(err)
+	}
+	return value, nil
+}
+
 // Tile returns the records of an entry tile that is full or ends its batch, and the chain before them.
 // In a gap it may have only the last of them, or none. The caller must not change them.
 func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
-	value, err := read(o.requests, kindTile.at(number))
+	value, err := o.readTile(number)
 	if value == nil {
 		return before, nil, err
 	}
@@ -70,58 +97,86 @@ func (o *Origins) runsBefore(end uint64, unstored map[uint64][]byte) (runs []byt
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
-	runs, err := o.runsFor(index)
+	some, err := o.recordsFor(index)
 	if err != nil {
 		return apply.Record{}, err
 	}
-	return o.recordIn(runs, index)
+	return o.recordIn(some, index)
 }
 
 // FoundRequest is [Origins.RequestOf] for an entry that has just been found, and so is not pruned.
-// The owners of a slice all ask at once, so it keeps the last few tiles that it has read.
-func (o *Origins) FoundRequest(index uint64) (apply.Record, error) {
-	kept := &o.lastRead[index/bundle.Width%tilesKept]
-	if runs := kept.Load(); runs != nil {
-		if record, err := o.recordIn(*runs, index); err == nil {
-			return record, nil
+// The owners of a slice all ask at once, so it keeps the last few tiles that were written or read.
+func (o *Origins) FoundRequest(index uint64) (_ apply.Record, err error) {
+	some := o.lastRead[index/bundle.Width%tilesKept].Load()
+	if !some.has(index) {
+		if some, err = o.recordsFor(index); err != nil {
+			return apply.Record{}, err
 		}
+		o.remember(some)
 	}
-	runs, err := o.runsFor(index)
-	if err != nil {
-		return apply.Record{}, err
-	}
-	if len(runs) <= maxTileKept {
-		kept.Store(&runs)
-	}
-	return o.recordIn(runs, index)
+	return o.recordIn(some, index)
 }
 
-func (o *Origins) runsFor(index uint64) ([]byte, error) {
+// encodedRecords are those of consecutive entries of one tile.
+type encodedRecords struct {
+	first uint64
+	each  [][]byte
+	size  int
+}
+
+func (e *encodedRecords) has(index uint64) bool {
+	return e != nil && index-e.first < uint64(len(e.each))
+}
+
+func cutRuns(runs []byte) (*encodedRecords, error) {
+	e := &encodedRecords{size: len(runs)}
+	for r := wire.NewReader(runs); r.More(); {
+		err := apply.CutRecords(r.Bytes(), func(index uint64, record []byte) {
+			e.first, e.each = index-uint64(len(e.each)), append(e.each, record)
+		})
+		if err != nil {
+			return nil, damaged(err)
+		}
+	}
+	return e, nil
+}
+
+func (o *Origins) remember(some *encodedRecords) {
+	if 0 < some.size && some.size <= maxTileKept {
+		o.lastRead[some.first/bundle.Width%tilesKept].Store(some)
+	}
+}
+
+func (o *Origins) recordsFor(index uint64) (*encodedRecords, error) {
 	if o.Gap().Hides(index) {
 		return nil, fmt.Errorf("%w: index %d", ErrGap, index)
 	}
-	return o.runsAt(index)
+	return o.recordsAt(index)
 }
 
-func (o *Origins) recordIn(runs []byte, index uint64) (apply.Record, error) {
-	for r := wire.NewReader(runs); r.Len() > 0; {
-		records, err := apply.FindRecords(o.policy, r.Bytes(), index)
-		if err != nil {
-			return apply.Record{}, damaged(err)
-		}
-		if len(records) > 0 {
-			return records[0], nil
-		}
+func (o *Origins) recordIn(some *encodedRecords, index uint64) (apply.Record, error) {
+	if !some.has(index) {
+		return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
 	}
-	return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
+	record, err := apply.ParseRecord(o.policy, some.each[index-some.first])
+	if err == nil && record.Index != index {
+		err = fmt.Errorf("entry %d is in the place of entry %d", record.Index, index)
+	}
+	if err != nil {
+		return apply.Record{}, damaged(err)
+	}
+	return record, nil
 }
 
-// runsAt returns those of an index's tile, or if that is unfinished, the last run that begins at the index or before.
-func (o *Origins) runsAt(index uint64) ([]byte, error) {
-	if !o.isUnfinished(index) {
-		if tile, err := read(o.requests, kindTile.at(index/bundle.Width)); tile != nil || err != nil {
-			return tile[min(len(tile), mtc.HashSize):], err
-		}
+// recordsAt returns those of an index's tile. If that is unfinished, or [Origins.Fill] has brought only its end,
+// they are the last run that begins at the index or before.
+func (o *Origins) recordsAt(index uint64) (*encodedRecords, error) {
+	tile, err := o.readTile(index / bundle.Width)
+	if err != nil {
+		return nil, err
+	}
+	if some, err := cutRuns(tile[min(len(tile), mtc.HashSize):]); some.has(index) || err != nil {
+		return some, err
 	}
 	for first := index; ; first-- {
 		run, err := read(o.recent, kindRun.at(first))
@@ -129,19 +184,11 @@ func (o *Origins) runsAt(index uint64) ([]byte, error) {
 		case err != nil:
 			return nil, err
 		case first%bundle.Width == 0:
-			return run[min(len(run), mtc.HashSize):], nil
+			return cutRuns(run[min(len(run), mtc.HashSize):])
 		case run != nil:
-			return run, nil
+			return cutRuns(run)
 		}
 	}
-}
-
-// isUnfinished reports whether an entry's tile is still growing. If recent was lost while a gap
-// was being filled, requests may have the end of that tile already.
-func (o *Origins) isUnfinished(index uint64) bool {
-	o.mu.RLock()
-	defer o.mu.RUnlock()
-	return max(o.loose.first, o.loose.end-o.loose.end%bundle.Width) <= index && index < o.loose.end
 }
 
 func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
@@ -157,9 +204,6 @@ func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
 
 // Head returns the encoded head of a slice since the horizon, or nil.
 func (o *Origins) Head(slice uint64) ([]byte, error) { return read(o.recent, kindHead.at(slice)) }
-
-// Change returns the encoded change of a slice since the horizon, or nil.
-func (o *Origins) Change(slice uint64) ([]byte, error) { return read(o.recent, kindChange.at(slice)) }
 
 // Opening returns what was stored with the close of a live batch, or nil.
 func (o *Origins) Opening(closed uint64) ([]byte, error) {

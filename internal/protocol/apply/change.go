@@ -139,24 +139,25 @@ func ParseRecords(p *policy.Policy, body []byte) ([]Record, error) {
 	return records, nil
 }
 
-// FindRecords is [ParseRecords] for only the record with an index, if there is one. It costs little to pass the others.
-func FindRecords(p *policy.Policy, body []byte, index uint64) (found []Record, _ error) {
+// CutRecords is [ParseRecords] for a reader of only a few. It gives the index and the bytes of each, for [ParseRecord].
+func CutRecords(body []byte, take func(index uint64, record []byte)) error {
 	r := wire.NewReader(body)
-	for i := range r.Count(r.Len()) {
-		before := *r
+	for range r.Count(r.Len()) {
+		rest := body[len(body)-r.Len():]
 		r.Bytes()
 		r.Raw(1 + 8 + 8) // the door, the stamp and the validators
-		if r.U64() != index {
-			r.Bytes()
-			continue
-		}
-		*r = before
-		found = append(found, readRecord(p, r, i))
+		index := r.U64()
+		r.Bytes()
+		take(index, rest[:len(rest)-r.Len()])
 	}
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("records: %w", err)
-	}
-	return found, nil
+	return r.Done()
+}
+
+// ParseRecord decodes one record, and keeps its bytes.
+func ParseRecord(p *policy.Policy, body []byte) (Record, error) {
+	r := wire.NewReader(body)
+	record := readRecord(p, r, 0)
+	return record, r.Done()
 }
 
 func readRecords(p *policy.Policy, r *wire.Reader) (records []Record) {
