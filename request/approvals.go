@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -28,16 +29,32 @@ func (a approvals) append(dst []byte) []byte {
 	return dst
 }
 
-func parseApprovals(b []byte) (approvals, error) {
+// appendReason appends nothing for "". What it appends begins with a byte that is no operator's number.
+func appendReason(dst []byte, reason string) []byte {
+	if reason == "" {
+		return dst
+	}
+	return append(append(dst, 0, byte(len(reason))), reason...)
+}
+
+// parseApprovals also reads the reason that may come first.
+func parseApprovals(b []byte) (_ approvals, reason string, _ error) {
+	if s := cryptobyte.String(b); len(b) > 0 && b[0] == 0 {
+		var text cryptobyte.String
+		if !s.Skip(1) || !s.ReadUint8LengthPrefixed(&text) || len(text) == 0 || len(text) > MaxReason {
+			return nil, "", errors.New("the decision's reason is empty, too long or cut short")
+		}
+		reason, b = string(text), s
+	}
 	a, last := approvals{}, 0
 	for one := range slices.Chunk(b, 1+mldsa44.SignatureSize) {
 		operator := int(one[0])
 		if len(one) <= mldsa44.SignatureSize || operator <= last || operator > policy.MaxOperator {
-			return nil, errors.New("an approval is cut short, repeated or out of order")
+			return nil, "", errors.New("an approval is cut short, repeated or out of order")
 		}
 		a[operator], last = one[1:], operator
 	}
-	return a, nil
+	return a, reason, nil
 }
 
 func (a approvals) valid(p *policy.Policy, message []byte) (set policy.Set) {

@@ -37,6 +37,9 @@ type Decision struct {
 	RenewFrom, RenewBy time.Time
 	// Outranks is set only in a notice that replaces one that starts no sooner. It is that one's rank.
 	Outranks time.Time
+	// Reason is signed with the rest, and is public. It is "" in decisions of earlier releases, and otherwise
+	// has at most [MaxReason] bytes. One that was parsed may be any bytes.
+	Reason string
 
 	approvals approvals
 }
@@ -67,7 +70,7 @@ func (d *Decision) Beats(rank int64, place string) bool {
 	return d.Rank().Unix() > rank || d.Rank().Unix() == rank && d.Place() < place
 }
 
-// SameAs reports whether two decisions are alike but for their approvals.
+// SameAs reports whether two decisions are alike but for their reasons and approvals.
 func (d *Decision) SameAs(other *Decision) bool {
 	return d.List.Hash() == other.List.Hash() && d.RenewFrom.Equal(other.RenewFrom) && d.RenewBy.Equal(other.RenewBy) && d.Outranks.Equal(other.Outranks)
 }
@@ -103,6 +106,9 @@ func (d *Decision) Approvers() (set policy.Set) {
 
 // Approve adds an operator's approval, made with its cosigning key.
 func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Signer) error {
+	if len(d.Reason) > MaxReason {
+		return CheckReason(d.Reason)
+	}
 	message := d.message(p)
 	signature, err := cosignKey.Sign(rand.Reader, message, crypto.Hash(0))
 	if err != nil {
@@ -119,7 +125,7 @@ func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Sign
 // Merge adds the approvals of another copy of the decision. One that is not valid under p
 // replaces none, and is kept since p may be out of date.
 func (d *Decision) Merge(p *policy.Policy, other *Decision) error {
-	if !d.SameAs(other) {
+	if !d.SameAs(other) || d.Reason != other.Reason {
 		return errors.New("the decisions are not the same")
 	}
 	d.approvals = other.approvals.with(d.approvals)
@@ -138,14 +144,31 @@ func (d *Decision) Verify(p *policy.Policy) error { return d.approvals.verify(p,
 func (d *Decision) message(p *policy.Policy) []byte {
 	if d.IsNotice() {
 		hash := d.List.Hash()
-		return p.Message("renewal notice", d.appendTimes(hash[:]))
+		return messageWithReason(p, "renewal notice", d.Reason, d.appendTimes(hash[:]))
 	}
 	parts := split(d.List)
-	return approvalMessage(p, uint32(len(parts)), treeOf(parts).Root())
+	return approvalMessage(p, uint32(len(parts)), treeOf(parts).Root(), d.Reason)
 }
 
-func approvalMessage(p *policy.Policy, count uint32, root mtc.Hash) []byte {
-	return p.Message("revocation approval", append(binary.BigEndian.AppendUint32(nil, count), root[:]...))
+func approvalMessage(p *policy.Policy, count uint32, root mtc.Hash, reason string) []byte {
+	return messageWithReason(p, "revocation approval", reason, append(binary.BigEndian.AppendUint32(nil, count), root[:]...))
+}
+
+func messageWithReason(p *policy.Policy, label, reason string, body []byte) []byte {
+	if reason != "" {
+		label += " with reason"
+	}
+	return p.Message(label, append(appendReason(nil, reason), body...))
+}
+
+// Approvals returns the reason in a request of the method Approval, and the operators whose signatures on it verify.
+func (r *Request) Approvals(p *policy.Policy) (reason string, approvers policy.Set) {
+	signature, count, root, err := NewVerifier(p).readProof(r, r.Revocation.List.Marshal())
+	approved, reason, malformed := parseApprovals(signature)
+	if err != nil || malformed != nil {
+		return "", 0
+	}
+	return reason, approved.valid(p.At(r.Batch), approvalMessage(p, count, root, reason))
 }
 
 // Requests returns the requests that carry out d, counting from a batch. Each
@@ -161,7 +184,7 @@ func (d *Decision) Requests(p *policy.Policy, batch uint64) ([]*Request, error) 
 	for _, operator := range slices.Collect(d.Approved(p.At(batch)).All())[:p.Quorum] {
 		quorum[operator] = d.approvals[operator]
 	}
-	parts, signatures := split(d.List), quorum.append(nil)
+	parts, signatures := split(d.List), quorum.append(appendReason(nil, d.Reason))
 	tree, requests := treeOf(parts), make([]*Request, len(parts))
 	for i, part := range parts {
 		proof := appendProof(len(parts), i, signatures, tree.Proof(i))
@@ -212,7 +235,7 @@ func (d *Decision) Marshal() []byte {
 		version = outrankingVersion
 	}
 	b := binary.BigEndian.AppendUint32(d.appendTimes([]byte{version}), uint32(d.List.Size()))
-	return d.approvals.append(append(b, d.List.Marshal()...))
+	return d.approvals.append(appendReason(append(b, d.List.Marshal()...), d.Reason))
 }
 
 func (d *Decision) appendTimes(dst []byte) []byte {
@@ -259,7 +282,7 @@ func ParseDecision(b []byte) (d *Decision, err error) {
 	if d.List, err = revocation.Parse(list); err != nil {
 		return nil, err
 	}
-	if d.approvals, err = parseApprovals(s); err != nil {
+	if d.approvals, d.Reason, err = parseApprovals(s); err != nil {
 		return nil, err
 	}
 	return d, nil

@@ -145,33 +145,36 @@ func (v *Verifier) Verify(r *Request, id ID) error {
 	if r.Method == ACME {
 		return errors.New("an ACME order is accepted only through ACME")
 	}
-	var (
-		s            = cryptobyte.String(r.Proof)
-		count, index uint32
-		signature    cryptobyte.String
-	)
-	if !s.ReadUint32(&count) || !s.ReadUint32(&index) || !s.ReadUint16LengthPrefixed(&signature) ||
-		len(s)%len(mtc.Hash{}) != 0 {
-		return errors.New("proof is not a signature and a path")
-	}
-	v.path = splitHashes(v.path[:0], s)
 	leaf := id[:]
 	if r.Method == Approval {
 		leaf = r.Revocation.List.Marshal()
 	}
-	root, err := mtc.EvaluateProof(mtc.LeafHash(leaf), uint64(index), uint64(count), v.path)
+	signature, count, root, err := v.readProof(r, leaf)
 	if err != nil {
-		return fmt.Errorf("proof's path: %w", err)
+		return err
 	}
 	if r.Method == Approval {
-		approved, err := parseApprovals(signature)
-		return cmp.Or(err, approved.verify(v.policy.At(r.Batch), approvalMessage(v.policy, count, root)))
+		approved, reason, err := parseApprovals(signature)
+		return cmp.Or(err, approved.verify(v.policy.At(r.Batch), approvalMessage(v.policy, count, root, reason)))
 	}
 	check := func() error { return v.checkSignature(r, signature, count, root) }
 	if count == 1 {
 		return check()
 	}
 	return goodSignatures.once(v.fingerprint(r, signature, count, root), check)
+}
+
+// readProof returns a proof's signature, and the size and root of the tree that its path leads to from a leaf.
+func (v *Verifier) readProof(r *Request, leaf []byte) (signature cryptobyte.String, count uint32, root mtc.Hash, err error) {
+	s, index := cryptobyte.String(r.Proof), uint32(0)
+	if !s.ReadUint32(&count) || !s.ReadUint32(&index) || !s.ReadUint16LengthPrefixed(&signature) || len(s)%len(mtc.Hash{}) != 0 {
+		return nil, 0, root, errors.New("proof is not a signature and a path")
+	}
+	v.path = splitHashes(v.path[:0], s)
+	if root, err = mtc.EvaluateProof(mtc.LeafHash(leaf), uint64(index), uint64(count), v.path); err != nil {
+		err = fmt.Errorf("proof's path: %w", err)
+	}
+	return signature, count, root, err
 }
 
 // fingerprint covers all that checkSignature depends on.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/cli/amend"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -152,6 +153,7 @@ what "lantern amend show" says.`,
 	}
 	load := policyFlag(cmd)
 	keyPath := cmd.Flags().String("key", "", "the operator's key `file`")
+	record := trailFlag(cmd, keyPath)
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		proposal, err := loadProposal(load, paths)
@@ -163,6 +165,9 @@ what "lantern amend show" says.`,
 			return err
 		}
 		added, err := proposal.Sign(k)
+		if err == nil {
+			err = record(trail.SignAmendment, "amendment", proposal.Amendment.Hash(), "signed", added, "changes", proposal.After.Changes())
+		}
 		if err != nil {
 			return err
 		}

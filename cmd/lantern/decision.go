@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/cli/decision"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -24,15 +25,15 @@ func newDecisionDraftCommand() *cobra.Command {
 		out   string
 	)
 	cmd := &cobra.Command{
-		Use:   "draft --policy FILE --data DIR --out FILE (--batch N | --index N | --index-file FILE | --key-file FILE)...",
+		Use:   "draft --policy FILE --data DIR --reason TEXT --out FILE (--batch N | --index N | --index-file FILE | --key-file FILE)...",
 		Short: "For operators: write a decision to revoke, or to ask for early renewal",
 		Long: `Write a decision to revoke entries or keys. A quorum of the operators sign it, and
 anyone submits it. It takes in every other entry that the same requests have.
 
 With --notice, the decision revokes nothing. It asks the owners to renew early,
 each at its own moment, through ACME renewal information and lantern renew.`,
-		Example: `  lantern revoke draft --policy policy.toml --data /var/lib/lantern --batch 4100-4103 --notice --out renew.decision
-  lantern revoke draft --policy policy.toml --data /var/lib/lantern --index-file affected.txt --out revoke.decision`,
+		Example: `  lantern revoke draft --policy policy.toml --data /var/lib/lantern --batch 4100-4103 --reason "Incident 7" --notice --out renew.decision
+  lantern revoke draft --policy policy.toml --data /var/lib/lantern --index-file affected.txt --reason "Incident 7" --out revoke.decision`,
 		Args: cobra.NoArgs,
 	}
 	load := policyFlag(cmd)
@@ -40,6 +41,10 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !draft.Notice && (flags.Changed("rate") || flags.Changed("start-in")) {
 			return errors.New("--rate and --start-in have an effect only with --notice")
+		}
+		// Earlier releases of lantern renew cannot read a notice that has a reason.
+		if err := request.CheckReason(draft.Reason); err != nil && (!draft.Notice || flags.Changed("reason")) {
+			return fmt.Errorf("--reason: %w", err)
 		}
 		if _, err := os.Lstat(out); err == nil {
 			return fmt.Errorf("%s exists, and may have approvals: choose another --out", out)
@@ -64,6 +69,7 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 	flags.StringSliceVar(&draft.Indexes, "index", nil, "an entry's index in the log: a `number`, or FIRST-LAST")
 	flags.StringArrayVar(&draft.IndexFiles, "index-file", nil, "a `file` with more indexes and ranges")
 	flags.StringArrayVar(&draft.KeyFiles, "key-file", nil, "a `file` with compromised public keys, or certificates that have them")
+	flags.StringVar(&draft.Reason, "reason", "", fmt.Sprintf("why, in one line of public `text` of up to %d bytes, which the approvers sign; a revocation needs it", request.MaxReason))
 	flags.BoolVar(&draft.Notice, "notice", false, "ask for early renewal, and revoke nothing")
 	flags.Uint64Var(&draft.Rate, "rate", 0, "renewals to ask for in each batch (default: a quarter of the policy's capacity)")
 	flags.DurationVar(&delay, "start-in", 0, "time until the renewals start, in which to sign and submit (default: one period)")
@@ -130,6 +136,7 @@ decision. So first read what "lantern revoke show" says.`,
 		Args: cobra.ExactArgs(1),
 	}
 	keyPath := cmd.Flags().String("key", "", "the operator's key `file`")
+	record := trailFlag(cmd, keyPath)
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	return withDecision(cmd, func(p *policy.Policy, d *request.Decision) error {
 		k, err := keys.Load(*keyPath)
@@ -139,6 +146,9 @@ decision. So first read what "lantern revoke show" says.`,
 		number, err := k.Number(p)
 		if err == nil {
 			err = d.Approve(p, number, k.Cosign)
+		}
+		if err == nil {
+			err = record(trail.SignDecision, append([]any{"operator", number}, trail.OfDecision(d, d.Approved(p))...)...)
 		}
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ lacks those, or an entry's request, it prints the rest, says so, and exits with 
 	flags, times := cmd.Flags(), []string{time.RFC3339, time.DateOnly}
 	flags.StringVar(&search.Data, "data", "", "an operator's data `directory`")
 	flags.StringArrayVar(&search.Accounts, "account", nil, "an `account`'s URL or ID, or a file with its key; its earlier and later keys count too")
-	flags.StringArrayVar(&search.Domains, "domain", nil, "a `domain`, with its subdomains and any wildcard that covers it")
+	flags.StringArrayVar(&search.Domains, "domain", nil, "a `domain`, with its subdomains and any wildcard that covers it; '*.DOMAIN' is all below DOMAIN")
 	flags.StringArrayVar(&search.Methods, "method", nil, fmt.Sprintf("the `challenge` for any of the names: %s", strings.Join(decision.Methods(), ", ")))
 	flags.StringArrayVar(&search.KeyTypes, "key-type", nil, fmt.Sprintf("the `type` of the certified key: %s", strings.Join(rules.KeyTypes(), ", ")))
 	flags.IntSliceVar(&search.Validators, "validator", nil, "the `number` of an operator that passed it")

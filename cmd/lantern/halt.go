@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -61,18 +62,19 @@ func setHalt(cmd *cobra.Command, path, reason string) error {
 	if err := datadir.Exists(c.Data); err != nil {
 		return err
 	}
-	switch was, err := datadir.Halted(c.Data); {
-	case err != nil:
-		return err
-	case was == reason:
+	was, err := datadir.Halted(c.Data)
+	if err == nil {
+		err = trail.In(c.Data).AddHalt(reason, "user", whoRuns())
+	}
+	switch {
+	case err != nil, was == reason:
 	case reason == "":
-		if err := datadir.Resume(c.Data); err != nil {
-			return err
-		}
+		err = datadir.Resume(c.Data)
 	default:
-		if err := datadir.Halt(c.Data, reason); err != nil {
-			return err
-		}
+		err = datadir.Halt(c.Data, reason)
+	}
+	if err != nil {
+		return err
 	}
 	health, err := awaitHalt(cmd.Context(), c.Listen.Admin, reason)
 	switch {

@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
 	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(), newWorkerCommand(),
-		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newHaltCommand(), newResumeCommand(), newFindCommand(), newObservationsCommand())
+		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newHaltCommand(), newResumeCommand(), newFindCommand(), newExplainCommand(), newObservationsCommand())
 	return root
 }
 

@@ -18,6 +18,7 @@ func newMirrorCommand() *cobra.Command {
 		loadPolicy policyLoader
 		proxies    []string
 	)
+	var logger func() *slog.Logger
 	cmd := &cobra.Command{
 		Use:   "mirror --policy FILE --data DIR",
 		Short: "Copy, verify and serve the log",
@@ -43,7 +44,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(c.MemoryLimit())
 			}
-			return daemon.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return daemon.Run(cmd.Context(), c, logger())
 		},
 	}
 	flags := cmd.Flags()
@@ -61,5 +62,6 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	logger = logFlag(cmd)
 	return cmd
 }

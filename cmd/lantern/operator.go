@@ -37,11 +37,16 @@ at any moment, by any means.`,
 	return cmd
 }
 
-// logFlag adds --log-level, and returns what makes the logger once the flags are parsed.
+// logFlag adds --log-level and --log-json, and returns what makes the logger once the flags are parsed.
 func logFlag(cmd *cobra.Command) func() *slog.Logger {
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "log only from this `level` up: debug, info, warn or error")
+	asJSON := cmd.Flags().Bool("log-json", false, "log one JSON object a line, in place of key=value")
 	return func() *slog.Logger {
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		options := &slog.HandlerOptions{Level: level}
+		if *asJSON {
+			return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		}
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 	}
 }

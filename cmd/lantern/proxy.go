@@ -13,6 +13,7 @@ func newProxyCommand() *cobra.Command {
 		c          proxy.Config
 		loadPolicy policyLoader
 	)
+	var logger func() *slog.Logger
 	cmd := &cobra.Command{
 		Use:   "proxy --policy FILE --listen ADDRESS --to URL SITES...",
 		Short: "Serve HTTPS before a web server, with a certificate that each visitor accepts",
@@ -37,7 +38,7 @@ visitor for a local one. Run as root, the proxy adds that address to the loopbac
 				return err
 			}
 			c.Sites = sites
-			return proxy.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return proxy.Run(cmd.Context(), c, logger())
 		},
 	}
 	flags := cmd.Flags()
@@ -50,5 +51,6 @@ visitor for a local one. Run as root, the proxy adds that address to the loopbac
 	flags.BoolVar(&c.KeepLocalRedirects, "keep-local-redirects", false, "leave alone a redirect to the very address of --to, since your site means the visitor's own machine by it")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	refuseEmpty(cmd)
+	logger = logFlag(cmd)
 	return cmd
 }

@@ -27,6 +27,7 @@ type membership struct {
 	newest, inForce *policy.Policy
 	roster          policy.Set
 	shown           int // how many of its keys the network has
+	recorded        int // how many amendments the audit trail has
 
 	recalled  atomic.Pointer[window.Chain] // what the others' public interfaces have proved
 	unpledged atomic.Pointer[error]        // why the key files lack the policy in force
@@ -79,6 +80,9 @@ func (o *Operator) applyPolicy() error {
 		newest = view.Policy
 	} else if h := o.host.Load(); h != nil && h.View().Policy.Revision() < newest.Revision() {
 		h.Do(func(c *slicer.Core) { c.Learn(chain) })
+	}
+	if err := o.recordAmendments(chain.Policy()); err != nil {
+		o.log.Error("cannot record an amendment yet", "error", err)
 	}
 	o.validator.Published(published)
 	o.pledge(o.store.Chain().Policy().At(published))

@@ -220,7 +220,7 @@ func (e *endorser) admit(parcel seal.Ref, it seal.Item, was verdict.Order) reque
 	if !it.Held && !e.rations.Grant(parcel.Door, was.Door, it) {
 		return rationSpent
 	}
-	return request.Verdict{}
+	return e.recordRevocation(it.Request, it.ID)
 }
 
 var rationSpent = request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"}

@@ -28,13 +28,19 @@ func (o *Operator) halted() string { return *o.halt.Load() }
 // readHalt keeps the last state if it fails.
 func (o *Operator) readHalt() error {
 	reason, err := datadir.Halted(o.config.Data)
-	if err != nil {
+	was := o.halt.Load()
+	if err != nil || was != nil && *was == reason {
 		return err
 	}
-	switch was := o.halt.Swap(&reason); {
-	case reason != "" && (was == nil || *was != reason):
+	if reason != "" {
+		o.halt.Store(&reason) // It must not wait for the disk.
 		o.log.Warn("halted: endorsing no new certificate", "reason", reason)
-	case reason == "" && was != nil && *was != "":
+	}
+	// The trail has the line already, unless the file was changed by hand or came from a backup.
+	if err := o.trail().AddHalt(reason); err != nil && reason == "" {
+		return err
+	}
+	if o.halt.Store(&reason); reason == "" && was != nil {
 		o.log.Info("resumed")
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 // counters are the metrics of events. Those of state are in gauges.go.
 type counters struct {
 	acknowledged, refused prometheus.Counter
-	publication           prometheus.Histogram
+	publication, waits    prometheus.Histogram
 	day                   *day.Recorder
 }
 
@@ -21,6 +21,10 @@ func newCounters(registry prometheus.Registerer) counters {
 	}, []string{"result"}).WithLabelValues
 	return counters{
 		acknowledged: submissions("acknowledged"), refused: submissions("refused"),
+		waits: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "lantern_certificate_seconds", Help: "Time from a request, or an ACME order's first challenge, to its certificate at this front door.",
+			Buckets: []float64{0.5, 1, 2, 3, 5, 10, 20, 30, 60, 120, 300, 900, 3600},
+		}),
 		publication: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "lantern_publication_seconds", Help: "Time from a batch's close to its publication here.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300, 600},

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -57,6 +58,9 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		}
 		if left && contradicts(view, w.Window) {
 			return fmt.Errorf("window %d: %w", n, slicer.ErrDiverged)
+		}
+		if err := o.trail().Add(trail.SignWindow, "batch", n, "window", w.Hash()); err != nil {
+			return err
 		}
 		signature, err := o.keys.Cosign(p, w.Window, time.Time{})
 		if err != nil {

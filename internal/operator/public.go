@@ -53,6 +53,7 @@ func (o *Operator) publicHandler() http.Handler {
 	})
 	mux.Handle(statuspage.Pattern, page)
 	o.counters.day = day.Open(filepath.Join(o.config.Data, day.File), o.policy, o.parts.Now)
+	o.counters.day.Waited = o.counters.waits.Observe
 	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.whenCaughtUp(o.names))
 	mux.HandleFunc(api.PathNotice, o.board.ServePublic(clerk{o}.Current))

@@ -31,7 +31,13 @@ func (o *Operator) followConfig(ctx context.Context) error {
 		text, _ := os.ReadFile(path) // Load says why it cannot be read.
 		if bytes.Equal(text, last) && !bytes.Equal(text, judged) && o.hasStarted() {
 			judged = text
-			if c, err := config.Load(path); err != nil {
+			c, err := config.Load(path)
+			if err == nil {
+				if err = o.recordSettings(c); err != nil {
+					judged = nil // The disk may soon have room.
+				}
+			}
+			if err != nil {
 				refused.Set(1)
 				o.log.Error("refusing the changed configuration, and keeping the old one", "error", err)
 			} else {

@@ -113,6 +113,7 @@ func TestThreeHaltsStopNewCertificatesAndNothingElse(t *testing.T) {
 	changeKey(t, must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey())), newKey())
 	victim := newOwner(t, lab, 1, "two.test")
 	says(true, "has revoked certificate", "revoke", "--policy", lab.PolicyPath, "--entry", fmt.Sprint(entry), "--standalone", victim.address())
+	says(true, "two.test  dns-01  passed", "explain", "--config", lab.Operator(4).Config, "--entry", fmt.Sprint(entry))
 	if check(t, a.Poll(ctx, ready)); ready.Status != "ready" {
 		t.Errorf("the order that was ready is %s", ready.Status)
 	}
@@ -121,5 +122,6 @@ func TestThreeHaltsStopNewCertificatesAndNothingElse(t *testing.T) {
 	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_halted_operators 2")
 	finish(ready)
 	finish(pending)
+	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_certificate_seconds_count 4")
 	says(true, "", native("third")...)
 }

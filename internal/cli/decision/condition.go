@@ -16,7 +16,7 @@ import (
 // A Condition picks entries. One must meet each field that is set, by any of its values.
 type Condition struct {
 	Accounts   []string // URLs or IDs of ACME accounts, or files with account keys
-	Domains    []string // each with its subdomains, and the wildcard that covers it
+	Domains    []string // each with its subdomains, and the wildcard that covers it; or "*." and a domain, for only its subdomains
 	Methods    []string
 	KeyTypes   []string
 	Validators []int
@@ -37,18 +37,22 @@ type matcher struct {
 	Condition
 	keys               map[string]bool // the thumbprints of all that the accounts have had
 	domains, wildcards map[string]bool
+	above              map[string]bool // the domains of which only the subdomains count
 	validators         policy.Set
 }
 
 func (c Condition) matcher(p *policy.Policy, accounts *accountBook) (*matcher, error) {
-	m := &matcher{Condition: c, keys: map[string]bool{}, domains: map[string]bool{}, wildcards: map[string]bool{}}
+	m := &matcher{Condition: c, keys: map[string]bool{}, domains: map[string]bool{}, wildcards: map[string]bool{}, above: map[string]bool{}}
 	for _, typed := range c.Domains {
 		domain, err := userfile.Name(typed)
 		if err != nil {
 			return nil, fmt.Errorf("--domain: %w", err)
 		}
-		_, parent, _ := strings.Cut(domain, ".")
-		m.domains[domain], m.wildcards["*."+parent] = true, true
+		if label, parent, _ := strings.Cut(domain, "."); label == "*" {
+			m.above[parent] = true
+		} else {
+			m.domains[domain], m.wildcards["*."+parent] = true, true
+		}
 	}
 	for _, method := range c.Methods {
 		if !slices.Contains(Methods(), method) {
@@ -99,7 +103,7 @@ func (m *matcher) matches(r *apply.Record) bool {
 
 func (m *matcher) covers(name string) bool {
 	for rest := name; rest != ""; _, rest, _ = strings.Cut(rest, ".") {
-		if m.domains[rest] {
+		if m.domains[rest] || rest != name && m.above[rest] {
 			return true
 		}
 	}

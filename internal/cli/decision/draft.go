@@ -31,6 +31,8 @@ const maxNoticeSize = api.MaxBodySize * 2 / 3
 type Draft struct {
 	Data string // an operator's data directory, which is only read
 	Now  time.Time
+	// Reason is that of the decision.
+	Reason string
 
 	// Batches and Indexes are numbers, or two joined by a hyphen for those and all between.
 	Batches, Indexes []string
@@ -49,7 +51,9 @@ type Draft struct {
 // Make returns the decision, with no approvals.
 func (d Draft) Make(p *policy.Policy) (decision *request.Decision, refusal error) {
 	err := readData(p, d.Data, func(h *held) error {
-		decision, refusal = d.from(h)
+		if decision, refusal = d.from(h); decision != nil {
+			decision.Reason = d.Reason
+		}
 		return nil
 	})
 	return decision, cmp.Or(err, refusal)

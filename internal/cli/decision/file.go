@@ -97,6 +97,11 @@ func Explain(p *policy.Policy, d *request.Decision, all bool) string {
 			fmt.Fprintf(&b, "    %v\n", keys[i])
 		}
 	}
+	if d.Reason == "" {
+		b.WriteString("It gives no reason.\n")
+	} else {
+		fmt.Fprintf(&b, "The reason is %q.\n", d.Reason)
+	}
 	fmt.Fprintf(&b, "The list takes %d bytes. Its hash is %v.\n", d.List.Size(), d.List.Hash())
 	approved := d.Approved(p)
 	if stale := d.Approvers() &^ approved; stale != 0 {

@@ -85,8 +85,9 @@ func TestFindAgreesWithALoopOverTheRequests(t *testing.T) {
 		Search
 		picks func(r apply.Record, n int) bool
 	}{
-		"all":    {Search{}, func(apply.Record, int) bool { return true }},
-		"domain": {Search{Condition: Condition{Domains: []string{"A.test."}}}, func(_ apply.Record, n int) bool { return n%7 < 3 || n%7 == 5 }},
+		"all":            {Search{}, func(apply.Record, int) bool { return true }},
+		"domain":         {Search{Condition: Condition{Domains: []string{"A.test."}}}, func(_ apply.Record, n int) bool { return n%7 < 3 || n%7 == 5 }},
+		"below a domain": {Search{Condition: Condition{Domains: []string{"*.a.test"}}}, func(_ apply.Record, n int) bool { return n%7 == 1 || n%7 == 2 || n%7 == 5 }},
 		"a name, at length": {Search{Condition: Condition{Domains: []string{"www.a.test", "nota.test"}}, Long: true},
 			func(_ apply.Record, n int) bool { return slices.Contains([]int{1, 2, 3, 5}, n%7) }},
 		"method and key": {Search{Condition: Condition{Methods: []string{"dns-01"}, KeyTypes: []string{"p256", "rsa"}}},

@@ -20,7 +20,7 @@ func TestADecisionThatIsAcknowledgedAndInterruptedExitsWith3(t *testing.T) {
 	u := user{t, lab, t.TempDir()}
 	u.check(os.Symlink(lab.PolicyPath, filepath.Join(u.dir, "policy.toml")))
 	u.request(true, "--webroot", u.webRoot("site.test", 0), "site.test")
-	u.as(1, true, fmt.Sprintf(`lantern revoke draft --policy policy.toml --data "$DATA" --index %d --out revoke.decision`, u.index("site.test")))
+	u.as(1, true, fmt.Sprintf(`lantern revoke draft --policy policy.toml --data "$DATA" --index %d --reason "A drill" --out revoke.decision`, u.index("site.test")))
 	for operator := 1; operator <= 5; operator++ {
 		u.as(operator, true, `lantern revoke sign --policy policy.toml --key "$KEY" revoke.decision`)
 	}

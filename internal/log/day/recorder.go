@@ -24,6 +24,9 @@ const (
 
 // A Recorder is safe for concurrent use. A nil one counts nothing.
 type Recorder struct {
+	// Waited, which may be nil, is told of each wait for a certificate. It must not block.
+	Waited func(seconds float64)
+
 	policy   *policy.Policy
 	path     string
 	now      func() time.Time
@@ -62,7 +65,11 @@ func (r *Recorder) Began(id []byte) {
 
 // Issued says that what began has its certificate.
 func (r *Recorder) Issued(id []byte) {
-	r.end(id, func(s *Span, wait time.Duration) { s.Waits.add(wait) })
+	r.end(id, func(s *Span, wait time.Duration) {
+		if s.Waits.add(wait); r.Waited != nil {
+			r.Waited(wait.Seconds())
+		}
+	})
 }
 
 // Rejected says that a request or order has failed its checks.

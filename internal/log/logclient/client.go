@@ -8,6 +8,7 @@ package logclient
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/choose"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -119,11 +121,11 @@ func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, e
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	_, _ = io.CopyN(io.Discard, resp.Body, 4<<10) // to keep the connection
-	return nil, fmt.Errorf("%s: %w", path, statusError(resp))
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10)) // That also keeps the connection.
+	return nil, fmt.Errorf("%s: %w", path, statusError(resp, body))
 }
 
-func statusError(resp *http.Response) error {
+func statusError(resp *http.Response, body []byte) error {
 	switch resp.StatusCode {
 	case http.StatusNotFound:
 		if strings.Contains(resp.Header.Get("Cache-Control"), "no-store") {
@@ -141,6 +143,9 @@ func statusError(resp *http.Response) error {
 	}
 	if to := resp.Header.Get("Location"); to != "" {
 		return fmt.Errorf("HTTP status %d: it redirects to %.200q, and readers follow no redirect", resp.StatusCode, to)
+	}
+	if problem := new(api.Problem); json.Unmarshal(body, problem) == nil && problem.Detail != "" {
+		return fmt.Errorf("HTTP status %d: %.200q", resp.StatusCode, problem.Detail)
 	}
 	return fmt.Errorf("HTTP status %d", resp.StatusCode)
 }

@@ -24,9 +24,16 @@ func TestARefusalSaysWhenToComeBack(t *testing.T) {
 		{503, "30", 30 * time.Second, ErrNotYet},
 		{503, "1", 0, ErrNotYet},
 	} {
-		err := statusError(&http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.header}}})
+		err := statusError(&http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.header}}}, nil)
 		if got := RetryAfter(err); got != c.want || !errors.Is(err, c.is) {
 			t.Errorf("%+v: got %v, %v", c, got, err)
 		}
+	}
+}
+
+func TestARefusalKeepsItsDetail(t *testing.T) {
+	err := statusError(&http.Response{StatusCode: http.StatusBadRequest}, []byte(`{"type":"malformed","detail":"no such\nentry"}`))
+	if want := `HTTP status 400: "no such\nentry"`; err.Error() != want {
+		t.Errorf("got %s, want %s", err, want)
 	}
 }

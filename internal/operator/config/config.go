@@ -7,11 +7,14 @@ package config
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -146,6 +149,23 @@ func parse(data []byte, dir string) (*Config, error) {
 
 // Marshal returns a file that Load reads back as c.
 func (c *Config) Marshal() ([]byte, error) { return toml.Marshal(c) }
+
+// ForAudit returns the settings as a JSON object, with a hash in place of each secret.
+func (c *Config) ForAudit() (json.RawMessage, error) {
+	shown := *c
+	shown.ACME.Overrides = slices.Clone(c.ACME.Overrides)
+	for i, o := range shown.ACME.Overrides {
+		if o.Key != "" {
+			shown.ACME.Overrides[i].Key = fmt.Sprintf("hidden: %.4x", sha256.Sum256([]byte(o.Key)))
+		}
+	}
+	var settings map[string]any
+	text, err := shown.Marshal()
+	if err := cmp.Or(err, toml.Unmarshal(text, &settings)); err != nil {
+		return nil, err
+	}
+	return json.Marshal(settings)
+}
 
 // PeerAddresses returns Peers as a map from number to address.
 func (c *Config) PeerAddresses() map[int]string {

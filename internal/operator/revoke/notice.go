@@ -48,6 +48,8 @@ var errUnheard = errors.New("too few peers have lately said whether there is a n
 type Board struct {
 	// InTouchSince, which may be nil, returns when the operator last got its quorum back. A poll from before that counts for nothing.
 	InTouchSince func() time.Time
+	// Record, which may be nil, must succeed before the board takes a notice.
+	Record func(*request.Decision) error
 
 	log    *logstore.Store
 	disk   disk.Disk
@@ -133,6 +135,11 @@ func (b *Board) post(d *request.Decision) error {
 		return nil
 	} else if held != nil && !d.Replaces(held) {
 		return refuseNotice(fmt.Errorf("the present notice, from %s, outranks this one: draft it again at an operator that has that", held.RenewFrom.Format(time.RFC3339)))
+	}
+	if b.Record != nil {
+		if err := b.Record(d); err != nil {
+			return err
+		}
 	}
 	body, _ := json.Marshal(api.Notice{Decision: d.Marshal()}) // It has only bytes.
 	if err := b.disk.Replace(b.path, filepath.Dir(b.path), 0o600, body); err != nil {

@@ -38,7 +38,7 @@ func Halted(dir string) (reason string, _ error) {
 	}
 	text, err := userfile.Read(path)
 	if reason = strings.TrimSuffix(string(text), "\n"); err != nil || request.CheckReason(reason) != nil {
-		return "its reason cannot be read", nil
+		return "its reason cannot be read", nil //nolint:nilerr // The halt holds.
 	}
 	return reason, nil
 }
