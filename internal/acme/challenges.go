@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// holdChallenge is how long the request for an order's last challenge waits for the
-	// outcome, which saves a poll. Clients ask for their challenges one after another.
+	// holdChallenge is how long the call that starts a challenge may wait for the outcome, which saves a poll.
 	holdChallenge = 3 * time.Second
 	// firstRetry is the least Retry-After of the call that starts a challenge. lego waits for 100
 	// times that in all, and polls at once.
@@ -108,7 +107,8 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	deadline := c.deadline
 	if len(c.payload) > 0 {
 		deadline = time.Now()
-		if !slices.ContainsFunc(o.Authzs[:id.Name], isPending) && !slices.ContainsFunc(o.Authzs[id.Name+1:], isPending) {
+		last := !slices.ContainsFunc(o.Authzs[:id.Name], isPending) && !slices.ContainsFunc(o.Authzs[id.Name+1:], isPending)
+		if gainsByHold(c.UserAgent(), last) {
 			deadline = deadline.Add(holdChallenge)
 		}
 		if err := s.startChallenge(c, o, id, methods[i]); err != nil {
@@ -119,6 +119,17 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	return s.awaitOutcome(c, id, deadline, func(o *order.Order) response {
 		return response{body: s.showChallenge(base, accountBase, o, id.Name, methods[i]), up: base + pathAuthz + id.String()}
 	})
+}
+
+// gainsByHold reports whether a client is better off if the call that starts a challenge waits for the outcome.
+func gainsByHold(agent string, last bool) bool {
+	switch {
+	case strings.Contains(agent, "xenolf-acme/"), strings.HasPrefix(agent, "dehydrated/"): // They see each name through before the next, and believe this answer.
+		return true
+	case strings.Contains(agent, "CertbotACMEClient/"), strings.Contains(agent, "acmez"): // They sleep and poll, whatever it says.
+		return false
+	}
+	return last // Others may have more challenges to start.
 }
 
 // startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
