@@ -268,21 +268,28 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	r, recorder := r.Clone(r.Context()), httptest.NewRecorder()
 	r.RemoteAddr = "192.0.2.1:4000"
 	if room := w.room.Load(); room != nil {
-		relay, answers := serve.NewRelay("test", serve.NewMonitor(o.server.Logger, prometheus.NewRegistry())), make(courier, 1)
+		relay, answered := serve.NewRelay("test", serve.NewMonitor(o.server.Logger, prometheus.NewRegistry())), make(chan struct{})
 		relay.Resize(1 << 30)
-		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
-		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())), new(serve.Answer))
-		(<-answers).Reply().Write(recorder)
+		paid, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, replier{recorder, answered})
+		paid.Serve(o.server, r.WithContext(paid.Context(r.Context())))
+		<-answered
 		return recorder.Result(), nil
 	}
 	o.server.ServeHTTP(recorder, r)
 	return recorder.Result(), nil
 }
 
-type courier chan *serve.Answer
+type replier struct {
+	to       http.ResponseWriter
+	answered chan struct{}
+}
 
-func (courier) Parked()                  {}
-func (c courier) Answer(a *serve.Answer) { c <- a }
+func (replier) Parked() {}
+
+func (r replier) Reply(reply serve.Reply) {
+	reply.Write(r.to)
+	close(r.answered)
+}
 
 // sitesShow makes the given operators find a verdict after a delay, and the
 // others pass at once.

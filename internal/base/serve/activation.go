@@ -29,7 +29,7 @@ func (s *Server) bind() (net.Listener, error) {
 
 // listenTCP does without Multipath TCP, whose sockets cannot tell whether a client is silent.
 func listenTCP(address string) (net.Listener, error) {
-	var config net.ListenConfig
+	config := net.ListenConfig{KeepAlive: -1} // or each connection takes four system calls to set up what tune undoes
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), "tcp", address)
 }

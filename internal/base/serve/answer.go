@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,8 +31,7 @@ func (f Fields) Add(name string, value ...string) Fields {
 	return append(f, "\r\n"...)
 }
 
-// All yields each name and value.
-func (f Fields) All() iter.Seq2[[]byte, []byte] {
+func (f Fields) all() iter.Seq2[[]byte, []byte] {
 	return func(yield func(name, value []byte) bool) {
 		for line := range bytes.Lines(f) {
 			if colon := bytes.IndexByte(line, ':'); colon > 0 && colon+4 <= len(line) && !yield(line[:colon], line[colon+2:len(line)-2]) {
@@ -51,17 +51,11 @@ type Reply struct {
 // Write answers a call, with any headers that w has already. It keeps nothing of r. It costs
 // less than w's own methods, which must not be used afterwards.
 func (r Reply) Write(w http.ResponseWriter) {
-	if a, ok := w.(*Answer); ok {
-		a.status, a.fields = r.Status, append(a.fields, r.Fields...)
-		a.Write(r.Body)
+	if whole, ok := w.(interface{ reply(Reply) }); ok {
+		whole.reply(r)
 		return
 	}
-	if f, ok := w.(*fastConn); ok {
-		f.answer.status, f.answer.fields = r.Status, r.Fields
-		f.send(r.Body)
-		return
-	}
-	for name, value := range r.Fields.All() {
+	for name, value := range r.Fields.all() {
 		w.Header().Add(string(name), string(value))
 	}
 	if len(r.Body) > 0 {
@@ -71,38 +65,51 @@ func (r Reply) Write(w http.ResponseWriter) {
 	_, _ = w.Write(r.Body) // fails only if the client has gone
 }
 
-// An Answer is the http.ResponseWriter of a call that is answered in one piece.
-type Answer struct {
-	header       http.Header // or nil
-	fields       Fields
-	status       int
-	bytes.Buffer // the body
+// A recorder is the http.ResponseWriter of a call that is answered in one piece.
+type recorder struct {
+	to     func(Reply) // is called once
+	sent   bool
+	header http.Header // or nil
+	status int
+	body   []byte
 }
 
-// Header implements http.ResponseWriter.
-func (a *Answer) Header() http.Header {
+func (a *recorder) Header() http.Header {
 	if a.header == nil {
 		a.header = http.Header{}
 	}
 	return a.header
 }
 
-// WriteHeader implements http.ResponseWriter.
-func (a *Answer) WriteHeader(status int) { a.status = status }
+func (a *recorder) WriteHeader(status int) { a.status = status }
 
-// Reply returns what has been written, in a's own memory.
-func (a *Answer) Reply() Reply { return a.with(a.Bytes()) }
+func (a *recorder) Write(b []byte) (int, error) {
+	a.body = append(a.body, b...)
+	return len(b), nil
+}
 
-func (a *Answer) with(body []byte) Reply {
+// end sends what has been written, or no status if the handler has panicked.
+func (a *recorder) end(panicked bool) {
+	if !panicked {
+		a.reply(Reply{Status: a.status, Body: a.body})
+	} else if !a.sent {
+		a.to(Reply{})
+	}
+}
+
+func (a *recorder) reply(r Reply) {
+	if a.sent {
+		return
+	}
+	a.sent, r.Status, r.Fields = true, max(r.Status, http.StatusOK), slices.Clip(r.Fields)
 	for name, values := range a.header {
 		if name != "Content-Length" && name != "Transfer-Encoding" && httpguts.ValidHeaderFieldName(name) {
 			for _, value := range values {
-				a.fields = a.fields.Add(name, value)
+				r.Fields = r.Fields.Add(name, value)
 			}
 		}
 	}
-	a.header = nil
-	return Reply{max(a.status, http.StatusOK), a.fields, body}
+	a.to(r)
 }
 
 var wireBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -114,7 +121,7 @@ func (r Reply) send(to io.Writer, c *conn, method string, keep func() bool) bool
 		nonce         *string
 		closes, typed bool
 	)
-	for name, value := range r.Fields.All() {
+	for name, value := range r.Fields.all() {
 		switch string(name) {
 		case headerNonce:
 			nonce = new(string(value))

@@ -43,14 +43,14 @@ type conn struct {
 	peer    source.Source // the sender's, whoever its calls are from
 	unread  []byte        // what the fast path has read for net/http
 	outer   Room          // what another listener has, if that has passed the call on
-	courier Courier       // if such a call came in one piece
+	replier Replier       // if such a call came in one piece
 	kept    int64         // see Keep; only the handler's goroutine uses it
 
 	inCall      atomic.Bool
 	owesBody    atomic.Bool  // its call's body has not been read to the end
 	reading     atomic.Bool  // from the socket
 	received    atomic.Int64 // bytes that have been read from the socket
-	away        atomic.Bool  // its courier's call has been parked
+	away        atomic.Bool  // its replier's call has been parked
 	headCost    atomic.Int64 // of what has been read since the last call
 	lastLines   atomic.Int64 // in what net/http last read into its buffer
 	prepaid     atomic.Int64 // for this call's answer

@@ -52,15 +52,15 @@ func (l fastListener) Accept() (net.Conn, error) {
 
 // A fastConn is one connection, and the http.ResponseWriter of its present call.
 type fastConn struct {
-	answer Answer
-	stream stream
-	head   head
-	body   WholeBody
-	buffer [readAhead]byte
-	rest   []byte // of the buffer: the start of the body
-	owed   int    // bytes of the body
+	recorder
+	stream   stream
+	head     head
+	received WholeBody
+	buffer   [readAhead]byte
+	rest     []byte // of the buffer: the start of the body
+	owed     int    // bytes of the body
 
-	sent, streams, kept, hijacked bool
+	streams, kept, hijacked bool
 
 	watch   *time.Timer
 	watched chan []byte // gets what a watch has read
@@ -126,21 +126,23 @@ func (f *fastConn) call(p *fastPath, values context.Context) {
 		cancel()
 	}
 	if f.owed > 0 {
-		f.head.Body = &f.body
+		f.head.Body = &f.received
 	}
-	f.answer, f.sent, f.kept = Answer{}, false, false
+	f.recorder, f.kept = recorder{to: f.send}, false
 	defer func() {
 		if recover() != nil { // The guard has reported it.
 			f.kept = false
 		}
 		f.endWatch()
-		f.answer, f.body = Answer{}, WholeBody{}
+		f.header, f.body, f.received = nil, nil, WholeBody{}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.endCall, f.answered = nil, true
 	}()
 	p.handler.ServeHTTP(f, f.head.WithContext(ctx))
-	f.Flush()
+	if !f.hijacked { // or its header is the parked call's
+		f.Flush()
+	}
 }
 
 // stop ends the call, or an idle connection, and soon any connection.
@@ -200,11 +202,11 @@ func (f *fastConn) begin() {
 		b = slices.Grow(b, min(f.owed, len(b)))
 		n, err := from.Read(b[len(b):cap(b)])
 		if b = b[:len(b)+n]; err != nil && !errors.Is(err, io.EOF) {
-			f.body.err = err
+			f.received.err = err
 			return
 		}
 	}
-	f.body.Buffer = *bytes.NewBuffer(b)
+	f.received.Buffer = *bytes.NewBuffer(b)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.watching = true
@@ -265,31 +267,29 @@ func (f *fastConn) endWatch() {
 	}
 }
 
-func (f *fastConn) Header() http.Header { return f.answer.Header() }
-
-func (f *fastConn) WriteHeader(status int) { f.answer.status = status }
-
 // Write keeps the answer, unless that is far too large. Then its end is that of the connection.
 func (f *fastConn) Write(b []byte) (int, error) {
-	if !f.sent && f.answer.Len()+len(b) > maxFastBody && f.head.Method != http.MethodHead {
-		f.sent, f.streams = true, true
-		f.answer.Reply().send(f.stream, f.stream.conn, f.head.Method, nil)
+	if !f.sent && len(f.body)+len(b) > maxFastBody && f.head.Method != http.MethodHead {
+		f.streams = true
+		f.Flush()
 	}
 	if f.streams {
 		return f.stream.Write(b)
 	}
-	return f.answer.Write(b)
+	return f.recorder.Write(b)
 }
 
 // Flush sends the answer, which must be whole.
-func (f *fastConn) Flush() { f.send(f.answer.Bytes()) }
+func (f *fastConn) Flush() { f.end(false) }
 
-func (f *fastConn) send(body []byte) {
-	if c := f.stream.conn; !f.sent && !f.hijacked {
-		f.endWatch()
-		f.sent = true
-		f.kept = f.answer.with(body).send(f.stream, c, f.head.Method, func() bool { return f.body.err == nil && !f.head.Close && c.keep() })
+func (f *fastConn) send(r Reply) {
+	c := f.stream.conn
+	if f.streams {
+		r.send(f.stream, c, f.head.Method, nil)
+		return
 	}
+	f.endWatch()
+	f.kept = r.send(f.stream, c, f.head.Method, func() bool { return f.received.err == nil && !f.head.Close && c.keep() })
 }
 
 // Hijack implements http.Hijacker.

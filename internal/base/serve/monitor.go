@@ -53,7 +53,15 @@ func NewMonitor(log *slog.Logger, registry prometheus.Registerer) *Monitor {
 // Guard logs and counts the panics of h. The caller loses its connection, since
 // a part of the answer may have left.
 func (m *Monitor) Guard(listener string, h http.Handler) http.Handler {
+	return m.guard(listener)(h)
+}
+
+func (m *Monitor) guard(listener string) func(http.Handler) http.Handler {
 	count := m.panics.WithLabelValues(listener)
+	return func(h http.Handler) http.Handler { return m.guarded(listener, count, h) }
+}
+
+func (m *Monitor) guarded(listener string, count prometheus.Counter, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer func() {
 			cause := recover()

@@ -51,13 +51,13 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 	if len(w.Header()) > 0 {
 		p.header = w.Header()
 	}
-	if c.courier != nil {
+	if c.replier != nil {
 		c.away.Store(true)
-		c.courier.Parked()
+		c.replier.Parked()
 		unwatch := context.AfterFunc(r.Context(), func() { p.end(ErrHungUp) })
-		p.finish = func(a *Answer) {
+		p.finish = func(r Reply) {
 			unwatch()
-			c.deliver(a)
+			c.deliver(r)
 		}
 	} else {
 		client, buffered, err := http.NewResponseController(w).Hijack()
@@ -103,8 +103,8 @@ type parked struct {
 	method, path string
 	header       http.Header
 	wake         Waker
-	finish       func(*Answer) // with nil after a panic
-	unwatch      func() bool   // the server's end
+	finish       func(Reply) // with no status after a panic
+	unwatch      func() bool // the server's end
 
 	mu        sync.Mutex
 	ended     error
@@ -135,23 +135,24 @@ func (p *parked) wait(until context.Context) {
 }
 
 func (p *parked) resume() {
-	if answer, next := p.ask(); next != nil {
-		p.wait(next)
-	} else {
+	w := &recorder{header: p.header, to: func(r Reply) {
 		p.unwatch()
-		p.finish(answer)
-	}
-}
-
-func (p *parked) ask() (answer *Answer, next context.Context) {
-	defer func() { _ = recover() }() // the guard has reported it
+		p.finish(r)
+	}}
+	var next context.Context
+	defer func() {
+		if panicked := recover() != nil; next == nil { // The guard has reported it.
+			w.end(panicked)
+		} else {
+			p.wait(next)
+		}
+	}()
 	p.mu.Lock()
-	w, end := &Answer{header: p.header}, p.ended
+	end := p.ended
 	p.mu.Unlock()
 	p.conn.serving.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		next = p.wake(w, end)
 	})).ServeHTTP(w, &http.Request{Method: p.method, URL: &url.URL{Path: p.path}})
-	return w, next
 }
 
 // watch listens for the client to hang up. After the answer, it gives the connection back to
@@ -165,11 +166,11 @@ func (p *parked) watch(client net.Conn, keep bool) {
 			p.end(ErrHungUp)
 		}
 	}()
-	p.finish = func(a *Answer) {
+	p.finish = func(r Reply) {
 		c := p.conn
 		_ = client.SetReadDeadline(time.Unix(1, 0)) // or it is closed, which ends the read too
 		keep = <-silent && keep
-		if a == nil || !a.Reply().send(client, c, p.method, func() bool { return keep && !c.serving.returned.isClosed() && c.keep() }) {
+		if r.Status == 0 || !r.send(client, c, p.method, func() bool { return keep && !c.serving.returned.isClosed() && c.keep() }) {
 			_ = client.Close()
 			return
 		}

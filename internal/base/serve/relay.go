@@ -28,7 +28,7 @@ type Relay struct {
 func NewRelay(name string, m *Monitor) *Relay {
 	b := emptyBudget(0, relayedCost, restingCost)
 	m.watch(name, b)
-	return &Relay{b, func(h http.Handler) http.Handler { return m.Guard(name, h) }}
+	return &Relay{b, m.guard(name)}
 }
 
 // Resize sets the budget, in bytes. Calls keep what they have.
@@ -101,59 +101,54 @@ func (f *flow) end() {
 	f.control = nil
 }
 
-// A Courier carries the answer to a call that came in one piece.
-type Courier interface {
+// A Replier carries the answer to a call that came in one piece.
+type Replier interface {
 	// Parked says that the answer will be long in coming.
 	Parked()
-	// Answer is called once, with nil if the handler has panicked.
-	Answer(*Answer)
+	// Reply is called once, with no status if the handler has panicked. It must keep nothing.
+	Reply(Reply)
 }
 
-// A Letter is a call that came in one piece, and is paid for until it is closed.
-type Letter struct{ conn *conn }
+// A Call came in one piece, and is paid for until it is closed.
+type Call struct {
+	conn    conn
+	serving serving
+}
 
 // Accept pays for a call of size bytes from the client at remote, if there is room. It may
 // be parked until parking ends.
-func (r *Relay) Accept(parking context.Context, remote string, size int, outer Room, to Courier) (Letter, bool) {
-	c := &conn{
-		Conn: absent{close: func() {}}, budget: r.budget, source: source.Of(remote),
-		serving: &serving{ctx: parking, guard: r.guard}, outer: outer, courier: to,
+func (r *Relay) Accept(parking context.Context, remote string, size int, outer Room, to Replier) (*Call, bool) {
+	c := &Call{
+		conn:    conn{Conn: absent{close: func() {}}, budget: r.budget, source: source.Of(remote), outer: outer, replier: to},
+		serving: serving{ctx: parking, guard: r.guard},
 	}
-	return Letter{c}, r.budget.enter(c, relayedCost+int64(size)*bodyFactor)
+	c.conn.serving = &c.serving
+	return c, r.budget.enter(&c.conn, relayedCost+int64(size)*bodyFactor)
 }
 
 // Context returns the context that the call's request must have.
-func (l Letter) Context(parent context.Context) context.Context {
-	return context.WithValue(parent, connKey{}, l.conn)
+func (c *Call) Context(parent context.Context) context.Context {
+	return context.WithValue(parent, connKey{}, &c.conn)
 }
 
-// Serve gives the courier h's answer, now or when the call wakes. It uses the memory of w, which
-// can serve again unless the call has been parked.
-func (l Letter) Serve(h http.Handler, req *http.Request, w *Answer) (parked bool) {
-	w.Reset()
-	w.header, w.fields, w.status = nil, w.fields[:0], 0
+// Serve gives the replier h's answer, now or when the call wakes.
+func (c *Call) Serve(h http.Handler, req *http.Request) {
+	w := &recorder{to: c.conn.deliver}
 	defer func() {
-		if parked = l.conn.away.Load(); recover() != nil { // the guard has reported it
-			l.conn.deliver(nil)
-		} else if !parked {
-			l.conn.deliver(w)
+		if panicked := recover() != nil; panicked || !c.conn.away.Load() { // The guard has reported it.
+			w.end(panicked)
 		}
 	}()
-	l.conn.serving.guard(h).ServeHTTP(w, req)
-	return false
+	c.serving.guard(h).ServeHTTP(w, req)
 }
 
 // Shrink returns what the call has been charged, but for n bytes. Its handler must have answered.
-func (l Letter) Shrink(n int) { l.conn.rest(int64(n) - restingCost) }
+func (c *Call) Shrink(n int) { c.conn.rest(int64(n) - restingCost) }
 
 // Close returns what the call has been charged.
-func (l Letter) Close() { _ = l.conn.Close() }
+func (c *Call) Close() { _ = c.conn.Close() }
 
-func (c *conn) deliver(a *Answer) {
-	var size int64
-	if a != nil {
-		size = int64(a.Len())
-	}
-	c.rest(size)
-	c.courier.Answer(a)
+func (c *conn) deliver(r Reply) {
+	c.rest(int64(len(r.Body)))
+	c.replier.Reply(r)
 }

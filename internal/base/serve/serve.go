@@ -127,7 +127,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	if s.Relays {
 		parking = calls
 	}
-	parent := &serving{parking, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, newReturned(l)}
+	parent := &serving{parking, s.Monitor.guard(s.Name), newReturned(l)}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, s.Monitor.doubts(s.Name), metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },

@@ -31,7 +31,6 @@ type Clients struct {
 	monitor *serve.Monitor
 	running context.Context
 	stop    context.CancelFunc
-	clerks  clerks
 
 	mu       sync.Mutex
 	accounts map[string]*account // by the worker's name
@@ -53,7 +52,6 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 		accounts: map[string]*account{}, shifts: map[*shift]bool{}, presence: new(presence),
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
-	go c.clerks.dismiss(c.running)
 	h.HandleLinks(linkPath, credential.Serve, link.Handler(c.attend))
 	h.HandleClients(streamPath, memory, http.HandlerFunc(c.serveStream))
 	return c

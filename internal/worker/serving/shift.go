@@ -1,15 +1,18 @@
 package serving
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -40,11 +43,11 @@ type shift struct {
 }
 
 // A visit is a call at the core, until the worker says that it is over. It is the
-// call's serve.Courier and its acme.Relay.
+// call's serve.Replier and its acme.Relay.
 type visit struct {
 	shift  *shift
 	id     uint64
-	letter serve.Letter
+	paid   *serve.Call
 	ctx    context.Context
 	cancel context.CancelFunc
 	signer digest    // as the worker said with the call
@@ -52,7 +55,7 @@ type visit struct {
 	began  time.Time
 	over   chan struct{} // closed by the worker's word, or by the end of its link
 
-	// The shift's lock guards these. The letter is closed when the first two are set.
+	// The shift's lock guards these. It is no longer paid for when the first two are set.
 	answered, forgotten, abandoned bool
 }
 
@@ -118,7 +121,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	}
 	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
-	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
+	if v.paid, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, NoRoom: true})
 		return nil
 	}
@@ -126,8 +129,30 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	s.mu.Lock()
 	s.visits[id] = v
 	s.mu.Unlock()
-	s.clerks.serve(job{v, c, target})
+	go func() {
+		growStack(nil)
+		v.serve(c, target)
+	}()
 	return nil
+}
+
+// growStack has a new goroutine's stack grow once, while there is nothing on it to copy.
+//
+//go:noinline
+func growStack(never func([8 << 10]byte)) {
+	if never != nil {
+		never([8 << 10]byte{})
+	}
+}
+
+func (v *visit) serve(c *call, target *url.URL) {
+	values := [...]string{c.ContentType, c.Origin, c.Agent}
+	r := http.Request{
+		Method: c.Method, Host: c.Host, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: http.Header{"Content-Type": values[0:1:1], "Origin": values[1:2:2], "User-Agent": values[2:3:3]},
+		Body:   &serve.WholeBody{Buffer: *bytes.NewBuffer(c.Body)}, ContentLength: int64(len(c.Body)),
+	}
+	v.paid.Serve(v.shift.handler, r.WithContext(acme.WithRelay(v.paid.Context(v.ctx), v)))
 }
 
 func parseTarget(target string) (*url.URL, error) {
@@ -177,10 +202,10 @@ func (v *visit) settle(flag *bool) {
 	free, remains := v.answered && v.forgotten, v.answered && v.abandoned
 	v.shift.mu.Unlock()
 	if remains {
-		v.letter.Shrink(lostCost)
+		v.paid.Shrink(lostCost)
 	}
 	if free {
-		v.letter.Close()
+		v.paid.Close()
 	}
 }
 
@@ -188,12 +213,11 @@ func (v *visit) Began() time.Time { return v.began }
 
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
-func (v *visit) Answer(a *serve.Answer) {
-	var reply serve.Reply
-	if a != nil && a.Len() < link.MaxItem/2 {
-		reply = a.Reply()
+func (v *visit) Reply(r serve.Reply) {
+	if len(r.Body) >= link.MaxItem/2 {
+		r = serve.Reply{}
 	}
-	v.shift.link.Send(&task{ID: v.id, Answer: &reply})
+	v.shift.link.Send(&task{ID: v.id, Answer: &r})
 	v.settle(&v.answered)
 }
 
