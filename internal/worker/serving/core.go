@@ -34,7 +34,7 @@ type Clients struct {
 
 	mu       sync.Mutex
 	accounts map[string]*account // by the worker's name
-	shifts   map[*shift]bool
+	sessions map[*session]bool
 	presence *presence
 }
 
@@ -49,7 +49,7 @@ type account struct {
 func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monitor) *Clients {
 	c := &Clients{
 		hub: h, handler: handler, memory: memory, monitor: monitor,
-		accounts: map[string]*account{}, shifts: map[*shift]bool{}, presence: new(presence),
+		accounts: map[string]*account{}, sessions: map[*session]bool{}, presence: new(presence),
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	h.HandleLinks(linkPath, credential.Serve, link.Handler(c.attend))
@@ -63,7 +63,7 @@ func (c *Clients) Stop(linger time.Duration) {
 	c.stop()
 	c.awaitAnswers(linger)
 	c.mu.Lock()
-	for s := range c.shifts {
+	for s := range c.sessions {
 		s.endCalls()
 	}
 	c.mu.Unlock()
@@ -76,7 +76,7 @@ func (c *Clients) awaitAnswers(limit time.Duration) {
 	pace.Poll(ctx, stopTime/100, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		for s := range c.shifts {
+		for s := range c.sessions {
 			if !s.idle() {
 				return false
 			}
@@ -86,7 +86,7 @@ func (c *Clients) awaitAnswers(limit time.Duration) {
 }
 
 func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error {
-	s := &shift{Clients: c, link: l, visits: map[uint64]*visit{}}
+	s := &session{Clients: c, link: l, calls: map[uint64]*relayedCall{}}
 	s.parking, s.endParking = context.WithCancel(c.running)
 	defer s.endParking()
 	if err := c.join(hub.Caller(ctx).Name, s); err != nil {
@@ -98,7 +98,7 @@ func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error 
 	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
 }
 
-func (c *Clients) join(name string, s *shift) error {
+func (c *Clients) join(name string, s *session) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.accounts[name] == nil {
@@ -109,17 +109,17 @@ func (c *Clients) join(name string, s *shift) error {
 	}
 	s.account = c.accounts[name]
 	s.account.links++
-	c.shifts[s] = true
+	c.sessions[s] = true
 	c.divide()
 	s.link.Send(&task{Welcome: true, Presence: c.presence})
 	return nil
 }
 
-func (c *Clients) leave(s *shift) {
+func (c *Clients) leave(s *session) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.account.links--
-	delete(c.shifts, s)
+	delete(c.sessions, s)
 	c.divide()
 }
 

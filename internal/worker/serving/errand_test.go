@@ -54,7 +54,7 @@ func TestACoreThatStopsLetsItsCallsFinish(t *testing.T) {
 	began := make(chan struct{})
 	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
 		close(began)
-		<-acme.RelayOf(r.Context()).(*visit).shift.parking.Done()
+		<-acme.RelayOf(r.Context()).(*relayedCall).session.parking.Done()
 		time.Sleep(100 * time.Millisecond)
 		fmt.Fprint(w, r.Context().Err())
 	})

@@ -21,7 +21,7 @@ func TestAKeyThatTheWorkerKnowsSavesTheQuestionAndNoCheck(t *testing.T) {
 	_, heir, _ := ed25519.GenerateKey(nil)
 	keys := map[string]ed25519.PrivateKey{"former": former, "heir": heir}
 	w := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
-		v := acme.RelayOf(r.Context()).(*visit)
+		v := acme.RelayOf(r.Context()).(*relayedCall)
 		vouched := v.Vouches(must(x509.MarshalPKIXPublicKey(keys[r.URL.RawQuery].Public())))
 		fmt.Fprint(w, "vouched ", vouched, ", asked ", v.signed != nil)
 	}).worker("a")

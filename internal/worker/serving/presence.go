@@ -24,7 +24,7 @@ func (c *Clients) Announce(shared serve.Shared, aside string) {
 		return
 	}
 	c.presence = &presence{shared.Hosts, aside, shared.Busy, shared.Unsure}
-	for s := range c.shifts {
+	for s := range c.sessions {
 		s.link.Send(&task{Presence: c.presence})
 	}
 }

@@ -333,7 +333,7 @@ func TestAWorkerThatStopsAnswersAllItsCalls(t *testing.T) {
 			parker(t.Context(), &parked)(w, r)
 			return
 		}
-		<-acme.RelayOf(r.Context()).(*visit).shift.parking.Done()
+		<-acme.RelayOf(r.Context()).(*relayedCall).session.parking.Done()
 		slow.Add(1)
 		<-release
 		fmt.Fprint(w, r.Context().Err())
@@ -372,7 +372,7 @@ func TestACoreThatStopsAnswersItsCallsAndTakesNoMore(t *testing.T) {
 	if got := <-poll; got.body != "last: true" {
 		t.Errorf("the poll got %+v", got)
 	}
-	late := &shift{Clients: r.Clients}
+	late := &session{Clients: r.Clients}
 	if err := late.receive(&report{ID: 1, Call: new(call)}); err != nil || !late.idle() {
 		t.Errorf("a later call was looked at: %v", err)
 	}

@@ -27,8 +27,8 @@ const (
 	lostCost = 1 << 10
 )
 
-// A shift is the core's end of one link.
-type shift struct {
+// A session is the core's end of one link.
+type session struct {
 	*Clients
 	account *account
 	link    *link.Link[report, task]
@@ -38,56 +38,56 @@ type shift struct {
 	endParking context.CancelFunc
 	expiry     atomic.Int64 // as last reported
 
-	mu     sync.Mutex
-	visits map[uint64]*visit
+	mu    sync.Mutex
+	calls map[uint64]*relayedCall
 }
 
-// A visit is a call at the core, until the worker says that it is over. It is the
+// A relayedCall is a call at the core, until the worker says that it is over. It is the
 // call's serve.Replier and its acme.Relay.
-type visit struct {
-	shift  *shift
-	id     uint64
-	paid   *serve.Call
-	ctx    context.Context
-	cancel context.CancelFunc
-	signer digest    // as the worker said with the call
-	signed chan bool // the shift's lock guards it; nil until the worker is asked
-	began  time.Time
-	over   chan struct{} // closed by the worker's word, or by the end of its link
+type relayedCall struct {
+	session *session
+	id      uint64
+	paid    *serve.Call
+	ctx     context.Context
+	cancel  context.CancelFunc
+	signer  digest    // as the worker said with the call
+	signed  chan bool // the session's lock guards it; nil until the worker is asked
+	began   time.Time
+	over    chan struct{} // closed by the worker's word, or by the end of its link
 
-	// The shift's lock guards these. It is no longer paid for when the first two are set.
+	// The session's lock guards these. It is no longer paid for when the first two are set.
 	answered, forgotten, abandoned bool
 }
 
-func (s *shift) trouble() string {
+func (s *session) trouble() string {
 	if s.parking.Err() != nil {
 		return "stopping"
 	}
 	return ""
 }
 
-func (s *shift) certificateExpiry() time.Time {
+func (s *session) certificateExpiry() time.Time {
 	if at := s.expiry.Load(); at != 0 {
 		return time.Unix(at, 0)
 	}
 	return time.Time{}
 }
 
-func (s *shift) idle() bool {
+func (s *session) idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.visits) == 0
+	return len(s.calls) == 0
 }
 
-func (s *shift) receive(r *report) error {
+func (s *session) receive(r *report) error {
 	s.mu.Lock()
-	v := s.visits[r.ID]
+	v := s.calls[r.ID]
 	var signed chan bool
 	if v != nil {
 		signed = v.signed
 	}
 	if r.Over {
-		delete(s.visits, r.ID)
+		delete(s.calls, r.ID)
 	}
 	s.mu.Unlock()
 	switch {
@@ -111,7 +111,7 @@ func (s *shift) receive(r *report) error {
 	return nil
 }
 
-func (s *shift) begin(id uint64, c *call, began time.Time) error {
+func (s *session) begin(id uint64, c *call, began time.Time) error {
 	target, err := parseTarget(c.Target)
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
@@ -119,7 +119,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if c.size() > maxCall(target.Path) {
 		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
 	}
-	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
+	v := &relayedCall{session: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.paid, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, NoRoom: true})
@@ -127,7 +127,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	}
 	v.ctx, v.cancel = context.WithCancel(context.Background()) // a shared parent would be one lock for all calls
 	s.mu.Lock()
-	s.visits[id] = v
+	s.calls[id] = v
 	s.mu.Unlock()
 	go func() {
 		growStack(nil)
@@ -145,14 +145,14 @@ func growStack(never func([8 << 10]byte)) {
 	}
 }
 
-func (v *visit) serve(c *call, target *url.URL) {
+func (v *relayedCall) serve(c *call, target *url.URL) {
 	values := [...]string{c.ContentType, c.Origin, c.Agent}
 	r := http.Request{
 		Method: c.Method, Host: c.Host, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: http.Header{"Content-Type": values[0:1:1], "Origin": values[1:2:2], "User-Agent": values[2:3:3]},
 		Body:   &serve.WholeBody{Buffer: *bytes.NewBuffer(c.Body)}, ContentLength: int64(len(c.Body)),
 	}
-	v.paid.Serve(v.shift.handler, r.WithContext(acme.WithRelay(v.paid.Context(v.ctx), v)))
+	v.paid.Serve(v.session.handler, r.WithContext(acme.WithRelay(v.paid.Context(v.ctx), v)))
 }
 
 func parseTarget(target string) (*url.URL, error) {
@@ -163,44 +163,44 @@ func parseTarget(target string) (*url.URL, error) {
 }
 
 // endCalls tells the handlers that the core is stopping.
-func (s *shift) endCalls() {
+func (s *session) endCalls() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, v := range s.visits {
+	for _, v := range s.calls {
 		v.cancel()
 	}
 }
 
 // abandon lets the calls of a link that has broken go on for a while, so that their clients keep their places until the calls are sent again.
-func (s *shift) abandon() {
+func (s *session) abandon() {
 	s.mu.Lock()
-	visits := s.visits
-	s.visits = nil
+	calls := s.calls
+	s.calls = nil
 	s.mu.Unlock()
-	for _, v := range visits {
+	for _, v := range calls {
 		close(v.over)
 		v.settle(&v.abandoned)
 	}
 	go func() {
 		pace.For(s.running, repeatTime)
-		for _, v := range visits {
+		for _, v := range calls {
 			v.forget()
 		}
 	}()
 }
 
-func (v *visit) forget() {
+func (v *relayedCall) forget() {
 	v.cancel()
 	v.settle(&v.forgotten)
 }
 
 // settle sets one of the things on which a call's memory depends. One that is lost keeps little,
 // since its repeat needs the room.
-func (v *visit) settle(flag *bool) {
-	v.shift.mu.Lock()
+func (v *relayedCall) settle(flag *bool) {
+	v.session.mu.Lock()
 	*flag = true
 	free, remains := v.answered && v.forgotten, v.answered && v.abandoned
-	v.shift.mu.Unlock()
+	v.session.mu.Unlock()
 	if remains {
 		v.paid.Shrink(lostCost)
 	}
@@ -209,27 +209,27 @@ func (v *visit) settle(flag *bool) {
 	}
 }
 
-func (v *visit) Began() time.Time { return v.began }
+func (v *relayedCall) Began() time.Time { return v.began }
 
-func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
+func (v *relayedCall) Parked() { v.session.link.Send(&task{ID: v.id, Park: true}) }
 
-func (v *visit) Reply(r serve.Reply) {
+func (v *relayedCall) Reply(r serve.Reply) {
 	if len(r.Body) >= link.MaxItem/2 {
 		r = serve.Reply{}
 	}
-	v.shift.link.Send(&task{ID: v.id, Answer: &r})
+	v.session.link.Send(&task{ID: v.id, Answer: &r})
 	v.settle(&v.answered)
 }
 
-func (v *visit) Vouches(key []byte) bool {
+func (v *relayedCall) Vouches(key []byte) bool {
 	if v.signer == sha256.Sum256(key) {
 		return true
 	}
 	answer := make(chan bool, 1)
-	v.shift.mu.Lock()
+	v.session.mu.Lock()
 	v.signed = answer
-	v.shift.mu.Unlock()
-	v.shift.link.Send(&task{ID: v.id, Key: key})
+	v.session.mu.Unlock()
+	v.session.link.Send(&task{ID: v.id, Key: key})
 	timeout := time.NewTimer(vouchTime)
 	defer timeout.Stop()
 	select {
