@@ -25,6 +25,8 @@ const (
 	spareWait = 20 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
+	// An order of more than manyNames waits for a sixth passer through a setback of up to longSetback, such as a reboot.
+	manyNames, longSetback = 10, 2 * time.Minute
 )
 
 // A Conclusion is a front door's decision on a challenge: the name is now Valid or Invalid.
@@ -339,7 +341,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
 		enough = valid || fails || waited >= patience && m.decided(in, counted)
 	)
-	if valid && m.awaitsLastSpare(in, counted) {
+	if valid && (m.awaitsLastSpare(in, counted) || m.awaitsRecovery(in, counted)) {
 		return
 	}
 	if valid && waited < 2*patience && !m.mayPass(in) {
@@ -362,6 +364,24 @@ func (m *Machine) awaitsLastSpare(in *inquiry, counted policy.Set) bool {
 	passers := in.Passed & counted
 	others := m.lasting &^ (passers | in.Failed | in.order.Failed | m.pace.silent | m.pace.mute)
 	return passers.Len() == m.Policy.Quorum && others != 0 && m.now < min(in.graceEnd, in.lastCall) && in.open == 1 && !in.order.Has(Pending)
+}
+
+// awaitsRecovery reports whether a name would leave a long order just a quorum, and waits for an operator that was prompt until lately.
+// A client that takes its names one by one needs minutes, in which the death of any of that quorum would end the order.
+// Whether the operator is down, slow or without its resolver makes no difference: only the age of its setback does.
+func (m *Machine) awaitsRecovery(in *inquiry, counted policy.Set) bool {
+	const shares = 4 // of the order's spare time. Few of its names meet a setback, but a liar can feign one at each.
+	setback := min(longSetback, m.Policy.Period/30)
+	if len(in.order.Names) <= manyNames || (in.Passed&counted).Len() > m.Policy.Quorum ||
+		m.now-in.began >= min(setback, shares*(in.lastCall-in.began)) || !in.order.Has(Pending) {
+		return false
+	}
+	for operator := range (counted &^ in.heard()).All() {
+		if at := m.pace.operators[operator].promptAt; at != 0 && m.now-at < setback {
+			return true
+		}
+	}
+	return false
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and could endorse it now.

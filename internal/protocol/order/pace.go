@@ -30,6 +30,7 @@ type pace struct {
 type conduct struct {
 	late             habit // of answering after the others
 	answeredAt, upAt time.Duration
+	promptAt         time.Duration // when it last passed a challenge in time, and had no habit of being late
 
 	wasAway      bool // and has not been asked again since
 	nextAskAgain time.Duration
@@ -77,7 +78,10 @@ func (m *Machine) learnFrom(in *inquiry) (done bool) {
 	if !in.scored && (m.now >= in.overdue || unheard == 0) {
 		in.scored = true
 		for operator := range m.members.All() {
-			m.pace.operators[operator].late.note(unheard.Has(operator), m.now)
+			c := &m.pace.operators[operator]
+			if c.late.note(unheard.Has(operator), m.now); in.Passed.Has(operator) && c.late.since == 0 {
+				c.promptAt = m.now
+			}
 		}
 	}
 	if m.now-in.began < m.patience() {
