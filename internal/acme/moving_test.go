@@ -3,6 +3,7 @@ package acme
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -124,6 +126,22 @@ func TestAFinalizeThatAStopEndsIsSentAgain(t *testing.T) {
 			catchUp()
 			must(a.Send(w.ctx, http.MethodPost, o.Finalize, signed))
 		}
+	})
+}
+
+func TestKnownBugDehydratedIsLostIfAStopEndsItsFinalize(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		signed := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
+		w.sliceTime.Store(int64(10 * time.Second))
+		stopping, stop := context.WithCancel(w.ctx)
+		time.AfterFunc(5*time.Second, stop)
+		var lost error
+		if got := w.serveAs(stopping, "dehydrated/0.7.0", o.Finalize, signed, 0); got != http.StatusOK {
+			lost = fmt.Errorf("it got %d, and exits", got)
+		}
+		knownbug.Shows(t, lost)
 	})
 }
 
