@@ -106,3 +106,15 @@ func TestAnOperatorThatCannotCheckHoldsUpOnlyOneOrder(t *testing.T) {
 		}
 	})
 }
+
+// The orders of its first seconds would wait as long as it takes, where later ones wait for two seconds.
+func TestAnOperatorThatTurnsOutLateHoldsUpOnlyOrdersWithNoSpare(t *testing.T) {
+	for late, awaited := range map[policy.Set]bool{operators(7): false, operators(6, 7): true} {
+		onFakeTime(t, Config{}, func(w *world) {
+			w.sitesShow(late, request.Verdict{}, 15*time.Second)
+			if got := w.slowest(time.Second); (got > 5*time.Second) != awaited {
+				w.t.Errorf("with %v late, the first orders waited %v", late, got)
+			}
+		})
+	}
+}

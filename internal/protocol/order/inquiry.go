@@ -335,7 +335,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		awaited  = hopedFor &^ m.pace.silent
 		noMore   = hopedFor == 0 || m.now >= max(in.lastCall, in.overdue+passes.Grace-lateBy)
 		// A doubted operator's pass starts no grace. It counts once there is nobody left to wait for, or no time.
-		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), hopedFor&^in.graceless) == passes.Valid && !m.awaitsSpare(in, awaited) ||
+		valid = in.Outcome(m.now, quorum, counted&^(m.pace.doubted|m.pace.silent), hopedFor&^in.graceless) == passes.Valid && !m.awaitsSpare(in, counted, awaited) ||
 			noMore && (in.Passed&counted).Len() >= quorum
 		// The owner is told what each prompt operator saw.
 		fails  = (counted&^in.Failed).Len() < quorum && awaited&^m.pace.late == 0 && !m.awaitsControl(in)
@@ -353,7 +353,11 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 }
 
 // awaitsSpare reports whether a name that has had its grace waits on for some of those operators.
-func (m *Machine) awaitsSpare(in *inquiry, awaited policy.Set) bool {
+// One that has turned out late since the name began is awaited only as the first spare.
+func (m *Machine) awaitsSpare(in *inquiry, counted, awaited policy.Set) bool {
+	if (in.Passed & counted &^ (m.pace.doubted | m.pace.silent)).Len() > m.Policy.Quorum {
+		awaited &^= m.pace.late
+	}
 	graced, _ := in.Due()
 	return awaited&^in.tardy != 0 && m.now < graced-passes.Grace+min(spareWait, m.Policy.Period/4)
 }
