@@ -84,7 +84,7 @@ func (h handler) untilAnswered(r *http.Request) (response, error) {
 		if !ok {
 			return out, err
 		}
-		r = r.WithContext(r.Context())
+		r = r.WithContext(context.WithValue(r.Context(), againKey{}, true))
 		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
 }
@@ -150,5 +150,5 @@ func (s *Server) encore(c *call, err error) error {
 // goesRound reports whether a call can outlast one hold: by a redirect that its client follows, or since that stays for its answer.
 func (c *call) goesRound() (follows, stays bool) {
 	follows = strings.Contains(c.UserAgent(), "CertbotACMEClient/") || strings.Contains(c.UserAgent(), "xenolf-acme/")
-	return follows, strings.HasPrefix(c.UserAgent(), "dehydrated/") && RelayOf(c.Context()) == nil // A worker does not.
+	return follows, Stays(c.UserAgent())
 }

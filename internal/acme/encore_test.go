@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // asStockClients runs a test with each of the clients that exit at a 503.
@@ -119,15 +119,36 @@ func TestACallIsNotRepeatedForEver(t *testing.T) {
 	})
 }
 
-// promptWorker relays each call at once, and vouches for none.
-type promptWorker struct{}
+// A relayingWorker has had a call since a moment, and vouches for none.
+type relayingWorker time.Time
 
-func (promptWorker) Vouches([]byte) bool { return false }
-func (promptWorker) Began() time.Time    { return time.Now() }
+func (relayingWorker) Vouches([]byte) bool { return false }
+func (r relayingWorker) Began() time.Time  { return time.Time(r) }
 
-func TestKnownBugDehydratedIsLostBehindAWorkerAfterHalfAMinute(t *testing.T) {
+func TestDehydratedOutwaitsADoorThatCatchesUpBehindAWorker(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		w.ctx = WithRelay(w.ctx, promptWorker{})
-		knownbug.Shows(t, w.dehydratedFinalizesAtADoorThatCatchesUp())
+		w.ctx = WithRelay(w.ctx, relayingWorker(time.Now()))
+		w.ok(w.dehydratedFinalizesAtADoorThatCatchesUp())
+	})
+}
+
+// A balancer sends the call to another worker every 26 s.
+func TestDehydratedOutwaitsItsBalancer(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		signed := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
+		w.catchUpFor(70*time.Second + time.Millisecond)
+		for relayed := WithRelay(w.ctx, relayingWorker(time.Now())); ; {
+			try, hangUp := context.WithCancel(relayed)
+			timer := time.AfterFunc(26*time.Second, hangUp)
+			got := w.serveAs(try, "dehydrated/0.7.0", o.Finalize, signed, 0)
+			if hangUp(); timer.Stop() {
+				if got != http.StatusOK {
+					t.Errorf("it got %d", got)
+				}
+				return
+			}
+		}
 	})
 }

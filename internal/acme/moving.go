@@ -107,7 +107,7 @@ func afterStop(c *call, err error) error {
 	switch {
 	case followsRedirects(c.UserAgent()):
 		return redirect("this operator is stopping; send the call again")
-	case strings.HasPrefix(c.UserAgent(), "dehydrated/"): // It repeats nothing.
+	case Stays(c.UserAgent()):
 		return err
 	}
 	return badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: this operator stopped before it could answer; send the call again")

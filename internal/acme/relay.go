@@ -43,10 +43,22 @@ func deadlineOf(r *http.Request) time.Time {
 	} else if began, ok := r.Context().Value(beganKey{}).(time.Time); ok {
 		hold = max(hold-time.Since(began), leastHold)
 	}
+	if hold == leastHold && r.Context().Value(againKey{}) != nil {
+		hold = holdPoll
+	}
 	return time.Now().Add(hold)
 }
 
-type beganKey struct{}
+type (
+	beganKey struct{}
+	againKey struct{} // marks a call that is served again, for a client that has no clock running
+)
+
+// LongestStay is the longest that a client which [Stays] may have to wait.
+const LongestStay = encoreTime + holdPoll + overtime
+
+// Stays reports whether a client waits for an answer without limit, and repeats no call: dehydrated.
+func Stays(agent string) bool { return strings.HasPrefix(agent, "dehydrated/") }
 
 // HeldSince returns a request that has already waited for the server since a moment.
 func HeldSince(r *http.Request, began time.Time) *http.Request {

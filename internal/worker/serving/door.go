@@ -27,7 +27,7 @@ import (
 // 200 if so, 404 if it is stopping and will finish those that it has, and 503 if it has no link.
 const PathHealth = "/health"
 
-// Patience is how long an ACME call may take in all. Clients give up after 30 s.
+// Patience is how long an ACME call may take in all. Clients give up after 30 s, but for one that [acme.Stays].
 const Patience = 28 * time.Second
 
 const (

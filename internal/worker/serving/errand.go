@@ -77,6 +77,9 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
+	if acme.Stays(agent) {
+		e.expires = now.Add(acme.LongestStay + handBackTime)
+	}
 	if received, ok := receivedAt(r); ok {
 		e.returnable = e.began.Add(handBackTime)
 		e.began = e.began.Add(-min(max(time.Since(received), 0), Patience))

@@ -46,3 +46,30 @@ func TestTheCoreLearnsWhichHostACallWasFor(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestDehydratedsCallOutlastsTheOthers(t *testing.T) {
+	t.Parallel()
+	release := make(chan struct{})
+	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-release:
+		case <-r.Context().Done():
+		}
+	})
+	w, stayed := r.worker("a"), make(chan result, 1)
+	other := w.begin("/acme/finalize/1", "call")
+	go func() { stayed <- w.post("/acme/finalize/2", "call", "User-Agent", "dehydrated/0.7.0") }()
+	r.await("it has the calls", func() bool { return w.kept() == 2 })
+	w.mu.Lock()
+	for _, e := range w.errands {
+		e.expires = e.expires.Add(-100 * time.Second)
+	}
+	w.mu.Unlock()
+	if got := <-other; got.status != http.StatusServiceUnavailable {
+		t.Errorf("another client got %+v", got)
+	}
+	close(release)
+	if got := <-stayed; got.status != http.StatusOK {
+		t.Errorf("dehydrated got %+v", got)
+	}
+}
