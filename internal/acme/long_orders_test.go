@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -95,6 +96,17 @@ func TestALongOrderOutlivesTwoSetbacksAndADeath(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugAnOrderWithFivePassersDiesWithAnyOfThem(t *testing.T) {
+	inInstantWorld(t, func(w *world) {
+		o := w.longOrder(10)
+		defer o.strike(setbacks["stopped"], 30*time.Second)()
+		o.pass(7)
+		time.Sleep(time.Minute)
+		w.stop(5)
+		knownbug.Shows(t, o.account.Validate(w.ctx, o.order, request.DNS01))
+	})
 }
 
 func TestASetbackThatLastsCostsLongOrdersTwoMinutesInAll(t *testing.T) {

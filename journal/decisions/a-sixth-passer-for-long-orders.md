@@ -1,0 +1,33 @@
+# A sixth passer for long orders
+
+## The problem
+
+The same five operators must pass every name of an order. lego and dehydrated take the names one by one, and each response down at `valid`, so an operator that misses one name is lost to the order.
+An order of 100 names takes minutes. It lost the first two operators that were out or slow meanwhile, and failed when a third died. At full size that was [the largest cause of lost first tries](one-url-at-full-size.md#the-second-answer): 16 to 96 in a run, where 24 may fail in all.
+
+## Options
+
+| Rule, for a name that would leave just five | Result |
+|---|---|
+| Wait for a sixth that gives no results | No gain. An operator with no resolver still rejects bad sites, and a slow one answers late |
+| Wait for any sixth that has given a result in two minutes | About 35 lost orders of 100 names became 2 to 19. But a sixth that is always slow always qualifies, and sets the pace of every long order |
+| **Wait for a sixth that was prompt in the last two minutes** | Below |
+| Try all names when the client asks for the first | Not built. RFC 8555 has the client say when a response is up, and lego's own server puts up one at a time. It would help in the lab, which puts all up at once, and not in the field |
+
+The first two asked what is wrong with the operator, and a door cannot tell. It need not: a stop, a dead resolver and a spell of slowness all mostly end within minutes, and what has lasted longer mostly goes on.
+So only the age of the setback counts. An operator is prompt when it passes a challenge in time and has no habit of being late. Two minutes cover a reboot.
+The wait is only for orders of over ten names that have names yet to be asked for, so certbot and Caddy never meet it. It borrows no check, and changes no rule of endorsing.
+
+## Results
+
+One run of each side, at once on five busy cores, on the same seed. It had the last seven faults of `one-name.toml`, with a dead resolver for the brownout, and 600 good orders by lego and dehydrated. 12% had 30 names, and 12% had 100.
+
+| | Before | After |
+|---|---|---|
+| Orders that became invalid | 16 | **0** |
+| First runs that failed since their door died | 30 | 30 |
+| The longest order, until its finalize was answered | 298 s | 410 s |
+
+**The cost.** When a sixth dies for good, long orders that counted on it stand still for two minutes. One that begins later does not, unless a seventh is out too.
+A liar that is prompt for other orders can delay each name of one, by at most four times that name's share of the order's spare time.
+`TestASlowSixthCostsALongOrderLittle` passes unchanged, since its sixth was never prompt. `TestASetbackThatLastsCostsLongOrdersTwoMinutesInAll` bounds the other case.
