@@ -2,6 +2,7 @@ package request_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,15 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
+
+func TestAReasonIsOneLineThatClientsShowUnchanged(t *testing.T) {
+	longest := strings.Repeat("x", request.MaxReason)
+	for reason, good := range map[string]bool{longest: true, `"a" <b>`: true, longest + "x": false, "": false, " ": false, "a\nb": false, "\x1b[2J": false, "Zürich": false} {
+		if err := request.CheckReason(reason); (err == nil) != good {
+			t.Errorf("%q: %v", reason, err)
+		}
+	}
+}
 
 func TestApproversSignTheReason(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)

@@ -69,7 +69,7 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 	flags.StringSliceVar(&draft.Indexes, "index", nil, "an entry's index in the log: a `number`, or FIRST-LAST")
 	flags.StringArrayVar(&draft.IndexFiles, "index-file", nil, "a `file` with more indexes and ranges")
 	flags.StringArrayVar(&draft.KeyFiles, "key-file", nil, "a `file` with compromised public keys, or certificates that have them")
-	flags.StringVar(&draft.Reason, "reason", "", fmt.Sprintf("why, in one line of public `text` of up to %d bytes, which the approvers sign; a revocation needs it", request.MaxReason))
+	flags.StringVar(&draft.Reason, "reason", "", fmt.Sprintf("why, in one line of public `text` of up to %d ASCII characters, which the approvers sign; a revocation needs it", request.MaxReason))
 	flags.BoolVar(&draft.Notice, "notice", false, "ask for early renewal, and revoke nothing")
 	flags.Uint64Var(&draft.Rate, "rate", 0, "renewals to ask for in each batch (default: a quarter of the policy's capacity)")
 	flags.DurationVar(&delay, "start-in", 0, "time until the renewals start, in which to sign and submit (default: one period)")

@@ -30,7 +30,7 @@ information and the log go on.`,
 		Args:    cobra.NoArgs,
 	}
 	path := configFlag(cmd)
-	reason := cmd.Flags().String("reason", "", fmt.Sprintf("the public reason: one line of `text`, of up to %d bytes", request.MaxReason))
+	reason := cmd.Flags().String("reason", "", fmt.Sprintf("the public reason: one line of `text`, of up to %d ASCII characters", request.MaxReason))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := request.CheckReason(*reason); err != nil {
 			return fmt.Errorf("--reason: %w", err)

@@ -21,9 +21,11 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/origins/originstest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -203,6 +205,18 @@ func BenchmarkFind(b *testing.B) {
 			script.Close()
 		}
 	}
+	b.Run("one entry", func(b *testing.B) {
+		var scattered []revocation.Range
+		for n := 0; n < *benchEntries; n += 2 {
+			scattered = append(scattered, revocation.One(uint64(n)))
+		}
+		logtest.Must(b, trail.In(script.Data).Add(trail.Revocation, trail.OfDecision(&request.Decision{List: revocation.New(scattered, nil)}, 0)...))
+		for b.Loop() {
+			if e, err := ReadEntry(script.Policy, script.Data, 1000); err != nil || len(e.Decisions) != 1 {
+				b.Fatal(e, err)
+			}
+		}
+	})
 	for name, q := range map[string]Search{"domain": {Condition: Condition{Domains: []string{"site7.test"}}}, "all": {}, "long": {Long: true}} {
 		b.Run(name, func(b *testing.B) {
 			q.Data, q.Out, q.Notes, q.Progress = script.Data, io.Discard, io.Discard, func(uint64, uint64) {}
