@@ -45,7 +45,11 @@ type caller struct {
 	readable bool // more may have come
 }
 
-func (c *caller) Write(b []byte) (int, error) { return unix.Write(c.socket, b) } // An answer fits the socket's buffer.
+// Write never waits, since an answer fits the socket's buffer.
+func (c *caller) Write(b []byte) (int, error) {
+	n, err := unix.Write(c.socket, b)
+	return max(n, 0), err
+}
 
 // An agenda is a heap of the callers that await an answer.
 type agenda []*caller

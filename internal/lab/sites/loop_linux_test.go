@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -57,5 +58,12 @@ func TestAUsualQueryIsUnpackedAsAnyOther(t *testing.T) {
 	check(t, err)
 	if got, size := unpack(packet); size != 1232 || got.MsgHdr != sent.MsgHdr || got.Question[0] != sent.Question[0] || got.Extra != nil {
 		t.Errorf("got %v, for replies of %d bytes", got, size)
+	}
+}
+
+// An operator hangs up on a long page as soon as it has seen the start.
+func TestAFailedWriteHasWrittenNothing(t *testing.T) {
+	if _, err := bufio.NewWriterSize(&caller{socket: -1}, bufferSize).Write(make([]byte, maxBuffered)); err == nil {
+		t.Error("the write succeeded")
 	}
 }
