@@ -23,7 +23,7 @@ func random(size int) []byte {
 func versionsOf(serial int, own bool) (versions []*order.Order) {
 	o := order.Order{ID: mtc.Hash(random(32)), Results: make([]order.Result, 1)}
 	o.Terms = order.Terms{Account: random(91), Salt: random(58), Names: []string{fmt.Sprintf("www.site%d.test", serial)}}
-	unsent := random(5200) // the mean of scenarios/reissue.toml
+	unsent := random(2500) // about the mean of scenarios/reissue.toml
 	save := func() { versions = append(versions, new(o)) }
 	if own {
 		for o.Owner = rand.Text(); len(versions) <= int(order.Valid); save() {
@@ -33,17 +33,18 @@ func versionsOf(serial int, own bool) (versions []*order.Order) {
 	}
 	o.Results = []order.Result{{Tried: true, Verdict: request.Verdict{Checked: time.Now().Unix()}}}
 	save()
-	o.KeyHash, o.Passes, o.Stamped, o.Unsent = o.ID, random(112), true, unsent
-	save()
-	o.Unsent = nil
-	save()
+	o.KeyHash, o.Passes, o.Stamped = o.ID, random(112), true
+	if save(); own {
+		o.Unsent = nil
+		save()
+	}
 	return versions
 }
 
 // BenchmarkOrders is an operator that is the front door of three orders in ten, all in one batch.
 // Run it with -benchtime 5400000x for an hour at 1,500 a second.
 func BenchmarkOrders(b *testing.B) {
-	const together, unsent, unshrunk = 200, 3000, 7500
+	const together, unsent, unshrunk = 200, 900, 7500
 	var last []*order.Order // versions, which come with the entry
 	before := bytesWritten()
 	s, _ := open(b, b.TempDir())
@@ -52,10 +53,12 @@ func BenchmarkOrders(b *testing.B) {
 		var steps [6][]*order.Order
 		for n := first; n < first+together; n++ {
 			versions := versionsOf(n, n%10 < 3)
-			for i, o := range versions[:len(versions)-1] {
+			if end := len(versions) - 1; versions[end].IsOwn() {
+				versions, last = versions[:end], append(last, versions[end])
+			}
+			for i, o := range versions {
 				steps[i] = append(steps[i], o)
 			}
-			last = append(last, versions[len(versions)-1])
 		}
 		if due := len(last) - unsent; due > 0 {
 			steps[0], last = append(steps[0], last[:due]...), last[due:]

@@ -210,8 +210,7 @@ func (s *Store) commit(orders []*order.Order, commits *order.Commits) error {
 	d, before := s.newDraft(s.placed), make(map[mtc.Hash]*order.Order, len(orders))
 	for _, o := range orders {
 		before[o.ID], _ = s.OrderIn(o.ID, o.Batch) // without it, the order is written whole
-		d.add(before[o.ID], o)
-		s.shrinker.note(o)
+		s.shrinker.note(o, d.add(before[o.ID], o))
 	}
 	shrunk := d.shrink()
 	if commits != nil {

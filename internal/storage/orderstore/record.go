@@ -79,8 +79,9 @@ func (s *Store) newDraft(placed uint64) draft {
 
 // add makes o of old, which is nil if the store lacks it.
 //
-// An order whose request changes is written whole, so a client that repeats its finalize cannot make it longer.
-func (d *draft) add(old, o *order.Order) {
+// After its first request, an order whose request changes is written anew, so a client that repeats its finalize
+// cannot make it longer. If that request has gone and the log has its entry, only the remnant is written.
+func (d *draft) add(old, o *order.Order) (isRemnant bool) {
 	sh, shelves := d.shelfOf(o.Batch), *d.shelves.Load()
 	if i, found := slices.BinarySearch(shelves, sh); !found {
 		if i == len(shelves) {
@@ -89,14 +90,18 @@ func (d *draft) add(old, o *order.Order) {
 		d.shelves.Store(new(slices.Insert(slices.Clone(shelves), i, sh)))
 	}
 	d.sieve.Load().add(sh, o.ID)
-	if old != nil && old.IsOwn() == o.IsOwn() && bytes.Equal(old.Unsent, o.Unsent) {
+	had, has := old != nil && len(old.Unsent) > 0, len(o.Unsent) > 0
+	switch isRemnant = had && !has && d.HasEntry(o.Batch, o.ID, o.KeyHash); {
+	case isRemnant:
+		d.batch.Set(sh.key(orderKind, o.ID[:]), d.framed(o.AppendRemnant(d.frame())))
+	case old != nil && old.IsOwn() == o.IsOwn() && (bytes.Equal(old.Unsent, o.Unsent) || !had && !old.IsFinalized()):
 		d.batch.Append(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), old)))
-		return
+	default:
+		d.batch.Set(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), nil)))
 	}
-	d.batch.Set(sh.key(orderKind, o.ID[:]), d.framed(o.Append(d.frame(), nil)))
-	if len(o.Unsent) > 0 {
+	if has && !had {
 		d.batch.Set(sh.key(unsentKind, o.ID[:]), o.ID[:])
-	} else if old != nil && len(old.Unsent) > 0 {
+	} else if had && !has {
 		d.batch.Delete(sh.key(unsentKind, o.ID[:]))
 	}
 	if o.IsOwn() && old == nil {
@@ -106,6 +111,7 @@ func (d *draft) add(old, o *order.Order) {
 			d.batch.Set(sh.key(replacesKind, digest(o.Owner+" "+o.Replaces)), o.ID[:])
 		}
 	}
+	return isRemnant
 }
 
 // frame returns room for a length, and framed fills that in.

@@ -33,8 +33,8 @@ type remnant struct {
 }
 
 // note takes each new version of an order.
-func (k *shrinker) note(o *order.Order) {
-	if delete(k.newest, o.ID); !o.IsFinalized() || len(o.Unsent) > 0 {
+func (k *shrinker) note(o *order.Order, isRemnant bool) {
+	if delete(k.newest, o.ID); isRemnant || !o.IsFinalized() || len(o.Unsent) > 0 {
 		return
 	}
 	if k.newest == nil {
