@@ -23,3 +23,5 @@ Four and two finalizes timed out. The one that we traced had been sent to the do
 A hopeless order that shares a parcel with one that gains is entered again with the same validators. The check of the promises saw up to four such entries.
 
 **Not covered.** Heirs keep nothing on disk, so an order is still left if all of them restart within those seconds. With `instant = false` there are none: a door then waits for every passer before it seals.
+
+Later, heirs came to keep those requests on disk: [in the parcel, and with the orders if they last](fewer-copies-of-a-request.md).
