@@ -61,7 +61,7 @@ type Door struct {
 	link     *link.Link[task, report] // nil unless the core has welcomed it
 	lost     time.Time                // when link last became nil
 	broken   error                    // why the last link ended
-	errands  map[uint64]*errand
+	pending  map[uint64]*pendingCall
 	lastID   uint64
 	sweeping bool // see sweep
 }
@@ -70,7 +70,7 @@ type Door struct {
 func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 	d := &Door{
 		log: log, links: link.NewTransport(core, config.Clone()), streams: link.NewTransport(core, config.Clone()),
-		keys: &keys{seed: maphash.MakeSeed()}, lost: time.Now(), errands: map[uint64]*errand{},
+		keys: &keys{seed: maphash.MakeSeed()}, lost: time.Now(), pending: map[uint64]*pendingCall{},
 	}
 	d.closing, d.close = context.WithCancel(context.Background())
 	d.proxy = d.newProxy()
@@ -141,12 +141,12 @@ func (d *Door) Work(ctx context.Context) error {
 	if d.broken = err; d.link != nil {
 		d.link, d.lost = nil, time.Now()
 		d.presence.Store(&presence{Hosts: d.presence.Load().Hosts, Aside: unlinked})
-		for _, e := range d.errands {
+		for _, e := range d.pending {
 			d.offer(e)
 		}
 	}
 	if time.Since(d.lost) > outage {
-		for _, e := range d.errands {
+		for _, e := range d.pending {
 			if e.returnable.IsZero() {
 				e.finish()
 			}
@@ -164,7 +164,7 @@ func (d *Door) resume(l *link.Link[task, report]) {
 	if d.leaving.Load() {
 		l.Send(&report{Leaving: true})
 	}
-	for _, e := range d.errands {
+	for _, e := range d.pending {
 		d.offer(e)
 	}
 }

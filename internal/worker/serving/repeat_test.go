@@ -61,7 +61,7 @@ func TestDehydratedsCallOutlastsTheOthers(t *testing.T) {
 	go func() { stayed <- w.post("/acme/finalize/2", "call", "User-Agent", "dehydrated/0.7.0") }()
 	r.await("it has the calls", func() bool { return w.kept() == 2 })
 	w.mu.Lock()
-	for _, e := range w.errands {
+	for _, e := range w.pending {
 		e.expires = e.expires.Add(-100 * time.Second)
 	}
 	w.mu.Unlock()

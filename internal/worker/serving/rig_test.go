@@ -122,7 +122,7 @@ func (w *worker) connect() {
 func (w *worker) kept() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.errands)
+	return len(w.pending)
 }
 
 var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}

@@ -302,10 +302,10 @@ func TestCallsWaitForALinkThatComesBack(t *testing.T) {
 	r.await("the call is waiting", func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		for _, e := range w.errands {
+		for _, e := range w.pending {
 			e.began = e.began.Add(-time.Hour)
 		}
-		return len(w.errands) == 1
+		return len(w.pending) == 1
 	})
 	down := health()
 	w.connect()

@@ -34,8 +34,8 @@ func receivedAt(r *http.Request) (time.Time, bool) {
 // sweepPause is how often calls are looked at for the end of their [Patience], which saves each a timer.
 const sweepPause = 250 * time.Millisecond
 
-// An errand is an ACME call at the worker, until its client has an answer.
-type errand struct {
+// A pendingCall is an ACME call at the worker, until its client has an answer.
+type pendingCall struct {
 	id             uint64
 	began, expires time.Time
 	// returnable, unless it is zero, is when the call may go back to its balancer.
@@ -51,7 +51,7 @@ type errand struct {
 }
 
 // finish needs the door's lock.
-func (e *errand) finish() {
+func (e *pendingCall) finish() {
 	if e.done = true; e.wake != nil {
 		e.wake()
 	}
@@ -68,7 +68,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	if !serve.IsPlainPath(target) {
 		target = r.URL.RequestURI()
 	}
-	e := &errand{began: now, expires: now.Add(Patience), news: make(chan struct{}, 1), call: call{
+	e := &pendingCall{began: now, expires: now.Add(Patience), news: make(chan struct{}, 1), call: call{
 		Method: r.Method, Target: target, Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 		Agent: agent[:min(len(agent), maxAgent)], Host: r.Host[:min(len(r.Host), maxHost)],
@@ -88,7 +88,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	e.call.SignedBy = d.keys.signerOf(r.URL.Path, body)
 	d.mu.Lock()
 	d.lastID++
-	e.id, d.errands[d.lastID] = d.lastID, e
+	e.id, d.pending[d.lastID] = d.lastID, e
 	if d.offer(e); !d.sweeping {
 		d.sweeping = true
 		time.AfterFunc(sweepPause, d.sweep)
@@ -117,7 +117,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 }
 
 // untilDone readies a call to be parked, or returns nil if it is done.
-func (d *Door) untilDone(e *errand) (until context.Context) {
+func (d *Door) untilDone(e *pendingCall) (until context.Context) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !e.done {
@@ -134,18 +134,18 @@ func (d *Door) sweep() {
 	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, e := range d.errands {
+	for _, e := range d.pending {
 		if now.After(e.expires) {
 			e.finish()
 		}
 	}
-	if d.sweeping = len(d.errands) > 0; d.sweeping {
+	if d.sweeping = len(d.pending) > 0; d.sweeping {
 		time.AfterFunc(sweepPause, d.sweep)
 	}
 }
 
 // offer sends a call to the core. With no link, it waits for resume or goes back to its balancer. It needs mu.
-func (d *Door) offer(e *errand) {
+func (d *Door) offer(e *pendingCall) {
 	switch {
 	case e.done:
 	case d.link != nil:
@@ -164,7 +164,7 @@ func (d *Door) offer(e *errand) {
 
 // offerLater keeps a call for which the core has no room, as the kernel's queue would.
 // The pause grows with its wait, so that a crowd does not keep the core from making room.
-func (d *Door) offerLater(l *link.Link[task, report], e *errand) {
+func (d *Door) offerLater(l *link.Link[task, report], e *pendingCall) {
 	pause := min(retryPause+time.Since(e.began)/4, time.Second)
 	time.AfterFunc(pause/2+rand.N(pause/2), func() {
 		d.mu.Lock()
@@ -176,7 +176,7 @@ func (d *Door) offerLater(l *link.Link[task, report], e *errand) {
 }
 
 // conclude answers the client, and only then lets the core forget the call.
-func (d *Door) conclude(w http.ResponseWriter, e *errand) {
+func (d *Door) conclude(w http.ResponseWriter, e *pendingCall) {
 	defer d.forget(e)
 	d.mu.Lock()
 	e.done = true
@@ -194,17 +194,17 @@ func (d *Door) conclude(w http.ResponseWriter, e *errand) {
 	}
 }
 
-func (d *Door) forget(e *errand) {
+func (d *Door) forget(e *pendingCall) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.errands, e.id)
+	delete(d.pending, e.id)
 	d.send(&report{ID: e.id, Over: true})
 }
 
 func (d *Door) perform(l *link.Link[task, report], t *task) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch e := d.errands[t.ID]; {
+	switch e := d.pending[t.ID]; {
 	case e == nil || e.done: // its client has gone
 	case t.NoRoom:
 		d.offerLater(l, e)
