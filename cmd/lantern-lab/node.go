@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/base/heap"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
@@ -67,6 +69,7 @@ The keys follow from the scenario's seed, so use a private network.`,
 			if err != nil {
 				return nil, err
 			}
+			defer runtime.KeepAlive(widenHeap())
 			return machines.Run(cmd.Context(), s, f.Options)
 		})
 	}
@@ -96,4 +99,12 @@ func startSiblings(cmd *cobra.Command, m rig.Machines) (stop func(), err error) 
 		}
 	}
 	return stop, err
+}
+
+// widenHeap returns a ballast, which is never touched. The sites keep so little that Go would collect every
+// second or two, shrink their stacks each time, and give pages back that it soon needs again.
+func widenHeap() []byte {
+	const ballast, inHugePages = 24 << 20, 512 << 20
+	heap.AskForHugePages(inHugePages)
+	return make([]byte, ballast)
 }

@@ -90,7 +90,7 @@ func Pace(ctx context.Context, f Footprint) error {
 	defer debug.SetMemoryLimit(given)
 	f = f.on(pace.Cores(), machineMemory(os.DirFS("/")))
 	if f.hugePages {
-		askForHugePages(min(f.aim, uint64(given)/2))
+		AskForHugePages(min(f.aim, uint64(given)/2))
 	}
 	metrics.Read(samples)
 	before, rate := samples[1].Value.Uint64(), uint64(0)

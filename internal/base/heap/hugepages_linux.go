@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// askForHugePages has the kernel back the first so many bytes of the heap with huge pages, if it
+// AskForHugePages has the kernel back the first so many bytes of the heap with huge pages, if it
 // gives those only on request. A busy operator mostly waits for memory, and much of that wait is for
 // the page tables.
 //
 // The request must come before a page is touched, and Go maps its heap just as it needs it. So this
 // makes it map all that now, and then gives it back untouched. The mapping keeps its mark.
-func askForHugePages(size uint64) {
+func AskForHugePages(size uint64) {
 	const piece = 64 << 20
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
 		return

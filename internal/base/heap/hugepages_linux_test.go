@@ -13,7 +13,7 @@ func TestHeapIsMarkedForHugePagesAndNotTouched(t *testing.T) {
 		t.Skip("this kernel needs no request, or takes none")
 	}
 	const size = 2 << 30
-	askForHugePages(size)
+	AskForHugePages(size)
 	mappings, err := os.ReadFile("/proc/self/smaps")
 	var marked, touched int
 	for _, m := range regexp.MustCompile(`(?ms)^Size: +(\d+) kB.*?^Rss: +(\d+) kB.*?^VmFlags:([^\n]*)`).FindAllSubmatch(mappings, -1) {

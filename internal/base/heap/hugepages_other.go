@@ -2,4 +2,5 @@
 
 package heap
 
-func askForHugePages(uint64) {}
+// AskForHugePages does nothing but on Linux.
+func AskForHugePages(uint64) {}
