@@ -147,11 +147,11 @@ func exchange(ctx context.Context, client *http.Client, method, url string, body
 		return nil, err
 	}
 	defer raw.Body.Close()
-	resp := &Response{Status: raw.StatusCode, Header: raw.Header}
-	if resp.Body, err = io.ReadAll(io.LimitReader(raw.Body, maxResponse)); err != nil {
+	answer := bytes.NewBuffer(make([]byte, 0, min(max(raw.ContentLength, 0), maxResponse)+bytes.MinRead))
+	if _, err = answer.ReadFrom(io.LimitReader(raw.Body, maxResponse)); err != nil {
 		return nil, err
 	}
-	return resp, nil
+	return &Response{Status: raw.StatusCode, Header: raw.Header, Body: answer.Bytes()}, nil
 }
 
 // Send makes one call. If the server refuses it, the error is a *Problem.

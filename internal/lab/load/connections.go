@@ -51,7 +51,7 @@ type trust struct{ host, certificate string }
 
 var (
 	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
-	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 8<<10) }}
 )
 
 func (all *connections) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -192,13 +192,21 @@ func (c *connection) call(r *http.Request, last bool) (*http.Response, error) {
 	r.Close = last
 	out := writers.Get().(*bufio.Writer)
 	out.Reset(c)
-	err := cmp.Or(r.Write(out), out.Flush())
+	err := cmp.Or(writeCall(out, r), out.Flush())
 	if writers.Put(out); err != nil {
 		return nil, err
 	}
 	in := readers.Get().(*bufio.Reader)
 	defer readers.Put(in)
 	in.Reset(io.LimitReader(c, maxAnswer))
+	if _, err := in.Peek(1); errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF // as net/http has it
+	} else if err != nil {
+		return nil, err
+	}
+	if resp := readUsual(in, r); resp != nil {
+		return resp, nil
+	}
 	resp, err := http.ReadResponse(in, r)
 	if err != nil {
 		return nil, err
