@@ -43,7 +43,7 @@ func FuzzUsualAnswer(f *testing.F) {
 		http.MethodPost: "HTTP/1.1 201 Created\r\nLink: <a>\r\nContent-Length: 2\r\nLink: <b>\r\nReplay-Nonce: n\r\n\r\n{}",
 		http.MethodHead: "HTTP/1.1 200 OK\r\nReplay-Nonce: n\r\n\r\n",
 	} {
-		if readUsual(reader(text), &http.Request{Method: method}) == nil {
+		if readUsual(reader(text), &http.Request{Method: method}) == nil { //nolint:bodyclose // It is in memory.
 			f.Errorf("%q is not read as usual", text)
 		}
 		for i := range text {
@@ -55,11 +55,11 @@ func FuzzUsualAnswer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, method, text string) {
 		r := &http.Request{Method: method}
-		got := readUsual(reader(text), r)
+		got := readUsual(reader(text), r) //nolint:bodyclose // It is in memory.
 		if got == nil {
 			return
 		}
-		want, err := http.ReadResponse(reader(text), r)
+		want, err := http.ReadResponse(reader(text), r) //nolint:bodyclose // It is in memory.
 		if err != nil {
 			t.Fatal(err)
 		}
