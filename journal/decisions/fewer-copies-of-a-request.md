@@ -52,6 +52,9 @@ One rule makes it safe: a parcel is not pruned while a ward has no other copy. A
 
 It has three costs. While the orders cannot be written and a ward waits, `wal` is not pruned. An operator whose `wal` is replaced loses its last minute's wards, where it lost none before. And a door's limit on kept requests is now tested against those that were copied, so it can be passed by a minute's worth.
 
+An order with a short entry now shrinks after five seconds, where its request used to keep it whole. So a remnant keeps its stamp: it took that of the newest entry, which a liar could have moved on to refuse the heirs.
+It lacks its passes until its request is copied. A door that has lost its disk may then repeat a finalize without them, and the heirs' request still has them.
+
 ## What was left
 
 | Idea | Would save | Why not |

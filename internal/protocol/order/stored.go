@@ -61,12 +61,16 @@ func (o *Order) AppendRemnant(to []byte) []byte {
 	w := wire.Writer(append(to, version, partRemnant, byte(len(o.Names))))
 	w.U64(o.Batch)
 	left := Order{Results: o.Results, Run: o.Run, Owner: o.Owner, Replaces: o.Replaces, Authzs: o.Authzs, Failed: o.Failed, Missed: o.Missed, Abandoned: o.Abandoned}
+	left.Stamp, left.Stamped = o.Stamp, o.Stamped
 	return left.appendChanges(w, &blank)
 }
 
-// Restore completes a remnant with the order as the log has it.
+// Restore completes a remnant with the order as the log has it. It keeps the earlier stamp, since a later one would refuse those who mend it.
 func (o *Order) Restore(entered *Order) {
-	o.Terms, o.KeyHash, o.Reserved, o.Stamp, o.Stamped = entered.Terms, entered.KeyHash, entered.KeyHash, entered.Stamp, true
+	if !o.Stamped || entered.Stamp < o.Stamp {
+		o.Stamp = entered.Stamp
+	}
+	o.Terms, o.KeyHash, o.Reserved, o.Stamped = entered.Terms, entered.KeyHash, entered.KeyHash, true
 }
 
 func (o *Order) appendChanges(w wire.Writer, old *Order) []byte {

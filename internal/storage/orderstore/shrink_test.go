@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
@@ -32,6 +33,25 @@ func TestADoorWritesItsOrdersTermsOnceIfTheLogTakesIt(t *testing.T) {
 		marks, unread := s.scan(unsentKind, nil, 0, -1)
 		if errors.Join(err, unread) != nil || got.Shrunk != hasEntry || !got.IsReady() || len(got.Unsent)+len(marks) > 0 || s.IsShrinking() == hasEntry {
 			t.Errorf("with an entry: %v; it is %+v, with %d marks: %v", hasEntry, got, len(marks), errors.Join(err, unread))
+		}
+	}
+}
+
+// An endorser refuses to mend an order under a stamp before its own, and a liar chooses that of its own entry.
+func TestALaterEntryDoesNotMoveAShrunkOrdersStampOn(t *testing.T) {
+	for _, logged := range []uint64{2, 3, 4} {
+		s, _ := open(t, t.TempDir())
+		o := full()
+		o.Stamp, o.Stamped = 3, true
+		s.HasEntry = func(uint64, mtc.Hash, mtc.Hash) bool { return true }
+		s.Entered = func(mtc.Hash, uint64) (*order.Order, error) {
+			return &order.Order{Terms: o.Terms, KeyHash: o.KeyHash, Stamp: logged}, nil
+		}
+		must(t, s.put(o))
+		s.shrinker.queue[0].due = time.Time{}
+		must(t, s.put())
+		if got, err := s.uncached(o.ID); err != nil || !got.Shrunk || got.Stamp != min(3, logged) {
+			t.Errorf("with the stamp %d in the log, it is %+v: %v", logged, got, err)
 		}
 	}
 }
