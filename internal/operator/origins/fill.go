@@ -53,7 +53,7 @@ func (o *Origins) storeGrants(gap apply.Gap, page *apply.Page) error {
 
 // storePage stores a page's tiles, and the segments that they complete. A tile may be filled by several, from its end.
 func (o *Origins) storePage(gap apply.Gap, page *apply.Page) error {
-	c := &commit{batch: gap.To - 1}
+	c := &commit{o: o, batch: gap.To - 1}
 	c.put(&c.requests, kindCopied, kindCopied.at(c.batch), []byte{1})
 	if c.put(&c.requests, kindOpening, kindOpening.at(c.batch), page.Opening); len(page.Records) == 0 {
 		return o.requests.Commit(c.requests)

@@ -95,7 +95,8 @@ type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
 	ends             map[uint64]uint64 // as in kindEnd; only for Open and Fill
-	lastRead         [tilesKept]atomic.Pointer[encodedRecords]
+	codec
+	lastRead [tilesKept]atomic.Pointer[encodedRecords]
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
@@ -179,7 +180,7 @@ func empty(recent wal.FS) error {
 }
 
 func open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
-	o := &Origins{policy: p, repeated: map[uint64]*repeat{}, ends: map[uint64]uint64{}}
+	o := &Origins{policy: p, codec: newCodec(), repeated: map[uint64]*repeat{}, ends: map[uint64]uint64{}}
 	first, err := wal.Open(recent, o.replay)
 	if err != nil {
 		return nil, fmt.Errorf("opening the recent slices: %w", err)

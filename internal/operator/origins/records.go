@@ -28,14 +28,20 @@ func marshalRun(records []apply.Record) []byte {
 	return w
 }
 
-// Compression takes out what a tile's records share: their framing, most of each salt, and a provider's account key.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxTileKept))
-	decompressor, _ = zstd.NewReader(nil) // Only a bad option makes either fail.
-)
+// A codec compresses tiles. That takes out what their records share: the framing, most of each salt, and a provider's account key.
+type codec struct {
+	compressor   *zstd.Encoder
+	decompressor *zstd.Decoder
+}
+
+func newCodec() (c codec) { // Only a bad option makes either fail.
+	c.compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxTileKept))
+	c.decompressor, _ = zstd.NewReader(nil)
+	return c
+}
 
 func (c *commit) putTile(number uint64, value []byte) {
-	c.put(&c.requests, kindCompressedTile, kindCompressedTile.at(number), compressor.EncodeAll(value, make([]byte, 0, len(value))))
+	c.put(&c.requests, kindCompressedTile, kindCompressedTile.at(number), c.o.compressor.EncodeAll(value, make([]byte, 0, len(value))))
 }
 
 // readTile returns nil if there is none.
@@ -46,7 +52,7 @@ func (o *Origins) readTile(number uint64) ([]byte, error) {
 	} else if compressed == nil {
 		return read(o.requests, kindTile.at(number))
 	}
-	value, err := decompressor.DecodeAll(compressed, nil)
+	value, err := o.decompressor.DecodeAll(compressed, nil)
 	if err != nil {
 		return nil, damaged(err)
 	}
