@@ -29,6 +29,8 @@ const (
 	// burstTime is how long after it began a queue may keep those who have joined it. Later they wait for longestWait at most,
 	// which with the orders under way a door at half its load works off in a minute.
 	burstTime, longestWait = time.Minute, 15 * time.Second
+	// overloadLasts is how long after an overload a wait for the peers is put down to that, and not to an outage.
+	overloadLasts = 10 * time.Second
 	// lookEvery is how often a door with a queue looks whether it has time to spare.
 	lookEvery = 50 * time.Millisecond
 	// sparePerCore is how many more orders it then takes.
@@ -73,6 +75,7 @@ type forecast struct {
 	finished, taken line.Recent
 	takenByOthers   line.Recent // than small accounts
 	overtaken       time.Time   // when the newest order began that has its certificate
+	overloaded      time.Time   // when it last finished an order while it shed
 	swept           time.Time
 	lastTaken       time.Time
 	nextTurn        time.Time     // of those who wait
@@ -95,6 +98,7 @@ type progressOf struct {
 type spell struct {
 	began, last time.Time // of the calls that have joined it
 	waiting     int
+	taken       int // since it began, of any rank
 }
 
 // An applicant is a call that would start something.
@@ -162,8 +166,8 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 		return nil, true
 	}
 	s := f.spells[a.rank]
-	if s.waiting == 0 && now.Sub(s.last) >= holdPoll || a.outlasted {
-		s.began = now
+	if s.waiting == 0 && now.Sub(s.last) >= holdPoll || a.outlasted && now.Sub(f.overloaded) >= overloadLasts {
+		s.began, s.taken = now, 0
 	}
 	s.last = now
 	if wait, most := f.outlook(now, a.Owner, a.rank); wait > most && !a.repeated {
@@ -243,7 +247,9 @@ func (f *forecast) finish(key string, issued bool) {
 		}
 	}
 	delete(f.underWay, key)
-	f.finished.Add(now, 1)
+	if f.finished.Add(now, 1); f.sheds.Load() {
+		f.overloaded = now
+	}
 	f.serve(now)
 }
 
@@ -308,6 +314,9 @@ func (f *forecast) claim(now time.Time, small, queued bool) bool {
 
 func (f *forecast) take(now time.Time, a *applicant) {
 	f.underWay[a.key], f.lastTaken = progressOf{since: now}, now
+	for _, s := range f.spells {
+		s.taken++
+	}
 	if f.taken.Add(now, 1); !isSmall(a.rank) {
 		f.takenByOthers.Add(now, 1)
 	}
@@ -315,8 +324,10 @@ func (f *forecast) take(now time.Time, a *applicant) {
 
 // wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.
 func (f *forecast) wait(now time.Time, o line.Owner, rank line.Rank) time.Duration {
-	ahead, span := time.Duration(f.waiting.Ahead(o, rank)), min(now.Sub(f.spells[rank].began), paceSpan)
-	return min(span*ahead/time.Duration(f.taken.Sum(now)+1), orderTime*ahead/time.Duration(f.finished.Sum(now)+1))
+	s, ahead := f.spells[rank], time.Duration(f.waiting.Ahead(o, rank))
+	// Of the turns before a spell, only those count that an idle door gives at once.
+	span, taken := min(now.Sub(s.began), paceSpan), min(f.taken.Sum(now), s.taken+leastUnderWay)
+	return min(span*ahead/time.Duration(taken+1), orderTime*ahead/time.Duration(f.finished.Sum(now)+1))
 }
 
 // outlook returns how long an owner would wait, and how long it may. A door that has been idle

@@ -99,6 +99,20 @@ func TestAnOverloadedDoorKeepsItsRateAndShortQueues(t *testing.T) {
 	}
 }
 
+func TestABusyDoorShedsAFloodBeforeItHoldsMoreThanAMinutesWork(t *testing.T) {
+	const rate = 40
+	atModelDoor(t, rate, func(d *modelDoor) {
+		d.offer(rate*9/10, 30)
+		d.owners.Go(func() { d.offer(10*rate, 20) })
+		for began := time.Now(); time.Since(began) < 20*time.Second && !d.sheds.Load(); {
+			time.Sleep(lookEvery)
+		}
+		if held := d.length(); held > 60*rate || held < 30*rate {
+			t.Errorf("it holds %d s of work when it begins to shed", held/rate)
+		}
+	})
+}
+
 // distantDoor has time for any number of orders, each of which takes some time. Its timers are always late.
 // It returns how many of those who come at a rate it takes in each ten seconds.
 func distantDoor(t *testing.T, cores, rate, spans int, takes time.Duration) (taken []int64) {
@@ -165,8 +179,8 @@ func TestSmallAccountsDoNotWaitForProvidersOrdersToFinish(t *testing.T) {
 func TestABurstLosesNoClientThatCannotWaitPastOneCall(t *testing.T) {
 	atModelDoor(t, 40, func(d *modelDoor) {
 		var lost atomic.Int64
-		for i := range 1600 { // 40 s of work
-			time.Sleep(10 * time.Second / 1600)
+		for i := range 2000 { // 50 s of work
+			time.Sleep(10 * time.Second / 2000)
 			d.owners.Go(func() {
 				a := applicant{Owner: line.Owner{Source: strconv.Itoa(i)}, rank: newcomers, key: strconv.Itoa(i), room: serve.Ample, once: i%4 == 0}
 				for refused := d.call(a); refused != nil; refused = d.call(a) {
@@ -218,6 +232,18 @@ func TestTheCallsThatAnOutageHasHeldAreANewBurst(t *testing.T) {
 		}
 		if time.Sleep(2 * holdPoll); d.issued.Load()-before != 600 {
 			t.Errorf("of 15 s of work, the door did %d of 600", d.issued.Load()-before)
+		}
+	})
+}
+
+// An overloaded door's calls can wait as long for its peers as an outage makes them.
+func TestSlowPeersDoNotMakeAnOverloadANewBurst(t *testing.T) {
+	const rate = 40
+	atModelDoor(t, rate, func(d *modelDoor) {
+		d.offer(3*rate, 90)
+		d.outlasted.Store(true)
+		if d.offer(3*rate, 10); !d.sheds.Load() || d.length() > 18*rate {
+			t.Errorf("%d wait; it sheds: %t", d.length(), d.sheds.Load())
 		}
 	})
 }

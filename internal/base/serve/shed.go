@@ -23,7 +23,7 @@ const (
 	// shedding is how long a server goes on so after it was last busy or kept a connection waiting, and how far back it looks for its pace.
 	shedding = 10 * time.Second
 	// lasting is how long it sheds before a busy server refuses connections.
-	lasting = 40 * time.Second
+	lasting = 30 * time.Second
 )
 
 // A valve paces the connections of a shared name while its server is busy. It is safe for concurrent use.
