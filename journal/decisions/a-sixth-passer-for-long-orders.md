@@ -16,7 +16,7 @@ An order of 100 names takes minutes. It lost the first two operators that were o
 
 The first two asked what is wrong with the operator, and a door cannot tell. It need not: a stop, a dead resolver and a spell of slowness all mostly end within minutes, and what has lasted longer mostly goes on.
 So only the age of the setback counts. An operator is prompt when it passes a challenge in time and has no habit of being late. Two minutes cover a reboot.
-The wait is only for orders of over ten names that have names yet to be asked for, so certbot and Caddy never meet it. It borrows no check, and changes no rule of endorsing.
+The wait is only for orders of over ten names that have names yet to be asked for, so certbot and Caddy meet it only until they have started their last challenge. It borrows no check, and changes no rule of endorsing.
 
 ## Results
 
@@ -31,3 +31,14 @@ One run of each side, at once on five busy cores, on the same seed. It had the l
 **The cost.** When a sixth dies for good, long orders that counted on it stand still for two minutes. One that begins later does not, unless a seventh is out too.
 A liar that is prompt for other orders can delay each name of one, by at most four times that name's share of the order's spare time.
 `TestASlowSixthCostsALongOrderLittle` passes unchanged, since its sixth was never prompt. `TestASetbackThatLastsCostsLongOrdersTwoMinutesInAll` bounds the other case.
+
+## A second spare is not worth 20 s
+
+When an operator's disk filled or its resolver died, the names of the next two or three seconds waited 20 s for it, and later ones two. They had begun before the door had learnt that it was late.
+Such a name now stops waiting once the door has learnt that, if six others have passed it. On fake time, beside one operator that takes 15 s, the first orders took under 5 s and not 15.2. Its gain in a whole run was not measured by itself.
+The price is that two liars who begin to withhold just then can lose those orders, as they could already lose the next ones. 400 new seeds of `sim --steady` passed.
+
+## What was not cured
+
+**Two lying doors** [cost 29% of first tries](order-urls-at-home.md#results), which is two sevenths: the share that the name leads to them. A stock client checks nothing, and stays with the door that made its order.
+Only the name's DNS could spare it, and a door can pass every health check and still fail owners. Trial orders would cost every operator work, and the liar could tell them from real ones by their source. Nothing was built.

@@ -124,7 +124,7 @@ The last release's two largest causes are gone: we found no owner lost to a door
 
 Change 3 gives way on a rule of the design, which left the name to others only if five have room. The name's rule stands, but two liars and one honest door with room can now get two thirds of what a full door would refuse, and of its dehydrated clients.
 **Changes 4 and 6 were taken out again,** and are [a patch](../experiments/waiting-for-the-last-spare.patch). They make a long order as slow as its slowest operator, once another is lost to it: `TestASlowSixthCostsALongOrderLittle` took 41 s, and allows 9.5.
-Without change 6 this cause alone lost 39 to 96 orders in six runs, and 16 in the last. So one run within the target does not show that the next will be. A wait for a sixth that has only lately become late might do both.
+Without change 6 this cause alone lost 39 to 96 orders in six runs, and 16 in the last. So one run within the target does not show that the next will be. [A wait for a sixth that has only lately become late](a-sixth-passer-for-long-orders.md) has since done both.
 
 **Wrong guesses.** Change 4 passed its test, which stopped the operator. Change 2 rested on a door whose listener was 57% full. But in seed 51 a door refused 556 with its listener 37% full, so room was not the cause there, and perhaps not before.
 
