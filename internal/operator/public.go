@@ -183,7 +183,7 @@ func (o *Operator) listenPublic(ctx context.Context) error {
 	}
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, FastPrefix: acme.Prefix, Monitor: o.monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, Monitor: o.monitor,
 		Shared: o.shared, SharedAddresses: c.Listen.Consortium,
 	}.Run(ctx, o.public)
 }

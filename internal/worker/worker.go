@@ -91,7 +91,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 func serveClients(ctx context.Context, c *Config, door *serving.Door, monitor *serve.Monitor, log *slog.Logger) error {
 	ln, err := serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Relays: true, FastPrefix: acme.Prefix, Monitor: monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Relays: true, Monitor: monitor,
 		Shared: door.Shared, SharedAddresses: c.Listen.Consortium,
 	}.Listen()
 	if err != nil {

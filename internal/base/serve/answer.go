@@ -3,12 +3,10 @@ package serve
 import (
 	"bytes"
 	"io"
-	"iter"
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
-	"time"
+	"strings"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -31,12 +29,15 @@ func (f Fields) Add(name string, value ...string) Fields {
 	return append(f, "\r\n"...)
 }
 
-func (f Fields) all() iter.Seq2[[]byte, []byte] {
-	return func(yield func(name, value []byte) bool) {
-		for line := range bytes.Lines(f) {
-			if colon := bytes.IndexByte(line, ':'); colon > 0 && colon+4 <= len(line) && !yield(line[:colon], line[colon+2:len(line)-2]) {
-				return
-			}
+// addTo takes two allocations, however many fields there are.
+func (f Fields) addTo(h http.Header) {
+	values := make([]string, 0, bytes.Count(f, []byte("\n")))
+	for line := range strings.Lines(string(f)) {
+		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")
+		if values = append(values, value); h[name] == nil {
+			h[name] = slices.Clip(values[len(values)-1:])
+		} else {
+			h[name] = append(h[name], value)
 		}
 	}
 }
@@ -48,16 +49,14 @@ type Reply struct {
 	Body   []byte
 }
 
-// Write answers a call, with any headers that w has already. It keeps nothing of r. It costs
-// less than w's own methods, which must not be used afterwards.
+// Write answers a call, with any headers that w has already. It keeps nothing of r, and a relayed
+// call's answer leaves with no copy. Nothing may be written afterwards.
 func (r Reply) Write(w http.ResponseWriter) {
-	if whole, ok := w.(interface{ reply(Reply) }); ok {
+	if whole, ok := w.(*recorder); ok {
 		whole.reply(r)
 		return
 	}
-	for name, value := range r.Fields.all() {
-		w.Header().Add(string(name), string(value))
-	}
+	r.Fields.addTo(w.Header())
 	if len(r.Body) > 0 {
 		w.Header().Set("Content-Length", strconv.Itoa(len(r.Body)))
 	}
@@ -112,52 +111,15 @@ func (a *recorder) reply(r Reply) {
 	a.to(r)
 }
 
-var wireBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// send writes an answer to a call with the given method, in one write unless it is large. If the connection could be kept, keep is asked.
-// Without keep the answer has no length, and ends with its connection. send reports whether that can take another call.
-func (r Reply) send(to io.Writer, c *conn, method string, keep func() bool) bool {
-	var (
-		nonce         *string
-		closes, typed bool
-	)
-	for name, value := range r.Fields.all() {
-		switch string(name) {
-		case headerNonce:
-			nonce = new(string(value))
-		case "Connection":
-			closes = string(value) == "close"
-		case "Content-Type":
-			typed = true
-		}
+// send writes an answer with the given header, and says whether its connection is kept.
+func (r Reply) send(to io.Writer, header http.Header, keep bool) error {
+	response := http.Response{
+		ProtoMajor: 1, ProtoMinor: 1, StatusCode: r.Status, Header: header,
+		ContentLength: int64(len(r.Body)), Body: io.NopCloser(bytes.NewReader(r.Body)), Close: !keep,
 	}
-	c.nonce.Store(nonce)
-	kept := !closes && keep != nil && keep()
-
-	buffer := wireBuffers.Get().(*[]byte)
-	b := append(strconv.AppendInt(append((*buffer)[:0], "HTTP/1.1 "...), int64(r.Status), 10), ' ')
-	b = append(append(b, http.StatusText(r.Status)...), "\r\nDate: "...)
-	f := append(append(Fields(time.Now().UTC().AppendFormat(b, http.TimeFormat)), "\r\n"...), r.Fields...)
-	if !kept && !closes {
-		f = f.Add("Connection", "close")
-	}
-	if r.Status == http.StatusNoContent || r.Status == http.StatusNotModified {
-		r.Body = nil
-	} else if keep != nil && (len(r.Body) > 0 || method != http.MethodHead) {
-		f = f.Add("Content-Length", strconv.Itoa(len(r.Body)))
-	}
-	if len(r.Body) > 0 && !typed {
-		f = f.Add("Content-Type", http.DetectContentType(r.Body))
-	}
-	if method == http.MethodHead {
-		r.Body = nil
-	}
-	f = append(f, "\r\n"...)
-	first := min(len(r.Body), max(freeWrite-len(f), 0)) // which fills a record of TLS
-	*buffer = append(f, r.Body[:first]...)
-	_, err := to.Write(*buffer)
-	if wireBuffers.Put(buffer); err == nil && first < len(r.Body) {
-		_, err = to.Write(r.Body[first:])
-	}
-	return kept && err == nil
+	var wire bytes.Buffer
+	wire.Grow(len(r.Body) + 512)
+	_ = response.Write(&wire) // a buffer takes anything
+	_, err := to.Write(wire.Bytes())
+	return err
 }

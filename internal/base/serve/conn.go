@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"container/list"
 	"io"
 	"net"
@@ -41,7 +42,6 @@ type conn struct {
 	proxied bool     // it comes from a trusted proxy
 
 	peer    source.Source // the sender's, whoever its calls are from
-	unread  []byte        // what the fast path has read for net/http
 	outer   Room          // what another listener has, if that has passed the call on
 	replier Replier       // if such a call came in one piece
 	kept    int64         // see Keep; only the handler's goroutine uses it
@@ -212,13 +212,7 @@ func (c *conn) reset(from source.Source, extra int64, waits wait) {
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
-		c.beginCall(r)
-		if f, ok := w.(*fastConn); ok {
-			f.begin()
-			next.ServeHTTP(w, r)
-			return
-		}
-		if c.serving != nil {
+		if c.beginCall(r); c.serving != nil {
 			k := &keeper{ResponseWriter: w, conn: c}
 			defer k.settle() // if the handler writes nothing
 			w = k
@@ -259,4 +253,18 @@ func (b body) Read(p []byte) (int, error) {
 		return 0, ErrBusy
 	}
 	return n, err
+}
+
+// A WholeBody is a call's body that is in memory already.
+type WholeBody struct{ bytes.Buffer }
+
+// Close does nothing.
+func (*WholeBody) Close() error { return nil }
+
+// ReadBody returns up to limit bytes of a call's body. It makes no copy of a [WholeBody].
+func ReadBody(r *http.Request, limit int) ([]byte, error) {
+	if b, ok := r.Body.(*WholeBody); ok {
+		return b.Next(limit), nil
+	}
+	return io.ReadAll(io.LimitReader(r.Body, int64(limit)))
 }

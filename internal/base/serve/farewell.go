@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -72,11 +73,10 @@ func (s stream) readOrPart(b []byte) (n int, err error) {
 		}
 	}
 	if nonce := c.nonce.Swap(nil); nonce != nil {
-		fields := Fields{}.Add("Location", SameURL).Add("Content-Type", "application/problem+json").Add(headerNonce, *nonce)
-		_ = s.SetWriteDeadline(time.Now().Add(farewellTime)) // or the client has gone
-		Reply{http.StatusTemporaryRedirect, fields, []byte(unread)}.send(s.Conn, c, "", func() bool { return false })
-		c.nonce.Store(nil)
-		_ = c.Close() // below TLS, whose own last word can block for seconds
+		r := Reply{Status: http.StatusTemporaryRedirect, Body: []byte(unread)}
+		header := http.Header{"Location": {SameURL}, "Content-Type": {"application/problem+json"}, headerNonce: {*nonce}}
+		_, _ = s.SetWriteDeadline(time.Now().Add(farewellTime)), r.send(s.Conn, header, false) // or the client has gone
+		_ = c.Close()                                                                          // below TLS, whose own last word can block for seconds
 	}
 	return 0, cmp.Or(err, net.ErrClosed)
 }
@@ -85,7 +85,7 @@ func (s stream) readOrPart(b []byte) (n int, err error) {
 func (c *conn) note(h http.Header) {
 	var nonce *string
 	if values := h[headerNonce]; len(values) > 0 {
-		nonce = &values[0]
+		nonce = new(strings.Clone(values[0])) // or it would keep the whole header
 	}
 	c.nonce.Store(nonce)
 }

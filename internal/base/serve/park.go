@@ -167,10 +167,12 @@ func (p *parked) watch(client net.Conn, keep bool) {
 		}
 	}()
 	p.finish = func(r Reply) {
-		c := p.conn
+		c, header := p.conn, http.Header{}
+		r.Fields.addTo(header)
 		_ = client.SetReadDeadline(time.Unix(1, 0)) // or it is closed, which ends the read too
-		keep = <-silent && keep
-		if r.Status == 0 || !r.send(client, c, p.method, func() bool { return keep && !c.serving.returned.isClosed() && c.keep() }) {
+		c.note(header)
+		keep = <-silent && keep && r.Status != 0 && header.Get("Connection") != "close" && !c.serving.returned.isClosed() && c.keep()
+		if r.Status == 0 || r.send(client, header, keep) != nil || !keep {
 			_ = client.Close()
 			return
 		}

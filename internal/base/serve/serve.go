@@ -65,10 +65,8 @@ type Server struct {
 	// Linger is how long calls in progress may go on undisturbed, once the server has stopped listening.
 	Linger time.Duration
 	// Relays lets parked calls linger too, since another process has their answers. Otherwise they are woken at once.
-	Relays bool
-	// FastPrefix, if it is set, begins the paths whose handlers give small answers in one piece. Those are served at less cost.
-	FastPrefix string
-	Monitor    *Monitor
+	Relays  bool
+	Monitor *Monitor
 }
 
 // A Listener is a Server whose address is bound.
@@ -151,20 +149,14 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 		IdleTimeout:       idleTime,
 		MaxHeaderBytes:    16 << 10,
 	}
-	accept := server.Serve
-	if s.FastPrefix != "" {
-		fast := &fastPath{s.FastPrefix, server.Handler, parent, calls, newReturned(l)}
-		accept = func(ln net.Listener) error { return server.Serve(fastListener{ln, fast}) }
-		go func() { _ = server.Serve(fast.others) }() // which fails only when it is closed
-	}
 	failed := make(chan error, 1)
-	go func() { failed <- accept(l.Listener) }()
-	go func() { _ = accept(parent.returned) }() // likewise
+	go func() { failed <- server.Serve(l.Listener) }()
+	go func() { _ = server.Serve(parent.returned) }() // which fails only when it is closed
 	var sharing sync.WaitGroup
 	defer sharing.Wait()
 	shares, stopSharing := context.WithCancel(ctx)
 	defer stopSharing()
-	sharing.Go(func() { l.serveShared(shares, accept) })
+	sharing.Go(func() { l.serveShared(shares, server) })
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())

@@ -78,7 +78,6 @@ type fixture struct {
 func start(t testing.TB, s Server, h http.HandlerFunc) *fixture {
 	f := &fixture{ended: make(chan error, 1), logged: new(bytes.Buffer)}
 	s.Name, s.Address, s.Memory = "test", "127.0.0.1:0", cmp.Or(s.Memory, 4<<20)
-	s.FastPrefix = cmp.Or(s.FastPrefix, fastPrefix)
 	s.Monitor = NewMonitor(slog.New(slog.NewTextHandler(f.logged, nil)), prometheus.NewRegistry())
 	var err error
 	f.Listener, err = s.Listen()

@@ -46,12 +46,12 @@ const (
 )
 
 // serveShared serves the shared name until ctx ends.
-func (l *Listener) serveShared(ctx context.Context, accept func(net.Listener) error) {
+func (l *Listener) serveShared(ctx context.Context, server *http.Server) {
 	var sockets sync.WaitGroup
 	defer sockets.Wait()
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for _, ln := range l.shared {
-		go func() { _ = accept(ln) }() // which fails only when it is closed
+		go func() { _ = server.Serve(ln) }() // which fails only when it is closed
 		sockets.Go(func() {
 			defer ln.Close()
 			ln.Listener.(*sharedSocket).follow(ctx, l.budget.shared, func(err error) {

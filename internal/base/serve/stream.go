@@ -24,13 +24,6 @@ type stream struct {
 
 // Read pays for a header. A body is paid for as it is used.
 func (s stream) Read(b []byte) (int, error) {
-	if unread := s.conn.unread; len(unread) > 0 { // It has been paid for.
-		n := copy(b, unread)
-		if s.conn.unread = unread[n:]; n == len(unread) {
-			s.conn.unread = nil
-		}
-		return n, nil
-	}
 	if s.conn.owesBody.Load() {
 		s.conn.awaitBody()
 	}

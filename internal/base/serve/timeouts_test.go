@@ -29,7 +29,7 @@ func (pipes) Addr() net.Addr { return nil }
 func TestHowLongAClientMayBeSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, dialed := newBudget(4<<20, false), make(pipes)
-		s := Server{FastPrefix: fastPrefix, Monitor: NewMonitor(slog.New(slog.DiscardHandler), prometheus.NewRegistry())}
+		s := Server{Monitor: NewMonitor(slog.New(slog.DiscardHandler), prometheus.NewRegistry())}
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() {

@@ -19,20 +19,19 @@ import (
 // BenchmarkCall has the CPU of a worker, its core and a lean client, for a handler that does nothing.
 func BenchmarkCall(b *testing.B) {
 	for _, c := range []struct {
-		name, path, header string
-		size, clients      int
+		name, path    string
+		size, clients int
 	}{
-		{"acme", bothWays[0], "", 600, 200},
-		{"acme by net/http", bothWays[0], "Pragma: none\r\n", 600, 200},
-		{"acme chain", bothWays[0], "", 18 << 10, 200},
-		{"stream", bothWays[1], "", 600, 200},
-		{"stream 18 kB", bothWays[1], "", 18 << 10, 200},
-		{"stream 8 MB", bothWays[1], "", 8 << 20, 1},
+		{"acme", bothWays[0], 600, 200},
+		{"acme chain", bothWays[0], 18 << 10, 200},
+		{"stream", bothWays[1], 600, 200},
+		{"stream 18 kB", bothWays[1], 18 << 10, 200},
+		{"stream 8 MB", bothWays[1], 8 << 20, 1},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			reply := serve.Reply{Fields: serve.Fields{}.Add("Content-Type", "application/json"), Body: make([]byte, c.size)}
 			w := newRig(b, plenty, func(w http.ResponseWriter, _ *http.Request) { reply.Write(w) }).worker("a")
-			call := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\nUser-Agent: b\r\nAccept: */*\r\n%sContent-Length: 500\r\n\r\n%500s", c.path, c.header, "")
+			call := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\nUser-Agent: b\r\nAccept: */*\r\nContent-Length: 500\r\n\r\n%500s", c.path, "")
 			var (
 				clients sync.WaitGroup
 				made    atomic.Int64

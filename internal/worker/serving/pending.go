@@ -64,12 +64,9 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	now, agent, target := time.Now(), r.UserAgent(), r.RequestURI
-	if !serve.IsPlainPath(target) {
-		target = r.URL.RequestURI()
-	}
+	now, agent := time.Now(), r.UserAgent()
 	e := &pendingCall{began: now, expires: now.Add(Patience), news: make(chan struct{}, 1), call: call{
-		Method: r.Method, Target: target, Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
+		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 		Agent: agent[:min(len(agent), maxAgent)], Host: r.Host[:min(len(r.Host), maxHost)],
 	}}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
@@ -104,7 +103,7 @@ type worker struct {
 func (r *rig) worker(name string, proxies ...netip.Prefix) *worker {
 	own := &rig{metrics: prometheus.NewRegistry()}
 	ln := must(serve.Server{
-		Address: "127.0.0.1:0", Proxies: proxies, Memory: 256 << 20, FastPrefix: acme.Prefix, Monitor: serve.NewMonitor(quiet, own.metrics),
+		Address: "127.0.0.1:0", Proxies: proxies, Memory: 256 << 20, Monitor: serve.NewMonitor(quiet, own.metrics),
 	}.Listen())
 	w := &worker{Door: r.door(name), rig: r, own: own, url: "http://" + ln.Addr().String()}
 	w.connect()

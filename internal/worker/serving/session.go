@@ -112,7 +112,7 @@ func (s *session) receive(r *report) error {
 }
 
 func (s *session) begin(id uint64, c *call, began time.Time) error {
-	target, err := parseTarget(c.Target)
+	target, err := url.ParseRequestURI(c.Target)
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
 	}
@@ -153,13 +153,6 @@ func (v *relayedCall) serve(c *call, target *url.URL) {
 		Body:   &serve.WholeBody{Buffer: *bytes.NewBuffer(c.Body)}, ContentLength: int64(len(c.Body)),
 	}
 	v.paid.Serve(v.session.handler, r.WithContext(acme.WithRelay(v.paid.Context(v.ctx), v)))
-}
-
-func parseTarget(target string) (*url.URL, error) {
-	if serve.IsPlainPath(target) {
-		return &url.URL{Path: target}, nil
-	}
-	return url.ParseRequestURI(target)
 }
 
 // endCalls tells the handlers that the core is stopping.
