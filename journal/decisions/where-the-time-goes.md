@@ -138,3 +138,9 @@ scenarios/measure.py play --bin bin --out out/$host --data /var/tmp/run --here $
   --cores $seven --beside $seven_more --load $ten
 scenarios/measure.py table out
 ```
+
+## The question for more machines, after the cuts in cost
+
+**Through the consortium's name, do operators of 16 cores now hold 3,100 a second with two out, and how near do operators of 32 come to 6,400? What gives way first?**
+One machine of 32 cores still carries only a fraction of that. The least that answers the first is two machines of eight cores for each operator, and eight for the owners, who now cost less. Short runs come first, while the bottleneck can still be mended.
+The second needs twice as many, for a few minutes.
