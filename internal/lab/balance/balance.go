@@ -1,7 +1,7 @@
 // Package balance is the load balancer before an operator's serving workers. It
 // has no sticky sessions, and does what HAProxy does with health checks,
 // disable-on-404, redispatch, and the sessions of a failed server shut down. While no
-// worker is up, it tries those that are down.
+// worker is up, it tries those that are down. It cannot see into TLS, so such a connection stays with its worker.
 package balance
 
 import (
@@ -112,6 +112,13 @@ func (w *worker) life() context.Context {
 // to one of them, and to another if that gives no answer.
 func (b *Balancer) Before(next http.RoundTripper) http.RoundTripper { return transport{b, next} }
 
+type connectedKey struct{}
+
+// Connected returns a context for the calls of a client that can tell whether it has a spare connection to an address.
+func Connected(ctx context.Context, has func(address string) bool) context.Context {
+	return context.WithValue(ctx, connectedKey{}, has)
+}
+
 type transport struct {
 	*Balancer
 	next http.RoundTripper
@@ -128,6 +135,11 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	}
 	err = errNoneTried
 	body, turns := r.Body, rand.Perm(len(workers))
+	if has, ok := r.Context().Value(connectedKey{}).(func(string) bool); ok && r.URL.Scheme == "https" {
+		if n := slices.IndexFunc(turns, func(i int) bool { return has(workers[i].address) }); n > 0 {
+			turns[0], turns[n] = turns[n], turns[0]
+		}
+	}
 	for n, i := range slices.Concat(turns, turns) {
 		life := workers[i].life()
 		if n >= len(turns) && !slices.ContainsFunc(workers, (*worker).takesCalls) {

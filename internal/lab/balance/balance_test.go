@@ -48,6 +48,25 @@ func TestCallsAreSpreadOverTheWorkersThatAnswer(t *testing.T) {
 	}
 }
 
+func TestATLSConnectionStaysWithItsWorker(t *testing.T) {
+	served := map[string]int{}
+	b := New(map[string][]string{"door:1": {"a:1", "b:1", "c:1"}}, nil).Before(roundTripper(func(r *http.Request) (*http.Response, error) {
+		served[r.URL.Host]++
+		return &http.Response{Body: http.NoBody}, nil
+	}))
+	ctx := Connected(t.Context(), func(address string) bool { return served[address] > 0 })
+	for range 50 {
+		resp, err := b.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, "https://door:1/", nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+	}
+	if len(served) != 1 {
+		t.Errorf("one client shook hands with %v", served)
+	}
+}
+
 // A reverse proxy's calls have a body that can be read only once.
 func TestACallThatCameThroughAProxyGoesToAnotherWorker(t *testing.T) {
 	b := New(map[string][]string{"door:1": {"dead:1", "dead:2", "dead:3", "a:1"}}, nil)

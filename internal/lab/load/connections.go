@@ -146,6 +146,12 @@ func (all *connections) secure(conn net.Conn, host string) net.Conn {
 	}})
 }
 
+func (all *connections) hasSpare(host string) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.ContainsFunc(all.spare, func(c *connection) bool { return c.host == host })
+}
+
 func (all *connections) takeSpare(host string) *connection {
 	all.mu.Lock()
 	defer all.mu.Unlock()

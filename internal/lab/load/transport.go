@@ -44,7 +44,7 @@ type transportKey struct{}
 
 // over returns a context whose calls take the given connections, and not their pool's.
 func over(ctx context.Context, c *connections) context.Context {
-	return context.WithValue(ctx, transportKey{}, c)
+	return context.WithValue(balance.Connected(ctx, c.hasSpare), transportKey{}, c)
 }
 
 var dialer = net.Dialer{Timeout: callTimeout, KeepAlive: -1}
