@@ -256,6 +256,9 @@ func (a *Accounts) run(ctx context.Context) {
 			if store.OldDamage != nil {
 				a.noteDamage(store.OldDamage)
 			}
+			if a.Roomy {
+				store.Enlarge()
+			}
 			err = a.serve(ctx, store)
 		}
 		if errors.Is(err, accountstore.ErrDamaged) {

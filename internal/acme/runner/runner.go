@@ -58,7 +58,7 @@ type Options struct {
 	// Dir is an existing folder for the accounts and orders.
 	Dir  string
 	Disk disk.Disk // may be nil
-	// Roomy is that of [orderstore.Options].
+	// Roomy is that of [orderstore.Options], and also enlarges the cache of accounts.
 	Roomy bool
 	// ShortOfDisk, which may be nil, says when to store far fewer accounts.
 	ShortOfDisk func() bool

@@ -12,6 +12,8 @@ const (
 	shards = 64
 	// cachedRecords is the size of a shard's generation. Together they have some seconds' worth at full load.
 	cachedRecords = 1 << 14 / shards
+	// largerRecords make that the minute after which peers copy them, in up to about 120 MB.
+	largerRecords = 8 * cachedRecords
 )
 
 var seed = maphash.MakeSeed()
@@ -22,8 +24,16 @@ type cache [shards]shard
 
 func (c *cache) of(id string) *shard { return &c[maphash.String(seed, id)%shards] }
 
+// Enlarge is for a machine with memory to spare. It must precede any other use.
+func (s *Store) Enlarge() {
+	for i := range s.cache {
+		s.cache[i].most = largerRecords
+	}
+}
+
 type shard struct {
 	mu            sync.Mutex
+	most          int // in a generation, if that is over cachedRecords
 	recent, older map[string]account.Record
 	// changes keeps a slow reader from adding a record that has changed meanwhile.
 	changes uint64
@@ -56,7 +66,7 @@ func (c *shard) add(r account.Record, changes uint64) account.Record {
 }
 
 func (c *shard) put(r account.Record) {
-	if c.recent == nil || len(c.recent) >= cachedRecords {
+	if c.recent == nil || len(c.recent) >= max(c.most, cachedRecords) {
 		c.older, c.recent = c.recent, map[string]account.Record{}
 	}
 	c.recent[r.ID] = r
