@@ -47,7 +47,7 @@ def reissue(a: argparse.Namespace, operators: int) -> list[str]:
     events = f'{{ action = "partition", operators = [3], {span} }}, {{ action = "power-cut", operators = [1], with_workers = true, {span} }}'
     return [f"{os.path.dirname(__file__)}/reissue.toml", f"--length={a.length}s", f"--scale={a.rate / SCENARIO_RATE}",
             f"--set=event=[{events if outage else ''}]", f'--set=load.drain="{a.drain}s"', f"--set=consortium.cores={os.cpu_count()}",
-            f"--set=load.operators={[1] * operators}", f"--set=load.acme_providers.count={operators}"]
+            f"--set=load.operators={[1] * operators}", f"--set=load.acme_providers.count={operators}", '--set=load.idle_for="3s"']
 
 
 def play(a: argparse.Namespace, flags: list[str]) -> None:

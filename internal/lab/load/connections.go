@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/cheaptls"
 )
@@ -44,6 +45,7 @@ type connection struct {
 	tcp     *net.TCPConn
 	host    string // as URLs have it
 	address string
+	used    time.Time // last
 }
 
 // A trust is a server's certificate that has been verified for a host.
@@ -89,7 +91,7 @@ func (all *connections) take(ctx context.Context, r *http.Request) (*connection,
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{conn, conn.(*net.TCPConn), r.URL.Host, address}
+	c := &connection{Conn: conn, tcp: conn.(*net.TCPConn), host: r.URL.Host, address: address}
 	if r.URL.Scheme == "https" {
 		c.Conn = all.secure(conn, r.URL.Hostname())
 	}
@@ -109,12 +111,12 @@ func (all *connections) seemsOpen(c *connection) bool {
 	return all.internet.isDark(c.address) || c.quiet()
 }
 
-// dropClosed closes the spare connections that their servers have closed.
-func (all *connections) dropClosed() {
+// dropClosed closes the spare connections that their servers have closed, and those that were last used before a time.
+func (all *connections) dropClosed(stale time.Time) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.spare = slices.DeleteFunc(all.spare, func(c *connection) bool {
-		open := all.seemsOpen(c)
+		open := c.used.After(stale) && all.seemsOpen(c)
 		if !open {
 			c.tcp.Close()
 		}
@@ -168,7 +170,7 @@ func (all *connections) keep(c *connection) (kept bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if kept = len(all.spare) < maxSpare; kept {
-		all.spare = append(all.spare, c)
+		c.used, all.spare = time.Now(), append(all.spare, c)
 	}
 	return kept
 }

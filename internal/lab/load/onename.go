@@ -108,7 +108,11 @@ func (l *Load) keepSessions(ctx context.Context) {
 		l.internet.name.Watch(ctx, l.isHealthy)
 	}()
 	for pace.For(ctx, sweepEvery) {
-		each((*connections).dropClosed)
+		var stale time.Time
+		if idle := l.Scenario.Load.IdleFor.Duration; idle > 0 {
+			stale = time.Now().Add(-idle)
+		}
+		each(func(all *connections) { all.dropClosed(stale) })
 	}
 	<-checked
 }

@@ -105,13 +105,28 @@ func TestAMachineWithNoPowerIsSilent(t *testing.T) {
 	}
 	d.cutPower(2)
 	d.cutPower(3)
-	client.dropClosed()
+	client.dropClosed(time.Time{})
 	if _, err := post(ctx, client, d.internet.directory); !errors.Is(err, context.DeadlineExceeded) || door != 2 {
 		t.Errorf("a call on an open connection ended at door %d with %v", door, err)
 	}
 	began := time.Now()
 	if _, err := post(ctx, client, d.internet.directory); err != nil || door != 4 || time.Since(began) < patience {
 		t.Errorf("a new connection, with door 3 first, reached door %d after %v: %v", door, time.Since(began), err)
+	}
+}
+
+func TestARunningClientLetsGoOfAConnectionThatHasLainIdle(t *testing.T) {
+	d := newSevenDoors(t)
+	client, before := &connections{internet: d.internet, reach: reach{connect: time.Minute, answer: time.Minute}}, time.Now()
+	defer client.hangUp()
+	if _, err := post(t.Context(), client, d.internet.directory); err != nil {
+		t.Fatal(err)
+	}
+	if client.dropClosed(before); len(client.spare) != 1 {
+		t.Error("it drops one that it has used since")
+	}
+	if client.dropClosed(time.Now()); len(client.spare) != 0 {
+		t.Error("it keeps one that is stale")
 	}
 }
 

@@ -64,6 +64,9 @@ type Load struct {
 
 	// OneName gives owners only the consortium's URL. Its DNS chooses their doors, in place of Operators, and nobody moves them.
 	OneName bool `toml:"one_name"`
+	// IdleFor, with OneName, is how long a running client keeps a connection that it does not use; by default, until the door
+	// closes it. A door takes each of the lab's connections for a proxy's, and has places for only some thousands of those.
+	IdleFor tomlfile.Duration `toml:"idle_for"`
 
 	P256Accounts float64 `toml:"p256_accounts"` // the others are Ed25519
 	RSAAccounts  float64 `toml:"rsa_accounts"`  // of ACME owners; the others are P-256
