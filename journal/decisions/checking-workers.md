@@ -50,7 +50,7 @@ the rest in its own order of urgency. So no worker's speed is configured or esti
 |---|---|
 | One gRPC or Connect call for each step | Not built: 80,000 calls a second, each with its goroutines and headers |
 | A Connect stream of protobuf batches | Needs generated code, and a second set of types beside `Step` and `Result` |
-| A Connect stream of CBOR items, many to a message | Built. Numbered fields let a core and its workers be upgraded in any order |
+| A Connect stream of CBOR items, many to a message | Built, and later replaced by [frames on TLS](cheaper-checks.md) |
 
 HTTP/2's pings find a dead, hung or cut-off worker within four seconds, so the link has no heartbeat of its own. A reader then found that a worker
 can answer pings and do nothing else: see [review-of-workers.md](../reviews/review-of-workers.md).

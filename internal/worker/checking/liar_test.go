@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
@@ -139,7 +137,7 @@ func TestTheCoreKeepsLittleOfAResult(t *testing.T) {
 		Hops:      slices.Repeat([]challenge.Hop{{URL: long, Address: netip.AddrPortFrom(address, 80), Error: long}}, 1000),
 	}}).AppendBinary(nil))))
 	must(0, r.receive(&news))
-	if size := len(must(cbor.Marshal(k.result))); size > 140<<10 {
+	if size := len(must((&report{Result: k.result}).AppendBinary(nil))); size > 140<<10 {
 		t.Errorf("it keeps %d bytes", size)
 	}
 }

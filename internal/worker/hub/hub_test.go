@@ -27,6 +27,15 @@ func check(t *testing.T, err error) {
 
 const clientsMemory = 1 << 20
 
+type number byte
+
+func (n *number) AppendBinary(b []byte) ([]byte, error) { return append(b, byte(*n)), nil }
+
+func (n *number) UnmarshalBinary(b []byte) error {
+	*n = number(b[0])
+	return nil
+}
+
 // A core attends each call of /ROLE until it ends, with its query as its trouble.
 type core struct {
 	*testing.T
@@ -52,8 +61,8 @@ func newCore(t *testing.T, workers map[string][]credential.Role) core {
 			})
 		}))
 	}
-	c.HandleLinks("/link", credential.Check, link.Handler(func(ctx context.Context, l *link.Link[int, int]) error {
-		return l.Run(ctx, func(n *int) error {
+	c.HandleLinks("/link", credential.Check, link.Handler(func(ctx context.Context, l *link.Link[number, number]) error {
+		return l.Run(ctx, func(n *number) error {
 			l.Send(new(1 / *n))
 			return nil
 		})
@@ -83,12 +92,12 @@ func (c core) call(as, path string) (int, error) {
 }
 
 // link returns when the core has answered an item, on a link that lasts as long as the test.
-func (c core) link(as, path string, item int) error {
+func (c core) link(as, path string, item number) error {
 	own, err := credential.Load(filepath.Join(c.dir, as))
 	check(c.T, err)
-	l, outcomes := link.Dial[int, int](link.NewTransport(c.address, own.TLS()), path), make(chan error, 2)
+	l, outcomes := link.Dial[number, number](link.NewTransport(c.address, own.TLS()), path), make(chan error, 2)
 	l.Send(&item)
-	go func() { outcomes <- l.Run(c.Context(), func(*int) error { outcomes <- nil; return nil }) }()
+	go func() { outcomes <- l.Run(c.Context(), func(*number) error { outcomes <- nil; return nil }) }()
 	return <-outcomes
 }
 

@@ -16,39 +16,51 @@ import (
 	"time"
 )
 
+// A blob is encoded as itself, after the letter b.
+type blob []byte
+
+func (b *blob) AppendBinary(to []byte) ([]byte, error) { return append(append(to, 'b'), *b...), nil }
+
+func (b *blob) UnmarshalBinary(from []byte) error {
+	if *b = slices.Clone(from[1:]); from[0] != 'b' {
+		return errors.New("cannot unmarshal it")
+	}
+	return nil
+}
+
 func over[In, Out any](conn net.Conn) *Link[In, Out] {
 	return newLink[In, Out](func(context.Context) (net.Conn, error) { return conn, nil }, maxQueued, 0)
 }
 
 // expectBreak runs a link over a pipe, and wants it to end for a reason once spoil has returned and the other end has said its bytes.
-func expectBreak(t *testing.T, want string, spoil func(*Link[int, []byte]), said ...byte) {
+func expectBreak(t *testing.T, want string, spoil func(*Link[blob, blob]), said ...byte) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer near.Close()
 		go func() { _, _ = far.Write(said) }()
-		l := over[int, []byte](near)
+		l := over[blob, blob](near)
 		if spoil != nil {
 			spoil(l)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), patience+time.Millisecond)
 		defer cancel()
-		if err := l.Run(ctx, func(*int) error { return errors.New("the receiver refuses") }); !strings.Contains(err.Error(), want) {
+		if err := l.Run(ctx, func(*blob) error { return errors.New("the receiver refuses") }); !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	})
 }
 
 func TestAnEndThatDoesNotReadIsGivenUp(t *testing.T) {
-	expectBreak(t, "not reading", func(l *Link[int, []byte]) {
+	expectBreak(t, "not reading", func(l *Link[blob, blob]) {
 		for range maxQueued + 1 {
-			l.Send(new(make([]byte, fullWrite)))
+			l.Send(new(make(blob, fullWrite)))
 		}
 	})
 }
 
 func TestASilentEndIsGivenUp(t *testing.T) {
 	expectBreak(t, "i/o timeout", nil)
-	expectBreak(t, "i/o timeout", nil, 0, 0, 0, 2, 0x19)
+	expectBreak(t, "i/o timeout", nil, 0, 0, 0, 2, 'b')
 }
 
 func TestAnIdleLinkLasts(t *testing.T) {
@@ -56,18 +68,17 @@ func TestAnIdleLinkLasts(t *testing.T) {
 		near, far := net.Pipe()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		go func() { _ = over[int, int](far).Run(ctx, nil) }()
-		if err := over[int, int](near).Run(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
+		go func() { _ = over[blob, blob](far).Run(ctx, nil) }()
+		if err := over[blob, blob](near).Run(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
 			t.Error(err)
 		}
 	})
 }
 
 func TestBadItemsBreakTheLink(t *testing.T) {
-	expectBreak(t, "an item has", func(l *Link[int, []byte]) { l.Send(new(make([]byte, MaxItem))) })
-	expectBreak(t, "cannot unmarshal", nil, 0, 0, 0, 2, 0x61, 'x')
-	expectBreak(t, "unexpected EOF", nil, 0, 0, 0, 2, 0x19, 1)
-	expectBreak(t, "the receiver refuses", nil, 0, 0, 0, 0, 0, 0, 0, 1, 1)
+	expectBreak(t, "an item has", func(l *Link[blob, blob]) { l.Send(new(make(blob, MaxItem))) })
+	expectBreak(t, "cannot unmarshal", nil, 0, 0, 0, 1, 'x')
+	expectBreak(t, "the receiver refuses", nil, 0, 0, 0, 0, 0, 0, 0, 1, 'b')
 }
 
 func TestAnItemOverTheLimitIsNotRead(t *testing.T) {
@@ -79,9 +90,9 @@ func TestAnItemOverTheLimitIsNotRead(t *testing.T) {
 const path = "/test/Echo"
 
 // dialEcho returns a link to a handler that sends each item back.
-func dialEcho(t *testing.T) *Link[[]byte, []byte] {
-	return dial(t, path, Handler(func(ctx context.Context, l *Link[[]byte, []byte]) error {
-		return l.Run(ctx, func(item *[]byte) error {
+func dialEcho(t *testing.T) *Link[blob, blob] {
+	return dial(t, path, Handler(func(ctx context.Context, l *Link[blob, blob]) error {
+		return l.Run(ctx, func(item *blob) error {
 			if string(*item) == "bad" {
 				return errors.New("that will not do")
 			}
@@ -91,7 +102,7 @@ func dialEcho(t *testing.T) *Link[[]byte, []byte] {
 	}))
 }
 
-func dial(t *testing.T, at string, serve Server) *Link[[]byte, []byte] {
+func dial(t *testing.T, at string, serve Server) *Link[blob, blob] {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{at, "h2"}}
 	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -101,7 +112,7 @@ func dial(t *testing.T, at string, serve Server) *Link[[]byte, []byte] {
 	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "example.com"
-	return Dial[[]byte, []byte](NewTransport(server.Listener.Addr().String(), config), path)
+	return Dial[blob, blob](NewTransport(server.Listener.Addr().String(), config), path)
 }
 
 func TestACoreOfAnotherReleaseIsNamedSo(t *testing.T) {
@@ -112,7 +123,7 @@ func TestACoreOfAnotherReleaseIsNamedSo(t *testing.T) {
 
 func TestAWorkerHearsWhyItsLinkHasEnded(t *testing.T) {
 	l := dialEcho(t)
-	l.Send(new([]byte("bad")))
+	l.Send(new(blob("bad")))
 	if err := l.Run(t.Context(), nil); !strings.Contains(err.Error(), "that will not do") {
 		t.Error(err)
 	}
@@ -121,15 +132,15 @@ func TestAWorkerHearsWhyItsLinkHasEnded(t *testing.T) {
 func TestItemsComeWholeAndInOrder(t *testing.T) {
 	l := dialEcho(t)
 	// The largest item comes on top of a write that is all but full.
-	want := []int{fullWrite - 10, MaxItem - 5}
+	want := []int{fullWrite - 6, MaxItem - 1}
 	for size := range 2000 {
 		want = append(want, size)
 	}
 	for _, size := range want {
-		l.Send(new(make([]byte, size)))
+		l.Send(new(make(blob, size)))
 	}
 	var got []int
-	err := l.Run(t.Context(), func(item *[]byte) error {
+	err := l.Run(t.Context(), func(item *blob) error {
 		if got = append(got, len(*item)); len(got) == len(want) {
 			return io.EOF
 		}
@@ -144,9 +155,9 @@ func TestItemsComeWholeAndInOrder(t *testing.T) {
 func TestAWorkersBacklogDoesNotBreakItsLink(t *testing.T) {
 	l := dialEcho(t)
 	for range maxQueued + 1 {
-		l.Send(new(make([]byte, fullWrite)))
+		l.Send(new(make(blob, fullWrite)))
 	}
-	if err := l.Run(t.Context(), func(*[]byte) error { return errors.New("it works") }); err.Error() != "it works" {
+	if err := l.Run(t.Context(), func(*blob) error { return errors.New("it works") }); err.Error() != "it works" {
 		t.Error(err)
 	}
 }
