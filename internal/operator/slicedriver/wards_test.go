@@ -45,7 +45,7 @@ func TestACopyIsDoneOnlyOnceItIsOnDiskOrItsParcelIsLost(t *testing.T) {
 	if isDone(syscall.EMFILE) || !isDone(wal.ErrDamaged) || !isDone(wal.ErrNotFound) {
 		t.Error("it must be given up only if its parcel can never be read")
 	}
-	if isDone(nil) || isDone(nil) || !bytes.Equal(g.given.Append(nil), items[1].Request.Append(nil)) {
+	if isDone(nil) || !bytes.Equal(g.given.Append(nil), items[1].Request.Append(nil)) {
 		t.Fatalf("it is done before it is on disk, or the orders were given %+v", g.given)
 	}
 	if g.stored = g.given; !isDone(nil) {
