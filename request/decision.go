@@ -125,8 +125,11 @@ func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Sign
 // Merge adds the approvals of another copy of the decision. One that is not valid under p
 // replaces none, and is kept since p may be out of date.
 func (d *Decision) Merge(p *policy.Policy, other *Decision) error {
-	if !d.SameAs(other) || d.Reason != other.Reason {
+	if !d.SameAs(other) {
 		return errors.New("the decisions are not the same")
+	}
+	if d.Reason != other.Reason {
+		return fmt.Errorf("the decisions give different reasons, %q and %q, and all must sign the same one", d.Reason, other.Reason)
 	}
 	d.approvals = other.approvals.with(d.approvals)
 	for operator := range other.Approved(p).All() {

@@ -44,7 +44,7 @@ func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "resume",
 		Short:   "End this operator's halt",
-		Long:    "End this operator's halt. Requests and orders that it has passed, and that have not\nexpired, then go on.",
+		Long:    "End this operator's halt. No check that it began before now counts for a new\ncertificate, so mend any fault in its checks first.",
 		Example: "  sudo -u lantern lantern resume",
 		Args:    cobra.NoArgs,
 	}
@@ -63,11 +63,17 @@ func setHalt(cmd *cobra.Command, path, reason string) error {
 		return err
 	}
 	was, err := datadir.Halted(c.Data)
-	if err == nil {
-		err = trail.In(c.Data).AddHalt(reason, "user", whoRuns())
+	if err != nil {
+		return err
+	}
+	if err := trail.In(c.Data).AddHalt(reason, "user", whoRuns()); err != nil {
+		if reason == "" {
+			return err
+		}
+		cmd.PrintErrf("Halting all the same, with no line in the audit trail: %v\n", err)
 	}
 	switch {
-	case err != nil, was == reason:
+	case was == reason:
 	case reason == "":
 		err = datadir.Resume(c.Data)
 	default:

@@ -150,7 +150,7 @@ func (e *endorser) Facts(p *policy.Policy, it seal.Item) verdict.Facts {
 	if delete(e.known, r); !known || k != orderKind {
 		f = e.desks[k].Facts(p, it)
 	}
-	f.Proof, f.Rules = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{})
+	f.Proof, f.Rules, f.Pass = verdict.Of(request.Verdict{}), verdict.Of(request.Verdict{}), e.despiteHalts(f.Pass, it, k)
 	if r.Revocation == nil { // A revocation's rules are part of its pass.
 		f.Rules = verdict.Of(cmp.Or(e.validator.Screen(r), e.unfit(r), refusalOfAccount(e.validator.Rules, e.acme.Accounts, r)))
 	}
@@ -209,11 +209,8 @@ func (e *endorser) GrantAll(candidates []verdict.Candidate) []request.Verdict {
 	return verdicts
 }
 
-// admit charges the ration, unless the operator has halted.
+// admit charges the ration.
 func (e *endorser) admit(parcel seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
-	if no := e.refusalForHalt(it); !no.Yes() {
-		return no
-	}
 	if !it.Held && it.Request.Revocation != nil && order.CitesAnotherDoors(it.Request, parcel.Door, e.acme.Orders.Store) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: "it cannot be sure that the revocation cites only this front door's own orders"}
 	}

@@ -8,7 +8,11 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -22,27 +26,39 @@ const (
 	haltRetry = time.Minute
 )
 
+// A haltState is read as one, so that no pass gets through between a halt and its end.
+type haltState struct {
+	reason  string    // "" unless it is halted
+	resumed time.Time // when its last halt ended, in whole seconds
+}
+
 // halted returns this operator's reason, or "". It does not block.
-func (o *Operator) halted() string { return *o.halt.Load() }
+func (o *Operator) halted() string { return o.halt.Load().reason }
 
 // readHalt keeps the last state if it fails.
 func (o *Operator) readHalt() error {
 	reason, err := datadir.Halted(o.config.Data)
 	was := o.halt.Load()
-	if err != nil || was != nil && *was == reason {
+	if err != nil || was != nil && was.reason == reason {
 		return err
 	}
 	if reason != "" {
-		o.halt.Store(&reason) // It must not wait for the disk.
+		o.halt.Store(&haltState{reason: reason})
 		o.log.Warn("halted: endorsing no new certificate", "reason", reason)
+		_ = o.trail().AddHalt(reason) // A halt does not depend on the disk.
+		return nil
 	}
 	// The trail has the line already, unless the file was changed by hand or came from a backup.
-	if err := o.trail().AddHalt(reason); err != nil && reason == "" {
+	if err := o.trail().AddHalt(""); err != nil {
 		return err
 	}
-	if o.halt.Store(&reason); reason == "" && was != nil {
+	resume := trail.Line{Time: time.Now()}
+	if was != nil {
 		o.log.Info("resumed")
+	} else if resume, err = o.trail().Last(trail.Resume); err != nil {
+		return err
 	}
+	o.halt.Store(&haltState{resumed: resume.Time.Truncate(time.Second)})
 	return nil
 }
 
@@ -53,12 +69,21 @@ func (o *Operator) followHalt(ctx context.Context) {
 	}
 }
 
-// refusalForHalt is not final, so that the request goes on after the halt.
-func (o *Operator) refusalForHalt(it seal.Item) request.Verdict {
-	if reason := o.halted(); reason != "" && it.Request.Revocation == nil && !it.Mends() {
-		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator has halted: " + reason}
+// despiteHalts returns what is left of this operator's pass of a request. A halt may be over a fault in its
+// checks, so none from before the halt's end gives a request its first entry.
+func (o *Operator) despiteHalts(pass verdict.Fact, it seal.Item, k kind) verdict.Fact {
+	switch halt := o.halt.Load(); {
+	case !pass.Holds(), it.Request.Revocation != nil, it.Mends():
+		return pass
+	case halt.reason != "":
+		return verdict.Of(request.Verdict{Problem: request.ServerInternal, Detail: "this operator has halted: " + halt.reason})
+	case !validate.Began(pass.Verdict).Before(halt.resumed), time.Until(halt.resumed) > slicer.MaxDrift: // That clock was wrong.
+		return pass
+	case k == nativeKind: // Its response is still up, and its door asks again.
+		o.desk.Forget(it.ID)
+		return verdict.Fact{}
 	}
-	return request.Verdict{}
+	return verdict.Of(request.Refusal(request.Unauthorized, 0, "this operator has resumed from a halt since it checked the names, and no longer counts that check; order again"))
 }
 
 // stoppedByHalts returns why this door can get no new certificate, if halts have a part in that. It does not block.

@@ -11,47 +11,101 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
+
+// A datedDesk has passed every request, in a check that began then.
+type datedDesk struct {
+	passingDesk
+	began time.Time
+}
+
+func (d *datedDesk) Facts(*policy.Policy, seal.Item) verdict.Facts {
+	return verdict.Facts{Pass: verdict.Yes(d.began.Add(-caa.MaxAge))}
+}
+
+// A haltRig is an operator, and a request of each sort that a halt treats in its own way.
+type haltRig struct {
+	*Operator
+	native, order, short, revocation seal.Item
+}
+
+func openHaltRig(t *testing.T, c *config.Config, p *policy.Policy) *haltRig {
+	r := &haltRig{open(t, c), sealtest.Item(p, 1, 0), sealtest.Item(p, 2, 0), sealtest.Item(p, 3, 0), sealtest.Revocation(p, 4, 0, 256, false)}
+	logtest.Must(t, r.openACME())
+	t.Cleanup(r.acme.Orders.Store.Close)
+	r.order.Request.Method = request.ACME
+	r.short.Related = verdict.Related([]verdict.Entry{{Index: 7}})
+	return r
+}
+
+// pass returns what the operator's endorser makes of a check that began then.
+func (r *haltRig) pass(it seal.Item, began time.Time) verdict.Fact {
+	e := r.newEndorser(&slicer.Examine{Policy: r.policy}, semaphore.NewWeighted(1)).(*endorser)
+	e.desks[nativeKind], e.desks[orderKind] = &datedDesk{began: began}, &datedDesk{began: began}
+	e.proofs[it.Request] = nil
+	return e.Facts(r.policy, it).Pass
+}
 
 func TestAHaltHoldsFromTheStartAndOnlyForNewCertificates(t *testing.T) {
 	p := policytest.NewCA(policy.Policy{}).Policy
 	c := configure(t, p)
 	logtest.Must(t, datadir.Halt(c.Data, "a drill"))
-	o := open(t, c)
-	logtest.Must(t, o.openACME())
-	t.Cleanup(o.acme.Orders.Store.Close)
-	grant := func(it seal.Item) request.Verdict {
-		e := o.newEndorser(&slicer.Examine{Policy: p}, semaphore.NewWeighted(1)).(*endorser)
-		e.desks[nativeKind], e.desks[orderKind] = new(passingDesk), new(passingDesk)
-		return e.Grant(seal.Ref{Door: 2}, it, verdict.Order{})
-	}
-	native, order, short := sealtest.Item(p, 1, 0), sealtest.Item(p, 2, 0), sealtest.Item(p, 3, 0)
-	order.Request.Method = request.ACME
-	short.Related = verdict.Related([]verdict.Entry{{Index: 7}})
-	for _, it := range []seal.Item{native, order} {
-		if v := grant(it); v.Yes() || v.Final || !strings.Contains(v.Detail, "a drill") {
+	r := openHaltRig(t, c, p)
+	for _, it := range []seal.Item{r.native, r.order} {
+		if v := r.pass(it, time.Now()).Verdict; v.Yes() || v.Final || !strings.Contains(v.Detail, "a drill") {
 			t.Errorf("a new certificate by %v gets %+v", it.Request.Method, v)
 		}
 	}
-	if mended, revoked := grant(short), grant(sealtest.Revocation(p, 4, 0, 256, false)); !mended.Yes() || !revoked.Yes() {
+	if mended, revoked := r.pass(r.short, time.Now()), r.pass(r.revocation, time.Now()); !mended.Holds() || !revoked.Holds() {
 		t.Errorf("a short entry gets %+v, and a revocation %+v", mended, revoked)
 	}
 
 	logtest.Must(t, os.WriteFile(filepath.Join(c.Data, "halt"), nil, 0o600))
-	if logtest.Must(t, o.readHalt()); grant(native).Yes() {
+	if logtest.Must(t, r.readHalt()); r.pass(r.native, time.Now()).Holds() {
 		t.Error("an empty file ends the halt")
 	}
 	logtest.Must(t, datadir.Resume(c.Data))
-	if logtest.Must(t, o.readHalt()); !grant(native).Yes() {
-		t.Errorf("after the halt, a new certificate gets %+v", grant(native))
+	if logtest.Must(t, r.readHalt()); !r.pass(r.native, time.Now()).Holds() {
+		t.Errorf("after the halt, a new certificate gets %+v", r.pass(r.native, time.Now()))
+	}
+}
+
+func TestNoCheckFromBeforeAResumeGivesAFirstEntry(t *testing.T) {
+	p := policytest.NewCA(policy.Policy{}).Policy
+	c := configure(t, p)
+	r, before := openHaltRig(t, c, p), time.Now().Add(-2*time.Second)
+	if !r.pass(r.order, before).Holds() {
+		t.Error("a check is lost at a start with no halt")
+	}
+	logtest.Must(t, datadir.Halt(c.Data, "a drill"))
+	logtest.Must(t, r.readHalt())
+	logtest.Must(t, datadir.Resume(c.Data))
+	logtest.Must(t, r.readHalt())
+	for _, when := range []string{"a resume", "a restart"} {
+		if f := r.pass(r.order, before); f.Holds() || !f.Verdict.Final || !strings.Contains(f.Verdict.Detail, "order again") {
+			t.Errorf("after %s, an order with an earlier check gets %+v", when, f)
+		}
+		if f := r.pass(r.native, before); f.Known {
+			t.Errorf("after %s, a native request with an earlier check gets %+v", when, f)
+		}
+		if !r.pass(r.short, before).Holds() || !r.pass(r.revocation, before).Holds() || !r.pass(r.order, time.Now()).Holds() {
+			t.Errorf("after %s, a short entry, a revocation or a new check is refused", when)
+		}
+		r.halt.Store(nil)
+		logtest.Must(t, r.readHalt())
+	}
+	if r.halt.Store(&haltState{resumed: time.Now().Add(time.Hour)}); !r.pass(r.order, time.Now()).Holds() {
+		t.Error("a resume under a clock that was ahead stops the operator")
 	}
 }
 

@@ -145,6 +145,9 @@ func (o *order) Evidence() (batch uint64, seen []*observe.Observation) {
 // Kept implements observe.Yes. It is the only way to a yes.
 func (o *order) Kept() { o.settle(request.Verdict{Checked: o.began.Unix()}) }
 
+// Began returns the second in which the check behind a yes began.
+func Began(yes request.Verdict) time.Time { return time.Unix(yes.Checked, 0).Add(maxCached) }
+
 // warn takes a passing no. A job hears of the first only.
 func (o *order) warn(verdict request.Verdict) {
 	o.mu.Lock()

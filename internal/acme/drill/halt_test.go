@@ -118,10 +118,22 @@ func TestThreeHaltsStopNewCertificatesAndNothingElse(t *testing.T) {
 		t.Errorf("the order that was ready is %s", ready.Status)
 	}
 
-	says(true, "Operator 3 has resumed", "resume", "--config", lab.Operator(3).Config)
-	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_halted_operators 2")
-	finish(ready)
-	finish(pending)
-	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_certificate_seconds_count 4")
+	// One resume lets new orders through. No check from before the halt or during it counts.
+	resume := func(n int) {
+		says(true, "has resumed", "resume", "--config", lab.Operator(n).Config)
+		site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, fmt.Sprint("lantern_halted_operators ", n-1))
+	}
+	resume(3)
+	finish(begin("after.test"))
+	resume(2)
+	resume(1)
+	site.awaitText(lab.Operator(1).Admin+"/metrics", http.StatusOK, "lantern_certificate_seconds_count 3")
+	for _, o := range []*acmeclient.Order{ready, pending} {
+		err := a.Finalize(ctx, o, newKey())
+		if p, _ := errors.AsType[*acmeclient.Problem](err); p == nil || p.Status == http.StatusServiceUnavailable || !strings.Contains(p.Detail, "has resumed from a halt") {
+			t.Errorf("an order that was checked before the resume gets %v", err)
+		}
+		t.Log(err)
+	}
 	says(true, "", native("third")...)
 }

@@ -320,6 +320,9 @@ func (d *Desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
 	return verdict.Facts{Pass: d.machine.Pass(it.ID)}
 }
 
+// Forget is [native.Machine.Forget].
+func (d *Desk) Forget(id request.ID) { d.step(func() { d.machine.Forget(id) }) }
+
 // Stamp implements slicedriver.Desk. Only an ACME order keeps an earlier one.
 func (d *Desk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
 

@@ -85,6 +85,9 @@ func (m *Machine) Pass(id request.ID) verdict.Fact {
 	return verdict.Fact{}
 }
 
+// Forget drops this operator's result on a request, as a restart does. The next door to ask has it checked again.
+func (m *Machine) Forget(id request.ID) { delete(m.results, id) }
+
 // Begun reports whether some door has had this operator check a request.
 func (m *Machine) Begun(id request.ID) bool { return m.checks[id] != nil || m.result(id) != nil }
 

@@ -1,5 +1,6 @@
 // Package trail keeps an operator's audit trail: a file of JSON lines that only grows. The
-// operator and its commands all add to it. Each adds its line first, and does the deed only if that succeeds.
+// operator and its commands all add to it. Each adds its line first, and does the deed only if that succeeds,
+// unless the deed is a halt.
 package trail
 
 import (
