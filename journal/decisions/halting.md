@@ -14,8 +14,17 @@ The no is not final, so nothing is rejected. Pulses carry the reason, and all th
 | A call to the admin listener | That has no password, and changes nothing. A file needs the operator's user, and works while it is stopped |
 | A setting in the configuration file | A command would have to edit a file that people own |
 
-**Left as it is.** A check from before the fix counts after the resume, until its order expires. Voiding those would make good orders `invalid`. The runbook says to wait that long, or to search again.
-A lost disk loses the halt.
+**A resume voids earlier checks.** At first a check from before the fix counted after the resume, and the runbook said to stay halted for three hours or search again. No CA that halts over a faulty check expects that.
+Each pass has a date already, so an operator now compares it with its last resume, which the audit trail has. Any five include one of three that halted, so each later certificate rests on a check from after a fix.
+
+| Option | Why not |
+|---|---|
+| Check ACME orders again, as native requests are | The client has taken its response down, and would be told that its site had failed |
+| A no that is not final | The order would hang until it expired, for an answer that is known at once |
+| A new key for passes at each resume | It outlives a lost disk, but also voids the passes that mending and revocation need |
+
+It costs the ACME orders that were under way at the third halt, whose stock clients have exited by then. After one or two halts the others' passes carry an order, unless another operator is out too.
+A resume that is dated over a minute ahead is ignored, or one wrong clock would stop the operator. A lost disk loses the halt, and the time of the resume.
 
 **Under load,** once, on two busy cores: 60 owners a second, three fifths by ACME. With two halted the rate stayed. The third halt took 0.33 s, 6 entries came after it, and then none in 24 s. A decision was enacted meanwhile.
 All 3,600 owners got their certificates, and none of 2,169 orders became invalid. The command's time does not depend on the log's size.
