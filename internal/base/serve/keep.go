@@ -27,12 +27,17 @@ func (b *budget) mayKeep() bool {
 // keep is mayKeep for a connection whose answer is about to leave. It reserves the place of one that posts.
 func (c *conn) keep() bool {
 	b := c.budget
-	if !b.mayKeep() || c.onShared.Load() && b.shared().Aside {
+	var name Shared
+	if c.onShared.Load() {
+		name = b.shared()
+	}
+	if !b.mayKeep() || name.Aside {
 		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c) || b.secure && !c.proxied && !c.forwards && c.nonce.Load() != nil
+	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c) || b.secure && !c.proxied && !c.forwards && c.nonce.Load() != nil ||
+		name.Busy // Its client could not connect again.
 }
 
 // spare reserves a place for a connection that may be in a proxy's pool, where the next call can take

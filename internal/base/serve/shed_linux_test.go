@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -115,5 +116,21 @@ func TestEachBurstHasItsTimeBeforeAValveRefuses(t *testing.T) {
 			t.Errorf("it refuses after %v", now.Sub(began))
 		}
 		now = now.Add(shedding)
+	}
+}
+
+func TestABusyServerKeepsTheNamesConnectionsThatHaveNoReservedPlace(t *testing.T) {
+	b := newBudget(1024*plainCost, false)
+	posted := func(onShared bool) *conn {
+		c := b.admit(dialed{from: netip.AddrFrom4([4]byte{10, 0, byte(b.open >> 8), byte(b.open)})})
+		c.posts = true
+		c.onShared.Store(onShared)
+		return c
+	}
+	for posted(true).keep() {
+	}
+	b.shared = func() Shared { return Shared{Busy: true} }
+	if name, own := posted(true).keep(), posted(false).keep(); !name || own {
+		t.Errorf("the name's is kept: %t; the server's own: %t", name, own)
 	}
 }
