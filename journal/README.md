@@ -157,6 +157,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [thin-lists](superseded/thin-lists.md) | Keeping liars' junk off the disk, with no change to the tally | Superseded by [the switch](decisions/the-switch.md) |
 | [the-last-of-a-share](decisions/the-last-of-a-share.md) | Revocations that always fit, and who gets the end of a door's share | Current |
 | [outcome-archive](decisions/outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](decisions/disk-budget.md) |
+| [an-overload-that-ends](decisions/an-overload-that-ends.md) | An overload keeps the rate, and ends with its cause | Current |
 | [overload-at-full-size](decisions/overload-at-full-size.md) | Overload on separate machines | Current |
 
 ## Validation

@@ -847,6 +847,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [`lantern observations` said "passed" of a name that CAA forbade](validation/observation-passed-against-caa.md)
 - [Three odd sites were refused without being told what to change](validation/odd-sites-get-vague-reasons.md)
 - [A host learned of its failing names one run at a time](validation/one-failing-name-at-a-time.md)
+- [A tenant that answers 429 kept its neighbours out](validation/a-tenant-kept-its-neighbours-out.md)
 - [One owner's silent names kept a shared host's other tenants waiting](validation/one-owner-fills-a-shared-host.md)
 - [One owner could hold every connection for DNS over TCP](validation/one-owner-holds-dns-over-tcp.md)
 - [Sites were blamed for an operator's own router or firewall](validation/own-router-blamed-on-sites.md)

@@ -1,7 +1,7 @@
 # One forecast admits an order
 
 **The problem.** Offered three times its rate, a consortium issued a third of that rate, and took seven minutes to recover. A door looked only at its line, which stays nearly
-empty while the queues before and after it fill. So it took five orders for each that it finished, and polls took the CPU. This replaces the overdraft of [the entrance](acme-entrance.md).
+empty while the queues before and after it fill. So it took five orders for each that it finished, and polls took the CPU. This replaces the overdraft of [the entrance](acme-entrance.md). Its times and its listener [have since changed](an-overload-that-ends.md).
 
 Each figure is from one run on a busy machine, where the same build varied by a fifth. Two operators were out, and the five others shared one core, unless it says otherwise.
 

@@ -1,6 +1,9 @@
 # The small overload scenario is not green
 
-**Open.** `scenarios/acme-overload-small.toml` was written for CI, as `ci/acme-overload`. It failed there, so it is out of CI, with its bounds unchanged. No scenario in CI now guards the rate at three and ten times the load.
+**Fixed,** by [the changes to the forecast](../../decisions/an-overload-that-ends.md). It is back in CI as `ci/acme-overload`, with its bounds unchanged, and gave a `goodput` of 1.05 and 1.22 on a busy machine.
+The suspicion of 99726834 was right: calls that had waited for peers opened an overloaded door's listener. How much of the 0.48 that caused was not measured.
+
+It was written for CI, failed there, and was taken out.
 
 It wants a `goodput` of 0.5, against a best of 1,000 a batch that is written in the file, and so depends on the machine.
 
