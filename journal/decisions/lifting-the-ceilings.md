@@ -39,9 +39,9 @@ The aim itself stays, so nothing changes below 340 MB a second, and a flood on a
 
 A door could register about 440 accounts a second, and registered about 300 at 3,100. It may now have 1,700. Two liars then reach the 24 GB at which the store counts as large in a quarter of the time. From there on the old amounts hold, so what they can add in all is the same but for twins.
 
-The allowance for orders, about 2,000 a second at one door, stays. Under one name, 6,400 a second with two operators out gives a door 1,600, with the bad ones.
+The allowance for orders, about 2,000 a second at one door, stayed [at first](#the-ceilings-that-were-left). Under one name, 6,400 a second with two operators out gives a door 1,600, with the bad ones.
 
-## A slice's 7 MiB stays
+## A slice's 7 MiB stayed at first
 
 It holds about 7,800 of this mix, and the largest slice at 3,100 had 4,134. A change must fit a message of 8 MiB, and the bounds on what liars can make others hold are multiples of that. So it should be split in pages rather than raised, once a run comes near it.
 
@@ -63,3 +63,19 @@ Both had the shards and the door's new forecast, which probably keeps machines f
 The change stays for a machine that is full for other reasons, where it takes the lock a 64th as often. That was not measured, nor were the shards by themselves.
 
 With those three replaced, a later commit issued [2,064 a second](where-the-time-goes.md#again-for-c8a1e0e5), and wrote 26 kB for each where 7b0da848 wrote 43. Other changes share that gain. The four runs took 68 core-hours.
+
+## The ceilings that were left
+
+At 6,400 a second with two operators out, a door has 1,600 orders a second, good and bad, and needs room to catch up.
+
+| Ceiling | Was | Is | What a liar gains |
+|---|---|---|---|
+| A slice | 7 MiB: 7,800 of the mix | 15 MiB, under rules 1. Only the stream for parcels and pages takes messages of 16 MiB | Nothing on the disk, since the doors' shares bound that. In memory: 32 MiB in each of two inboxes, up from 16, and four pages of 16 MiB while an operator catches up, up from 8 |
+| A door's credit for orders | About 2,000 a second | About 4,000 | Twice the stored results of challenges: 16 GB a period and 49 GB saved up, at the default `capacity`, until those orders end. A smaller `capacity` bounds it as before |
+| The endorser's waits for workers | All proofs, and then 64 keys at a time: about ten round trips for a full task | Each parcel has its keys tested as soon as its proofs hold, beside the others | Nothing to store. A task has as many tests as before, and all may be under way at once |
+| The cache of accounts, in a core with workers | 16,000 to 32,000, or ten seconds' worth | Eight times that | Up to 120 MB of memory with usual keys |
+
+- **Splitting a change into pages** was the plan for slices. It needs a second kind of answer, and a hash for each part. Doubling one stream's limit needs neither, and leaves 2.4 times the room.
+- **The orders' one goroutine does not bind.** At 2,400 a second its steps took 13% of a core, or 53 µs a certificate, so it would be full near 18,000. The core's loop took 9%.
+- **Open files stay.** The shipped units allow 262,144, and each worker has that for itself. Our machines allow a process 20,000, and refused to raise it, so the runs use more workers than an operator would need.
+- The endorser's change was not measured by itself. With the larger cache, stores fell from 22% of a core's CPU to 15%.
