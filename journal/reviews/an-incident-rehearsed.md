@@ -19,7 +19,8 @@ The halt's drill demanded that two orders from before the resume get certificate
 
 - Three halts through the one URL and workers: a 503 with the reasons, also when one of the three was then killed.
 - Two halts and one paused operator: no certificate, and issuance again at the first resume. Two lego orders were refused for their voided checks, and two more failed at the paused operator's own worker.
-- A native request that was checked in a halt: the three visited its site again within two seconds of their resumes, and it was issued. This was seen by hand, and no drill has it.
+- A native request that was checked in a halt: the three visited its site again within two seconds of their resumes, and it was issued. `TestANativeRequestIsCheckedAgainAfterAResume` has that.
+- A lost disk in a halt: `init`, `halt` and a start keep issuance halted, and its resume lets certificates through.
 - A decision that was drafted and signed before reasons existed is enacted. A changed, removed or hostile reason voids the signatures, and is printed escaped.
 - litewitness: registration from the manual, an empty log, and a file with CRLF.
 - Bad reasons, entries, certificates, lists and witness files, and the last three as people save them. Each is read rightly, or refused with its cause.
@@ -31,4 +32,4 @@ The halt's drill demanded that two orders from before the resume get certificate
 - `lantern find --from`, with a time before the log's first slice, says that it no longer has times so old. Its list is right.
 - With one of three resumed, an order that was checked earlier waits, and is refused only when all three have resumed.
 - A request that an upgrade still holds is refused after three resumes, as an order is. That was not tried.
-- A halt across a lost disk was only read.
+- The simulator has no halts.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,4 +138,44 @@ func TestThreeHaltsStopNewCertificatesAndNothingElse(t *testing.T) {
 		t.Log(err)
 	}
 	says(true, "", native("third")...)
+}
+
+func TestANativeRequestIsCheckedAgainAfterAResume(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, labtest.Options{Scenario: consortium(time.Minute)})
+	ctx, site, webroot := t.Context(), newOwner(t, lab, 1, "native.test"), t.TempDir()
+	var visits atomic.Int64
+	halted := make(chan struct{})
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		visits.Add(1)
+		<-halted
+		http.FileServer(http.Dir(webroot)).ServeHTTP(w, r)
+	})}
+	listener := must(net.Listen("tcp", site.address()))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	atThree := func(args ...string) {
+		for n := 1; n <= 3; n++ {
+			check(t, site.command(ctx, lab.Lantern, append(args, "--config", lab.Operator(n).Config)...).Run())
+		}
+	}
+
+	owner := site.command(ctx, lab.Lantern, "request", "--policy", lab.PolicyPath, "--operator", "4", "--webroot", webroot, site.name)
+	check(t, owner.Start())
+	t.Cleanup(func() { _ = owner.Wait() })
+	site.eventually(func() error {
+		if visits.Load() < 7 {
+			return errors.New("not every operator has begun its check")
+		}
+		return nil
+	})
+	atThree("halt", "--reason", "a drill")
+	close(halted)
+	time.Sleep(time.Second) // The checks must have begun in an earlier second than the resume.
+	before := visits.Load()
+	atThree("resume")
+	site.awaitText(lab.Operator(4).Admin+"/metrics", http.StatusOK, "lantern_certificate_seconds_count 1")
+	if visits.Load() == before {
+		t.Error("the certificate rests only on checks from before the halt")
+	}
 }
