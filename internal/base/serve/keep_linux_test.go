@@ -37,6 +37,11 @@ func (f *fixture) keptAfter(t *testing.T, calls int, call string) (kept []net.Co
 	await(t, "all are idle", func() bool {
 		f.budget.mu.Lock()
 		defer f.budget.mu.Unlock()
+		for at := f.budget.waiting.Front(); at != nil; at = at.Next() {
+			if at.Value.(*conn).waits != forHead { // Its write has yet to return.
+				return false
+			}
+		}
 		return f.budget.idle == f.budget.used && f.budget.open == int64(len(kept))
 	})
 	return kept
