@@ -47,3 +47,20 @@ The wrong guess was that larger batches would warm the caches. With four times t
 | One channel for each wait, in place of a `select` of three | The poller would have to keep the deadlines and watch the contexts. Estimate: 1% |
 | Fewer queries | A name takes A, AAAA, and CAA for itself and its parent. The rules need all four |
 | Tickers on one phase | They are under a tenth of the wake-ups |
+
+## One processor for a light load
+
+With two processors, Go wakes a second thread for almost every goroutine that becomes ready. The validator alone, at 0.2 cores, took 629 µs a request with one, and 761 with two.
+At 0.45 cores on a crowded machine, one fixed processor fell behind by seconds. So [the patch](../experiments/one-processor.patch) has `pace.FitProcs` use one under 0.8 cores, and bring the second back within 24 ms.
+It ran in turn with 9b210092, for 30 s at 620 a second. The lab's nodes had it too. The host was short of CPU, unevenly.
+
+| | Without | With |
+|---|---|---|
+| Seconds that the machine waited for its host | 248, 175, 100 | 432, 122, 398 |
+| All seven, ms a certificate | 25.2, 23.5, 23.5 | 24.3, 23.4, 24.3 |
+| The cores, CPU-s | 157, 142, 141 | 141, 133, 140 |
+| The workers, which were too busy for it | 308, 294, 295 | 304, 301, 305 |
+| The median wait, s | 3.97, 4.17, 3.78 | 8.80, 3.93, 8.21 |
+
+The cores may gain 6%, and the sum gains nothing. The last run with it also broke `P4/unsettled`, which was not traced. The long waits may be the host's, or one thread may suffer more from a host that takes it away.
+**It is not kept.** Try it again on a quiet host, once workers are under 0.8 cores.
