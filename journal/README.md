@@ -207,6 +207,13 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [order-urls-at-home](decisions/order-urls-at-home.md) | An order's URLs name its home | Current |
 | [stepping-aside](decisions/stepping-aside.md) | Stepping aside | Current |
 | [outside-witnesses](decisions/outside-witnesses.md) | Outside witnesses | Current |
+| [a-full-disk](decisions/a-full-disk.md) | A restart and a rebuild with a full disk | Current |
+| [a-sixth-passer-for-long-orders](decisions/a-sixth-passer-for-long-orders.md) | A sixth passer for long orders | Current |
+| [an-operators-arithmetic](decisions/an-operators-arithmetic.md) | An operator's arithmetic | Current |
+| [audit-trail](decisions/audit-trail.md) | The audit trail | Current |
+| [fewer-copies-of-a-request](decisions/fewer-copies-of-a-request.md) | Fewer copies of a request | Current |
+| [halting](decisions/halting.md) | A halt | Current |
+| [the-labs-cpu](decisions/the-labs-cpu.md) | The lab's CPU, again | Current |
 
 ## Workers
 
@@ -328,6 +335,8 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [review-of-one-name-and-bulk-grants](reviews/review-of-one-name-and-bulk-grants.md) | Bulk grants, the last wrong answers, repeats, and the accounts in Pebble | Current |
 | [one-url-tried](reviews/one-url-tried.md) | The promises of one URL, tried | Current |
 | [review-of-the-forecast-and-new-commands](reviews/review-of-the-forecast-and-new-commands.md) | The forecast, throttling hosts, the agent, `find` and whole stores, from outside | Current |
+| [an-incident-rehearsed](reviews/an-incident-rehearsed.md) | An incident rehearsed | Current |
+| [the-old-bugs-at-a81975a7](reviews/the-old-bugs-at-a81975a7.md) | The 158 scripts that have shown a bug, at a81975a7 | Current |
 
 ## Speed
 

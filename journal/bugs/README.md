@@ -190,6 +190,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [One operator planted contacts](acme/one-operator-planted-contacts.md)
 - [The native API took a certificate back](acme/the-native-api-took-a-certificate-back.md)
 - [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
+- [dehydrated was lost behind a worker, at a door that was catching up](acme/dehydrated-was-lost-behind-a-worker.md)
 
 ## Front doors
 
@@ -650,6 +651,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [The balancer ran out of ports](protocol/the-balancer-ran-out-of-ports.md)
 - [Two liars can fill a batch](protocol/two-liars-fill-a-batch.md)
 - [`client.Wait` outlived the certificate](protocol/wait-outlived-the-certificate.md)
+- [A lost refusal was never repeated](protocol/a-lost-refusal-was-never-repeated.md)
 
 ## Relying parties
 

@@ -102,6 +102,7 @@ func (e *endorser) examined(t *Examine) {
 		}
 		if yes.Len() == 0 {
 			refused[c.Name] = c.Door != e.Self
+			h.offered = c.Door == e.Self // A refusal is not kept. If it is lost, a parcel that stays must be examined again.
 			e.waste.ofParcel(c).add(-c.Size)
 			e.reply(c, t.Verdicts[i], nil)
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -35,4 +36,23 @@ func TestTwoThatFindAnEntryRevokedDoNotLeaveItsRequestWaiting(t *testing.T) {
 	c.expect(id, 3*time.Second, Included)
 	c.lose = dropping(set(4, 6, 7), set(1), message.SliceReply)
 	c.expect(id, 30*time.Second, Rejected)
+}
+
+// An endorser that has restarted has the parcel on disk, and has forgotten its check.
+func TestALostRefusalOfAStoredParcelIsRepeated(t *testing.T) {
+	c := newCast(t, policy.Policy{Instant: true, Period: time.Hour}, 7)
+	c.lose = dropping(everyone, set(1), message.SliceReply)
+	id := c.op(1).submit(c.request())
+	c.wait(time.Second)
+	for _, a := range c.actors[1:4] {
+		a.crash()
+		a.refuses = notYet("this operator has not checked the request")
+		a.boot()
+	}
+	c.wait(2 * resendEvery)
+	c.lose = nil
+	for _, a := range c.actors[1:4] {
+		a.refuses = request.Verdict{}
+	}
+	c.expect(id, resendEvery+2*time.Second, Complete)
 }
