@@ -1,6 +1,6 @@
 # An operator's arithmetic
 
-The aim was to halve what an operator spends on key tests, signatures and handshakes. **It is missed: about a sixth went,** which is an estimated 3% of an operator.
+The aim was to halve what an operator spends on key tests, signatures and handshakes. **It is missed: about a sixth went,** which is an estimated 3% of an operator, and only 1.2% of that was kept.
 Shares are of all seven operators and their workers, in two profiles of `reissue.toml` at 620 a second, at a81975a7.
 
 | Part | Share |
@@ -26,15 +26,22 @@ Times are medians of runs in turn on a crowded machine. Each gain in the last co
 | Change | Before | After | Of an operator |
 |---|---|---|---|
 | One routine squares a modulus. Its sums stay in registers for a row of blocks, and the diagonal makes half of its products. Eight keys, ms | 2.29 | 1.84 | 1.2% |
-| The usual CSR is read without reflection, µs | 7.7 | 1.3 | 0.7% |
-| So are the usual JWK and SubjectPublicKeyInfo: a new account's message, µs | 36 | 8 | 0.9% |
-| Strings are checked eight bytes at a time, and a message is hashed in place: `BenchmarkParse`, µs | 3.9 | 3.1 | 0.3% |
 | A worker learns a key as it registers | | | One trip to the core for each new account |
 
 The kernel makes 4,840 multiplications for a square, and this processor needs 0.15 ns for each. That is 1.49 ms for a group, so it now runs at 81% of the limit.
-Each shortcut takes only exact forms, and leaves all else to the general reader. A fuzz test holds each to that reader.
 
-In three whole runs each, with the lab's changes too, all seven took 25.8 ms (24.2 to 26.8) against 27.0 (25.3 to 27.9). That agrees with the estimate, but is within the noise.
+In three whole runs each, with the shortcuts below and the lab's changes too, all seven took 25.8 ms (24.2 to 26.8) against 27.0 (25.3 to 27.9). That agrees with the estimate, but is within the noise.
+
+## What was built and taken out
+
+[These shortcuts](../experiments/keys-and-requests-without-reflection.patch) took only exact forms, and left all else to the general readers. Fuzz tests held each to those, and a second reader found no difference.
+But a shortcut must gain 2% by itself to take a library's place, and none does. They were 220 lines of second parsers between an owner's signature and a yes.
+
+| Change | Before | After | Of an operator |
+|---|---|---|---|
+| The usual CSR is read without reflection, µs | 7.7 | 1.3 | 0.7% |
+| So are the usual JWK and SubjectPublicKeyInfo: a new account's message, µs | 36 | 8 | 0.9% |
+| Strings are checked eight bytes at a time, and a message is hashed in place: `BenchmarkParse`, µs | 3.9 | 3.1 | 0.3% |
 
 ## What was not built
 

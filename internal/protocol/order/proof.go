@@ -12,7 +12,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/ending"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
-	"github.com/lantern-trust/lantern/internal/protocol/order/pkcs10"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -146,7 +145,7 @@ func parseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	if err != nil {
 		return nil, errors.New(`"csr" is not DER in base64url without padding`)
 	}
-	csr, err := pkcs10.Parse(der)
+	csr, err := x509.ParseCertificateRequest(der)
 	if err != nil {
 		return nil, fmt.Errorf("the CSR is malformed, or its key is in a form that is not supported, such as a compressed point or a curve with no name: %w", err)
 	}

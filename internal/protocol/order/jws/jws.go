@@ -1,24 +1,26 @@
 // Package jws reads the signed messages of ACME: the profile of JSON Web
 // Signature in RFC 8555, section 6.2.
 //
-// A front door reads seven for each order, so only unusual keys and JSON go through
+// A front door reads seven for each order, so only keys and unusual JSON go through
 // go-jose: its own reader costs half as much again as the signature.
 package jws
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/sha512"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 
+	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws/p256"
@@ -119,9 +121,9 @@ type protectedHeader struct {
 }
 
 func decodeHeader(b []byte) (protectedHeader, error) {
-	var v [5][]byte
-	if readPlain(b, []string{"alg", "url", "nonce", "kid", keyMember}, v[:]) != 0 {
-		return protectedHeader{Algorithm: string(v[0]), URL: string(v[1]), Nonce: string(v[2]), Account: string(v[3]), Key: bytes.Clone(v[4])}, nil
+	var v [4][]byte
+	if readPlain(b, []string{"alg", "url", "nonce", "kid"}, v[:]) != 0 {
+		return protectedHeader{Algorithm: string(v[0]), URL: string(v[1]), Nonce: string(v[2]), Account: string(v[3])}, nil
 	}
 	var h protectedHeader
 	err := json.Unmarshal(slices.Clone(b), &h) // the copy lets b stay on its caller's stack
@@ -153,6 +155,32 @@ func (m *Message) readHeader(header []byte) error {
 	return err
 }
 
+// ParseKey returns a public JWK as SubjectPublicKeyInfo DER.
+func ParseKey(jwk []byte) ([]byte, error) {
+	var kind struct {
+		Type  string `json:"kty"`
+		Curve string `json:"crv"`
+	}
+	var key jose.JSONWebKey
+	err := key.UnmarshalJSON(jwk)
+	switch {
+	case err == nil && key.IsPublic() && key.Valid():
+	case json.Unmarshal(jwk, &kind) == nil && kind.Type != "RSA" && !slices.Contains([]string{"EC P-256", "EC P-384", "OKP Ed25519"}, kind.Type+" "+kind.Curve):
+		return nil, errKeyType
+	case err != nil:
+		return nil, fmt.Errorf("%w: its JWK is malformed: %.200s", ErrKey, strings.TrimPrefix(err.Error(), "go-jose/go-jose: "))
+	case !key.IsPublic():
+		return nil, fmt.Errorf("%w: its JWK has the private key too", ErrKey)
+	default:
+		return nil, fmt.Errorf("%w: its JWK is malformed: a part is empty or zero", ErrKey)
+	}
+	spki, err := x509.MarshalPKIXPublicKey(key.Key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrKey, err)
+	}
+	return spki, nil
+}
+
 // Attach gives the message a payload that has come apart from it (RFC 7515, appendix F).
 func (m *Message) Attach(payload []byte) {
 	m.payload, m.encodedPayload = payload, base64.RawURLEncoding.AppendEncode(nil, payload)
@@ -164,7 +192,7 @@ func (m *Message) Unverified() []byte { return m.payload }
 // Verify checks the signature under a key in SubjectPublicKeyInfo DER, and
 // returns the payload, which is empty in a POST-as-GET.
 func (m *Message) Verify(spki []byte) ([]byte, error) {
-	key, err := publicKey(spki)
+	key, err := x509.ParsePKIXPublicKey(spki)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrKey, err)
 	}
@@ -203,28 +231,19 @@ func schemeOf(key crypto.PublicKey) (algorithm string, size int) {
 
 // signedBy follows RFC 7518, section 3, and RFC 8037. The message must have the key's scheme.
 func (m *Message) signedBy(key crypto.PublicKey) bool {
-	signed := [][]byte{m.protected, {'.'}, m.encodedPayload}
+	signed := slices.Concat(m.protected, []byte{'.'}, m.encodedPayload)
 	switch key := key.(type) {
 	case ed25519.PublicKey:
-		return ed25519.Verify(key, slices.Concat(signed...), m.signature)
+		return ed25519.Verify(key, signed, m.signature)
 	case *rsa.PublicKey:
-		digest := sum256(signed)
+		digest := sha256.Sum256(signed)
 		return rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
 	case *ecdsa.PublicKey:
 		if m.algorithm == "ES384" {
-			digest := sha512.Sum384(slices.Concat(signed...))
+			digest := sha512.Sum384(signed)
 			return ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(m.signature[:len(digest)]), new(big.Int).SetBytes(m.signature[len(digest):]))
 		}
-		return p256.Verify(key, sum256(signed), [64]byte(m.signature))
+		return p256.Verify(key, sha256.Sum256(signed), [64]byte(m.signature))
 	}
 	return false
-}
-
-func sum256(parts [][]byte) (digest [sha256.Size]byte) {
-	h := sha256.New()
-	for _, part := range parts {
-		h.Write(part)
-	}
-	h.Sum(digest[:0])
-	return digest
 }
