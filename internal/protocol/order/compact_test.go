@@ -82,3 +82,22 @@ func TestAFinalizeInAnyEncodingHoldsAfterCompacting(t *testing.T) {
 		}
 	}
 }
+
+// A lying door may send any proof, with any key.
+func FuzzACompactFinalizeProvesOnlyItsOwnKeyAndOrder(f *testing.F) {
+	made := newFinalizing()
+	key := made.subject.SPKI
+	for _, part := range [][]byte{key, key[:1], key[1:], key[:len(key)-1], {}} { // The rest of the key then lies in the other parts.
+		f.Add(made.request(order.CompactFinalize(made.call, part), key).Proof, part)
+	}
+	other := made.terms
+	other.Batch++
+	f.Fuzz(func(t *testing.T, proof, claimed []byte) {
+		if order.VerifyProof(made.policy, made.terms.Request(claimed, proof)) == nil && !bytes.Equal(claimed, key) {
+			t.Error("it proves another key")
+		}
+		if order.VerifyProof(made.policy, other.Request(claimed, proof)) == nil {
+			t.Error("it proves another order")
+		}
+	})
+}
