@@ -66,6 +66,11 @@ func setHalt(cmd *cobra.Command, path, reason string) error {
 	if err != nil {
 		return err
 	}
+	if was != "" && reason == "" { // A resume gets its line only after a halt's, which may have failed.
+		if err := trail.In(c.Data).AddHalt(was); err != nil {
+			return err
+		}
+	}
 	if err := trail.In(c.Data).AddHalt(reason, "user", whoRuns()); err != nil {
 		if reason == "" {
 			return err

@@ -27,4 +27,11 @@ func TestABrokenTrailStopsAResumeAndNoHalt(t *testing.T) {
 	if reason, err := datadir.Halted(c.Data); reason != "drill" {
 		t.Errorf("the halt's reason is %q: %v", reason, err)
 	}
+
+	// A start learns from the trail which checks no longer count.
+	logtest.Must(t, os.Remove(string(trail.In(c.Data))))
+	expectRun(t, "resume --config config.toml", true, "The change is stored")
+	if last, err := trail.In(c.Data).Last(trail.Halt, trail.Resume); last.Event != trail.Resume {
+		t.Errorf("the end of a halt that had no line has none either: %+v, %v", last, err)
+	}
 }
