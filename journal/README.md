@@ -336,6 +336,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [one-url-tried](reviews/one-url-tried.md) | The promises of one URL, tried | Current |
 | [review-of-the-forecast-and-new-commands](reviews/review-of-the-forecast-and-new-commands.md) | The forecast, throttling hosts, the agent, `find` and whole stores, from outside | Current |
 | [an-incident-rehearsed](reviews/an-incident-rehearsed.md) | An incident rehearsed | Current |
+| [review-of-half-the-cost](reviews/review-of-half-the-cost.md) | The changes for half the cost, read again | Current |
 | [the-old-bugs-at-a81975a7](reviews/the-old-bugs-at-a81975a7.md) | The 158 scripts that have shown a bug, at a81975a7 | Current |
 
 ## Speed
