@@ -214,6 +214,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [fewer-copies-of-a-request](decisions/fewer-copies-of-a-request.md) | Fewer copies of a request | Current |
 | [halting](decisions/halting.md) | A halt | Current |
 | [the-labs-cpu](decisions/the-labs-cpu.md) | The lab's CPU, again | Current |
+| [cost-without-ifma](decisions/cost-without-ifma.md) | What a certificate costs on a processor without IFMA | Current |
 
 ## Workers
 
