@@ -145,3 +145,7 @@ Two things have made the scenario itself milder. A restart now drains for up to 
 The command is the one above, without the shorter drain. The lab had one more line, which printed each first run that failed or took over 30 s. Operators could again open only 20,000 files.
 The same 27 machines made the first three rounds, but for the one that had lost 54% of its CPU, which was replaced after seed 31. During the second and third rounds up to 37 more of our machines ran other tests, perhaps on the same hosts.
 The fourth round had 27 new ones, and the last run nine. That build had one run and not three, since our share of the machines was used up. With [the runs of overload](overload-at-full-size.md), all this took 340 core-hours.
+
+## The third question for more machines
+
+**Now that long orders wait for a sixth passer, and orders cost less, does `one-name.toml` meet its targets on three new seeds?** Each run has nine machines, as before.

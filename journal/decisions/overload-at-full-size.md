@@ -58,3 +58,7 @@ bin/lantern-lab node scenarios/acme-overload.toml --scale 0.075 --set consortium
 ```
 
 The burst had no `--scale`, and had `--set consortium.cores=8 --workers 3 --worker-hosts …`, as [measure.py](../../scenarios/measure.py) sets them.
+
+## The second question for more machines
+
+**With [the five causes mended](an-overload-that-ends.md), do the four rows meet their targets?** The machines are those of the first answer. Orders now cost less, so a first run finds the best rate again.
