@@ -150,6 +150,9 @@ func (s *Server) newAccount(c *call) (response, error) {
 		if err = s.register(c, thumbprint, &in); c.tour != (tour{}) {
 			s.encores.note(id, c.tour, c.arrived)
 		}
+		if err != nil { // No order follows, and such calls have no limit.
+			s.forecast.forget(thumbprint)
+		}
 	}
 	if err != nil {
 		return response{}, err

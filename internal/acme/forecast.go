@@ -44,6 +44,9 @@ const (
 
 	// fullAt is the wait of a small account at which a door is full.
 	fullAt = 2 * time.Second
+	// A queue with over hogging calls for each that a new address must wait for belongs to a few addresses. Any other
+	// takes a place from those, so the room that they use is no reason to shed.
+	hogging = 16
 	// paceSpan is how far back a door looks to say how fast its queue moves.
 	paceSpan = 2 * orderTime
 )
@@ -207,7 +210,7 @@ func (f *forecast) look() {
 			quiet = 0
 		}
 		f.report(now)
-		if f.looking = quiet < time.Second; !f.looking {
+		if f.looking = quiet < time.Second || f.sheds.Load(); !f.looking { // Only a look ends the shedding.
 			f.mu.Unlock()
 			return
 		}
@@ -344,14 +347,15 @@ func (f *forecast) refuse(now time.Time, a *applicant, mayRepeat bool) *refusal 
 
 // report sets the signals.
 func (f *forecast) report(now time.Time) {
-	full, sheds := false, f.crowded
+	full, sheds, waiting, ahead := false, false, 0, 0
 	for _, rank := range [...]line.Rank{returning, newcomers} {
 		if f.spells[rank].waiting > 0 {
+			waiting, ahead = waiting+f.spells[rank].waiting, ahead+f.waiting.Ahead(line.Owner{}, rank)
 			wait, most := f.outlook(now, line.Owner{}, rank)
 			full, sheds = full || wait >= fullAt, sheds || f.wait(now, line.Owner{}, rank) >= most-longestWait*2/3
 		}
 	}
-	f.crowded = false
 	f.full.Store(full)
-	f.sheds.Store(sheds)
+	f.sheds.Store(sheds || f.crowded && waiting <= hogging*ahead)
+	f.crowded = false
 }
