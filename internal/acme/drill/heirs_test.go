@@ -91,6 +91,9 @@ func orphanAnOrder(t *testing.T, lab *rig.Rig) request.ID {
 	time.Sleep(3 * time.Second) // for the last to pass it
 	check(t, lab.Sites.RemoveRecord(record))
 	lab.Operator(7).Kill()
+	if closes := lab.Policy.Close(lab.Policy.OpenBatch(time.Now())); time.Until(closes) < 17*time.Second {
+		pace.Until(t.Context(), closes.Add(time.Second)) // A door that lives to see its entry's close can complete it.
+	}
 	check(t, a.Finalize(t.Context(), o, newKey()))
 	lab.Operator(1).Kill()
 	check(t, lab.Sites.BreakResolver(6, false))
