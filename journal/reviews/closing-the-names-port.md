@@ -21,7 +21,8 @@ Now it never stops, and the directory takes up to 0.09 s. Some hundreds of addre
 | Three halted for 55 s, at 50 a second | All stayed open, and gave the true reason |
 | All seven disks 1.5 s slow, for 55 s | Three closed for up to 3 s, and opened again |
 | `ci/acme-overload-lasting` with a worker each, four runs | In one, all five were closed at once for some seconds, and in another two closed. All opened again. In the other two the operators nearly kept up. No violation, and a p99 of 3 s afterwards |
-| `ci/waiting-crowd`, `ci/quorum-lost` | Both pass |
+| The same with no workers, after the fixes | All five were closed at once for about 20 s, and opened again. No violation, and a p99 of 9.5 s afterwards |
+| `ci/waiting-crowd`, `ci/quorum-lost` | Both pass, before the fixes |
 
 ## Only read
 
@@ -36,7 +37,8 @@ Now it never stops, and the directory takes up to 0.09 s. Some hundreds of addre
 
 - `TestShortLivedRequestsHaveTurnsAsOthersFinish` still wants an exact count. The 63 in place of 22 is the new floor, which is meant. `ci/cpu-collapse` guards its cost, with a bound that went from 5% to 3%.
 - The overloaded door may have 12 s under way, which is the new design. Its queue's bound fell from 22 s to 18 s, so the sum is the same.
-- Without `known_shortfall`, the judge is stricter.
+- Without `known_shortfall`, the judge is stricter, and **`ci/idle-burst` misses its 700 here.** Beside another scenario it issued 617 and 610, and a81975a7 305. Alone it issued 55 and 594.
+  The run with 55 also had 612 lapses, where 160 are allowed. We did not find why; the new floor, which gives more turns, is the first suspect. Its requests are native, so the fixes above have no part in it.
 
 ## Left open
 
