@@ -18,7 +18,7 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 	if errors.Is(err, account.ErrDeactivated) && len(c.message.Unverified()) > 0 && s.limits.seek(r) == nil {
 		// A client that tries again takes this refusal for success.
 		if logged, _ := s.Accounts.Ended(c.account.Thumbprint); logged != nil {
-			if s.encores.of(s.idOf(c)).acted { // The very call, whose answer was lost.
+			if s.retries.of(s.idOf(c)).acted { // The very call, whose answer was lost.
 				return s.showAccount(c, http.StatusOK, nil), s.confirmEnd(c, logged)
 			}
 			err = cmp.Or(s.confirmEnd(c, logged), err)

@@ -129,7 +129,7 @@ func (s *Server) newAccount(c *call) (response, error) {
 	if c.account, err = s.lookUp(c, account.ByKey, thumbprint); err != nil {
 		return response{}, err
 	}
-	c.tour = s.encores.of(id)
+	c.retryState = s.retries.of(id)
 	var in registration
 	decodeErr := c.decode(&in)
 	if decodeErr == nil {
@@ -147,8 +147,8 @@ func (s *Server) newAccount(c *call) (response, error) {
 		if err := s.awaitRoom(c, thumbprint, thumbprint); err != nil {
 			return response{}, err
 		}
-		if err = s.register(c, thumbprint, &in); c.tour != (tour{}) {
-			s.encores.note(id, c.tour, c.arrived)
+		if err = s.register(c, thumbprint, &in); c.retryState != (retryState{}) {
+			s.retries.note(id, c.retryState, c.arrived)
 		}
 		if err != nil { // No order follows, and such calls have no limit.
 			s.forecast.forget(thumbprint)

@@ -233,13 +233,13 @@ func TestAnEndorserKeepsTheRequestAcrossARestartAndDoesNotSubmitIt(t *testing.T)
 		time.Sleep(time.Second)
 		w.restartFrom(2, w.dirs[2])
 		orders = w.operator(2).Orders
-		want := seal.Ward{ID: o.Request, Order: idOf(o), Door: 1, Stamp: r.Batch, Size: r.Size()}
-		if !slices.Equal(orders.Wards(), []seal.Ward{want}) || !slices.Equal(orders.Request(want.Order).Proof, r.Proof) || w.operator(2).server.Status(o.Request) != nil {
-			t.Fatalf("it keeps %+v", orders.Wards())
+		want := seal.KeptOrder{ID: o.Request, Order: idOf(o), Door: 1, Stamp: r.Batch, Size: r.Size()}
+		if !slices.Equal(orders.KeptOrders(), []seal.KeptOrder{want}) || !slices.Equal(orders.Request(want.Order).Proof, r.Proof) || w.operator(2).server.Status(o.Request) != nil {
+			t.Fatalf("it keeps %+v", orders.KeptOrders())
 		}
 		orders.Release(want.Order)
 		time.Sleep(time.Second)
-		if w.restartFrom(2, w.dirs[2]); len(w.operator(2).Orders.Wards())+len(w.operator(1).Orders.Wards()) > 0 {
+		if w.restartFrom(2, w.dirs[2]); len(w.operator(2).Orders.KeptOrders())+len(w.operator(1).Orders.KeptOrders()) > 0 {
 			t.Error("the request is still kept")
 		}
 	})

@@ -39,7 +39,7 @@ func (s *Server) admitOrder(c *call) (key string, _ error) {
 func (s *Server) awaitRoom(c *call, account, key string) error {
 	a := &applicant{
 		Owner: line.Owner{Source: sourceOf(c.Request), Account: account}, rank: newcomers, key: key,
-		repeated: !s.encores.of(s.idOf(c)).began.IsZero(), room: serve.RoomFor(c.Context()), outlasted: c.outlasted,
+		repeated: !s.retries.of(s.idOf(c)).began.IsZero(), room: serve.RoomFor(c.Context()), outlasted: c.outlasted,
 	}
 	follows, stays := c.goesRound()
 	a.once = !follows && !stays

@@ -64,9 +64,9 @@ func (s *Server) admitSigner(c *call) error {
 			return errLeft()
 		case !c.pauseForPeers(began):
 			if why, _ := s.closed(); why != nil {
-				return s.encore(c, tryLater(s.pause(), why.Reason))
+				return s.retry(c, tryLater(s.pause(), why.Reason))
 			}
-			return s.encore(c, account.ErrBehind)
+			return s.retry(c, account.ErrBehind)
 		}
 	}
 	return nil
@@ -186,7 +186,7 @@ func (s *Server) awaitCurrent(c *call) error {
 		if err := s.current(c.Context()); err == nil {
 			return nil
 		} else if !c.pause() {
-			return s.encore(c, err)
+			return s.retry(c, err)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func TestDoorThatMissedAKeyChangeAsksFirst(t *testing.T) {
 		"the former key deactivates": func(w *world, former, _ *acmeclient.Account) {
 			w.refused(w.deactivate(former), 400, typeMalformed, "not signed by")
 		},
-		"the former key names another heir": func(w *world, former, _ *acmeclient.Account) {
+		"the former key names another mender": func(w *world, former, _ *acmeclient.Account) {
 			w.refused(w.changeKey(former, newKey()), 400, typeMalformed, "not signed by")
 		},
 		"the former key sets contacts": func(w *world, former, _ *acmeclient.Account) {

@@ -19,15 +19,15 @@ const slowSeal = 4 * time.Second
 // were sealed in the last [line.Span]. The forecast cannot, for orders that were made long ago and pass together. It is safe for concurrent use.
 //
 // Orders are sealed roughly in turn. One that a far later one has overtaken is stuck by its own fault, and takes no room.
-// Nor do those of a prospect that gets no seals take any from a better one.
+// Nor do those of a passerCount that gets no seals take any from a better one.
 type backlog struct {
 	mu                      sync.Mutex
 	waiting                 list.List // of unsealed, oldest first
 	readied, joined, sealed line.Recent
-	byProspect              [len(order.Room{})]progress
+	byPasserCount           [len(order.Room{})]progress
 }
 
-// progress is that of the waiting orders of one prospect.
+// progress is that of the waiting orders of one passerCount.
 type progress struct {
 	count  int
 	since  time.Time // they have had to wait, even if those that began it were overtaken
@@ -52,11 +52,11 @@ func (b *backlog) expect() {
 }
 
 // join returns the place of an order that has been given to the core.
-func (b *backlog) join(p order.Prospect) *list.Element {
+func (b *backlog) join(p order.PasserCount) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.joined.Add(time.Now(), 1)
-	among := &b.byProspect[p]
+	among := &b.byPasserCount[p]
 	if among.count++; among.count == 1 && !among.sealed.Before(among.since) {
 		among.since = time.Now()
 	}
@@ -97,7 +97,7 @@ func (b *backlog) room() (room order.Room) {
 	now := time.Now()
 	coming := max(b.readied.Sum(now)-b.joined.Sum(now), 0)
 	free := leastBacklog + b.sealed.Sum(now) - coming - b.waiting.Len()
-	for p, these := range b.byProspect {
+	for p, these := range b.byPasserCount {
 		if room[p] = free; now.Sub(these.sealed) < slowSeal {
 			continue
 		}

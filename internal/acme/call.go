@@ -35,7 +35,7 @@ type call struct {
 	arrived  time.Time
 	// customer is the one whose external account binding it has, if any.
 	customer *Override
-	tour
+	retryState
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET
@@ -76,7 +76,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	}
 	c := &call{Request: r, signed: body, message: m, base: base, shared: reach == anyDoor, portable: reach != onlyHere, deadline: deadlineOf(r), arrived: time.Now()}
 	if err := s.enter(c); err != nil {
-		return nil, s.encore(c, err)
+		return nil, s.retry(c, err)
 	}
 	return c, nil
 }

@@ -276,11 +276,11 @@ func TestCertbotAndLegoOutwaitADoorThatCatchesUpForOverAMinute(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		for _, agent := range []string{"CertbotACMEClient/2.1.0", "lego-cli/4.9.1 xenolf-acme/4.9.1"} {
 			w.ctx = acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent, Timeout: 2 * time.Minute, FreshNonces: true})
-			w.catchUpFor(encoreTime + time.Millisecond)
+			w.catchUpFor(retryTime + time.Millisecond)
 			a := w.owner()
 			o := w.ready(a, "a.test")
 			finalize := must(a.Sign(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test"))))
-			w.catchUpFor(encoreTime + time.Millisecond)
+			w.catchUpFor(retryTime + time.Millisecond)
 			w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
 			w.ok(errorOf(a.Send(w.ctx, http.MethodPost, o.Finalize, finalize)))
 

@@ -157,7 +157,7 @@ func TestCallsThatAnOutageRefusesSpendNoLimit(t *testing.T) {
 
 func TestOnlyRevocationsByControlThatFailCountAsSearches(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir, stranger := w.owner(), w.owner(), w.owner()
+		a, mender, stranger := w.owner(), w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
@@ -165,12 +165,12 @@ func TestOnlyRevocationsByControlThatFailCountAsSearches(t *testing.T) {
 			return errorOf(by.Post(w.ctx, by.Directory.RevokeCert, payload, nil))
 		}
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		w.ready(heir, "a.test")
+		w.ready(mender, "a.test")
 		for range limit.Seeks.Most - 1 {
 			w.ok(w.operator(1).server.limits.seek(&http.Request{RemoteAddr: "192.0.2.1:4000"}))
 		}
-		w.ok(revoke(heir))
-		w.ok(revoke(heir))
+		w.ok(revoke(mender))
+		w.ok(revoke(mender))
 		w.refused(revoke(stranger), 403, typeUnauthorized)
 		w.refused(revoke(stranger), 429, typeRateLimited)
 	})

@@ -55,7 +55,7 @@ type (
 )
 
 // LongestStay is the longest that a client which [Stays] may have to wait.
-const LongestStay = encoreTime + holdPoll + overtime
+const LongestStay = retryTime + holdPoll + overtime
 
 // Stays reports whether a client waits for an answer without limit, and repeats no call: dehydrated.
 func Stays(agent string) bool { return strings.HasPrefix(agent, "dehydrated/") }

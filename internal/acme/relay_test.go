@@ -79,13 +79,13 @@ func TestAStolenWorkersWordProvesAndChangesNothing(t *testing.T) {
 
 func TestAWorkerIsAskedAboutTheAccountsPresentKey(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		k, owner, heir := &worker{world: w}, w.owner(), newKey()
+		k, owner, mender := &worker{world: w}, w.owner(), newKey()
 		former := k.as(owner)
-		w.ok(w.changeKey(owner, heir))
-		owner.Key = heir
+		w.ok(w.changeKey(owner, mender))
+		owner.Key = mender
 		w.refused(errorOf(former.NewOrder(w.ctx, "a.test")), 400, typeMalformed, "not signed")
 		must(k.as(owner).NewOrder(w.ctx, "a.test")) // the worker's no is not the last word
-		if len(k.asked) != 2 || !bytes.Equal(k.asked[0], spki(heir)) || !bytes.Equal(k.asked[1], spki(heir)) {
+		if len(k.asked) != 2 || !bytes.Equal(k.asked[0], spki(mender)) || !bytes.Equal(k.asked[1], spki(mender)) {
 			t.Errorf("the worker was asked about %x", k.asked)
 		}
 	})

@@ -50,7 +50,7 @@ func (s *Server) idOf(c *call) (id callID) {
 }
 
 // noteActed lets a repeat of a call, whose answer may get lost, know the work that it finds done for its own.
-func (s *Server) noteActed(c *call) { s.encores.note(s.idOf(c), tour{acted: true}, c.arrived) }
+func (s *Server) noteActed(c *call) { s.retries.note(s.idOf(c), retryState{acted: true}, c.arrived) }
 
 // takeTurn keeps other calls with the same key waiting until leave, so that each finds what the last has done.
 func (s *Server) takeTurn(c *call, key string) (leave func(), _ error) {

@@ -229,8 +229,8 @@ func TestARefusedRegistrationCostsItsCustomerOnce(t *testing.T) {
 		call := w.record(a, a.Directory.NewAccount, map[string]any{"externalAccountBinding": json.RawMessage(bindingOf(a, customer, a.Directory.NewAccount))})
 		for range 3 {
 			w.refused(errorOf(call.send()), 400, typeBadPublicKey)
-			time.Sleep(2 * encoreTime)
-			dns.owner() // which sweeps the tours
+			time.Sleep(2 * retryTime)
+			dns.owner() // which sweeps the retryStates
 		}
 		a.Key = newKey()
 		w.ok(w.bind(a, a, customer, ""))

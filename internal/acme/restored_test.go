@@ -359,13 +359,13 @@ func TestARestoredDoorSaysThatItsListsAreIncomplete(t *testing.T) {
 
 func TestARestoredDoorCitesNoDeactivatedAuthorization(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		revoke := func() error { return errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)) }
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		_, backups := w.deactivatedAfterBackups(heir)
+		_, backups := w.deactivatedAfterBackups(mender)
 		w.cutOrders(2, 3, 4, 5, 6, 7)
 		w.restartFrom(1, backups[1])
 		w.refused(revoke(), 503, typeServerInternal, "has restarted")

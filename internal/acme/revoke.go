@@ -61,7 +61,7 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 	}
 	for {
 		err := s.submitRevocation(c, signer, cert, keys)
-		if p, ok := errors.AsType[*problem](err); ok && p.Type == errorNamespace+typeAlreadyRevoked && s.encores.of(s.idOf(c)).acted {
+		if p, ok := errors.AsType[*problem](err); ok && p.Type == errorNamespace+typeAlreadyRevoked && s.retries.of(s.idOf(c)).acted {
 			return response{}, nil
 		}
 		if refusal, ok := errors.AsType[*api.Problem](err); ok {

@@ -86,20 +86,20 @@ func TestRevocation(t *testing.T) {
 
 func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test", "b.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		revoke := func() error { return errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)) }
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
 
-		w.ready(heir, "a.test")
-		must(heir.NewOrder(w.ctx, "b.test"))
-		givenUp := w.ready(heir, "b.test")
-		must(heir.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.ready(mender, "a.test")
+		must(mender.NewOrder(w.ctx, "b.test"))
+		givenUp := w.ready(mender, "b.test")
+		must(mender.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
 		w.refused(revoke(), 403, typeUnauthorized, "valid authorizations")
 
-		w.ready(heir, "b.test", "c.test")
+		w.ready(mender, "b.test", "c.test")
 		w.ok(revoke())
 		if len(w.requests) != 1 {
 			t.Fatalf("%d requests were submitted", len(w.requests))
@@ -122,16 +122,16 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 
 func TestAuthorizationRevokesAfterManyOtherOrders(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		w.ready(heir, "a.test")
+		w.ready(mender, "a.test")
 		for range warrantSearch {
-			must(heir.NewOrder(w.ctx, "a.test", "b.test"))
+			must(mender.NewOrder(w.ctx, "a.test", "b.test"))
 		}
-		w.ok(errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)))
+		w.ok(errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)))
 	})
 }
 
@@ -165,15 +165,15 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 
 func TestNoRevocationWhileTooFewPassersAreUp(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		revoke := func() error { return errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)) }
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
 
 		w.sitesShow(operators(5), timedOut, 0)
-		w.ready(heir, "a.test")
+		w.ready(mender, "a.test")
 		w.stop(6)
 		w.stop(7)
 		time.Sleep(time.Minute)
@@ -185,13 +185,13 @@ func TestNoRevocationWhileTooFewPassersAreUp(t *testing.T) {
 
 func TestRevocationSucceedsOnlyWithFiveYeses(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		revoke := func() error { return errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)) }
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		w.ready(heir, "a.test")
+		w.ready(mender, "a.test")
 
 		w.revoker.refusing = operators(5, 6, 7)
 		w.refused(revoke(), 403, typeUnauthorized, "4 of 7", "has not checked")
@@ -206,23 +206,23 @@ func TestRevocationSucceedsOnlyWithFiveYeses(t *testing.T) {
 
 func TestCertificateWhoseOrderIsGoneStillLetsItsAccountRevoke(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
 		w.revoker.verdict, w.revoker.warrant = request.Refusal(request.Unauthorized, 0, "not yours"), request.ID{4: 1}
-		must(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil))
+		must(mender.Post(w.ctx, mender.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil))
 	})
 }
 
 func TestOlderOrderDoesNotHideANewerCertificate(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
-		older, o := w.finalized(heir, "a.test"), w.finalized(a, "a.test")
+		a, mender := w.owner(), w.owner()
+		older, o := w.finalized(mender, "a.test"), w.finalized(a, "a.test")
 		for range w.policy.Lifetime + 1 { // Its authorization expires.
 			w.nextBatch()
 		}
 		w.revoker.verdict, w.revoker.tooOld, w.revoker.warrant = request.Refusal(request.Unauthorized, 0, "not yours"), older.Request, request.ID{4: 1}
-		w.ok(errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil)))
+		w.ok(errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil)))
 	})
 }
 
@@ -258,24 +258,24 @@ func TestCAADoesNotKeepANamesOwnerFromRevoking(t *testing.T) {
 	for _, busy := range []bool{false, true} { // If so, scouts go first.
 		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {
-				a, heir := w.owner(), w.owner()
+				a, mender := w.owner(), w.owner()
 				o := w.finalized(a, "a.test")
 				w.nextBatch()
 				payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-				revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+				revoke := func() error { return errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)) }
 				w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
 				w.desk.set(func() { w.desk.busy = busy })
 				try := func(responseSeenBy policy.Set) *acmeclient.Order {
 					w.caaForbids(responseSeenBy)
-					o := must(heir.NewOrder(w.ctx, "a.test"))
-					w.refused(heir.Validate(w.ctx, o, request.DNS01), 400, "caa", "only another CA")
-					w.refused(heir.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady)
+					o := must(mender.NewOrder(w.ctx, "a.test"))
+					w.refused(mender.Validate(w.ctx, o, request.DNS01), 400, "caa", "only another CA")
+					w.refused(mender.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady)
 					return o
 				}
 				try(0)
 				try(operators(1, 2, 3, 4))
 				givenUp := try(w.policy.Members())
-				must(heir.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+				must(mender.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
 				w.refused(revoke(), 403, typeUnauthorized)
 
 				try(operators(3, 4, 5, 6, 7))
@@ -313,15 +313,15 @@ func TestTheLargestStandaloneCertificateCanBeRevoked(t *testing.T) {
 // After an order that fails, lego gives up each authorization that is not valid.
 func TestKnownBugLegoCannotRevokeWhatCAAForbidsItToOrder(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
+		a, mender := w.owner(), w.owner()
 		issued := w.finalized(a, "a.test")
 		w.nextBatch()
 		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, issued))[0])}
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
 		w.caaForbids(w.policy.Members())
-		if o := must(heir.NewOrder(w.ctx, "a.test")); heir.Validate(w.ctx, o, request.DNS01) != nil {
-			must(heir.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		if o := must(mender.NewOrder(w.ctx, "a.test")); mender.Validate(w.ctx, o, request.DNS01) != nil {
+			must(mender.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
 		}
-		knownbug.Shows(t, errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)))
+		knownbug.Shows(t, errorOf(mender.Post(w.ctx, mender.Directory.RevokeCert, payload, nil)))
 	})
 }

@@ -116,19 +116,19 @@ type Server struct {
 
 	runKey [32]byte // for each callID
 	limits *limits
-	// Polls wait in the room for a close, and in the lobby for any slice or signature.
-	room, lobby waitingRoom
-	submissions submissions
-	backlog     *backlog
-	metrics     *metrics
-	held        *semaphore.Weighted // the polls that are held open
-	rounds      rounds
-	forecast    *forecast
-	gates       gates
-	outage      outage
-	encores     encores
-	moved       recentCalls // those that were sent back to the name
-	underWay    underWay
+	// Polls wait in the room for a close, and in the heldPolls for any slice or signature.
+	room, heldPolls waitingRoom
+	submissions     submissions
+	backlog         *backlog
+	metrics         *metrics
+	held            *semaphore.Weighted // the polls that are held open
+	rounds          rounds
+	forecast        *forecast
+	gates           gates
+	outage          outage
+	retries         retries
+	moved           recentCalls // those that were sent back to the name
+	underWay        underWay
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.

@@ -129,9 +129,9 @@ func (s *Server) submit(o *order.Order, r *request.Request, signer []byte) *subm
 		s.Orders.Settle(o.ID, nil)
 		return u
 	case u.withdraw == nil:
-		var prospect order.Prospect
-		s.Orders.Look(func(m *order.Machine) { prospect = m.Prospect(m.Passers(o.ID)) })
-		u.place = s.backlog.join(prospect)
+		var passerCount order.PasserCount
+		s.Orders.Look(func(m *order.Machine) { passerCount = m.PasserCount(m.Passers(o.ID)) })
+		u.place = s.backlog.join(passerCount)
 	case signer == nil, bytes.Equal(u.signer, signer):
 		return u
 	default:

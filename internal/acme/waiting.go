@@ -115,7 +115,7 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		case known.untilClose:
 			poll.news = s.room.join()
 		default:
-			poll.news = s.lobby.join()
+			poll.news = s.heldPolls.join()
 		}
 		if s.published() != next || !known.untilClose && pace.IsClosed(changed) {
 			poll.news = ended()
@@ -139,12 +139,12 @@ func ended() context.Context {
 	return ctx
 }
 
-// releasePolls empties the lobby after each change, and the waiting room after each close, until ctx ends.
+// releasePolls empties the heldPolls after each change, and the waiting room after each close, until ctx ends.
 // A close first leaves the operator a moment for the last signatures and the mirrors.
 func (s *Server) releasePolls(ctx context.Context) {
-	var lobby sync.WaitGroup
-	defer lobby.Wait()
-	lobby.Go(func() { s.afterChanges(ctx, func() { s.lobby.empty(ctx, s.Rate) }) })
+	var heldPolls sync.WaitGroup
+	defer heldPolls.Wait()
+	heldPolls.Go(func() { s.afterChanges(ctx, func() { s.heldPolls.empty(ctx, s.Rate) }) })
 	woken := s.published()
 	s.afterChanges(ctx, func() {
 		if next := s.published(); next != woken && pace.For(ctx, s.headStart()) {

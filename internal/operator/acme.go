@@ -33,7 +33,7 @@ func (o *Operator) openACME() (err error) {
 	if err != nil {
 		return err
 	}
-	o.judge, o.guardian = o.newJudge(), o.acme.Orders
+	o.judge, o.orderKeeper = o.newJudge(), o.acme.Orders
 	o.checker = wrap[Validator](o.parts.Validator, o.judge)
 	var checked func(body, key []byte, names []string) []byte
 	if o.config.Workers.Listen != "" {
@@ -42,7 +42,7 @@ func (o *Operator) openACME() (err error) {
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk,
 		Rate: pollsPerCore * pace.Cores(), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: acmeIssuer{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
 		Checked: checked, Proven: o.noteProven, Halted: o.stoppedByHalts, Now: o.parts.Now, Logger: o.log,
 	})
 	if err == nil {
@@ -52,11 +52,11 @@ func (o *Operator) openACME() (err error) {
 }
 
 // Closed is as at the native door, so that no order is begun which could not be sealed.
-func (c clerk) Closed() error { return nativeDoor(c).Closed() }
+func (c acmeIssuer) Closed() error { return nativeDoor(c).Closed() }
 
-func (c clerk) FewEndingsLeft() bool { return 2*c.view().ShareUsed >= apply.ChangesShare }
+func (c acmeIssuer) FewEndingsLeft() bool { return 2*c.view().ShareUsed >= apply.ChangesShare }
 
-func (c clerk) Service() acme.Service { return c.service() }
+func (c acmeIssuer) Service() acme.Service { return c.service() }
 
 // screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }

@@ -57,7 +57,7 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		},
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
-			t.Judged, t.Guardian, t.OldestOrder = o.upgrade.Judged, o.guardian, o.acme.Orders.OldestLive
+			t.Judged, t.OrderKeeper, t.OldestOrder = o.upgrade.Judged, o.orderKeeper, o.acme.Orders.OldestLive
 			t.Vouch = o.acme.Accounts.Vouch
 		},
 	})

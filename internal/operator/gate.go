@@ -18,7 +18,7 @@ const gatePatience = 3 * time.Second
 func (o *Operator) Current(ctx context.Context) error { return o.current(ctx, true) }
 
 // Current waits for no signatures. What ACME asks after it is in the index, and a stock client exits at a 503.
-func (c clerk) Current(ctx context.Context) error { return c.current(ctx, false) }
+func (c acmeIssuer) Current(ctx context.Context) error { return c.current(ctx, false) }
 
 func (o *Operator) current(ctx context.Context, withSignatures bool) error {
 	ctx, cancel := context.WithTimeout(ctx, gatePatience)

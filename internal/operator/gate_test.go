@@ -128,7 +128,7 @@ func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
 			c.Receive(from, &message.Message{Body: &message.Pulse{Next: 2, Echo: message.Stamp{Boot: c.Boot, Serial: 1 << 40}}})
 		}
 	})
-	logtest.Eventually(t, "it has the slice", func() bool { return clerk{o}.Current(t.Context()) == nil })
+	logtest.Eventually(t, "it has the slice", func() bool { return acmeIssuer{o}.Current(t.Context()) == nil })
 	ctx, giveUp := context.WithTimeout(t.Context(), time.Second)
 	defer giveUp()
 	if o.Current(ctx) == nil {

@@ -37,9 +37,9 @@ type tickets struct {
 	core caller // nil while it is closed
 
 	// The core's loop takes only this lock.
-	hearing sync.Mutex
-	answers []slicer.Answer
-	stepped chan struct{} // holds a token if the core has taken a step, opened or closed
+	answersMu sync.Mutex
+	answers   []slicer.Answer
+	stepped   chan struct{} // holds a token if the core has taken a step, opened or closed
 }
 
 type ticket struct {
@@ -120,18 +120,18 @@ func (ts *tickets) attach(core caller) {
 
 // hear queues the answers of a step.
 func (ts *tickets) hear(answers []slicer.Answer) {
-	ts.hearing.Lock()
+	ts.answersMu.Lock()
 	ts.answers = append(ts.answers, answers...)
-	ts.hearing.Unlock()
+	ts.answersMu.Unlock()
 	pace.Wake(ts.stepped)
 }
 
 // deliver gives the queued answers to their listeners, with no lock held. It is for one goroutine.
 func (ts *tickets) deliver() {
-	ts.hearing.Lock()
+	ts.answersMu.Lock()
 	answers := ts.answers
 	ts.answers = nil
-	ts.hearing.Unlock()
+	ts.answersMu.Unlock()
 	for _, a := range answers {
 		for _, l := range ts.note(a) {
 			if a.Stage.Follows(l.told) {

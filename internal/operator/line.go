@@ -52,24 +52,24 @@ func (d nativeDoor) Closed() error {
 	return cmp.Or(v.Closed(), v.Adrift())
 }
 
-// clerk is an operator as its ACME server sees it: an acme.Issuer.
-type clerk struct{ *Operator }
+// acmeIssuer is an operator as its ACME server sees it: an acme.Issuer.
+type acmeIssuer struct{ *Operator }
 
-func (c clerk) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge(claim) }
+func (c acmeIssuer) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge(claim) }
 
-func (c clerk) CatchingUp() bool {
+func (c acmeIssuer) CatchingUp() bool {
 	v := *c.view()
 	behind := v.Recovering || v.Behind
 	v.Recovering, v.Behind = false, false
 	return behind && v.Closed() == nil
 }
 
-func (c clerk) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
+func (c acmeIssuer) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
 	return c.desk.Submit(ctx, revocations)
 }
 
 // Logged rules out an order of any age, since orders are kept past the horizon.
-func (c clerk) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
+func (c acmeIssuer) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
 	status, err := c.Operator.Logged(ctx, id)
 	return status, forOrder(err)
 }
@@ -86,7 +86,7 @@ func forOrder(err error) error {
 }
 
 // Issue counts an order's acknowledgement, as the desk does those of other requests.
-func (c clerk) Issue(order *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func()) {
+func (c acmeIssuer) Issue(order *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func()) {
 	return c.Operator.Issue(order, passers, func(a slicer.Answer) {
 		if a.Stage == slicer.Included {
 			c.counters.acknowledged.Inc()

@@ -46,7 +46,7 @@ func TestAnOrderWithNoEntryIsStillRuledOutPastTheHorizon(t *testing.T) {
 	if _, err := o.Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrExpired) {
 		t.Errorf("a native client is told %v", err)
 	}
-	if _, err := (clerk{o}).Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrUnknown) {
+	if _, err := (acmeIssuer{o}).Logged(t.Context(), request.ID{}); !errors.Is(err, api.ErrUnknown) {
 		t.Errorf("the ACME server is told %v", err)
 	}
 }
@@ -60,7 +60,7 @@ func TestAnOrderIsNotRuledOutWhileItsSliceIsSigned(t *testing.T) {
 	o := open(t, configure(t, p))
 	o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p}})
 	o.origins.Store(script.Slices)
-	if status, err := (clerk{o}).Logged(t.Context(), r.ID(p)); status != nil || !errors.As(err, new(*api.RetryError)) {
+	if status, err := (acmeIssuer{o}).Logged(t.Context(), r.ID(p)); status != nil || !errors.As(err, new(*api.RetryError)) {
 		t.Errorf("the ACME server is told %v, %v", status, err)
 	}
 	if record, err := o.entered(r.OrderID(p), 0, 0); err != nil || record.ID != r.ID(p) {
@@ -80,7 +80,7 @@ func TestADoorWithAWrongClockTakesNoOrder(t *testing.T) {
 	for _, offset := range []time.Duration{0, time.Hour} {
 		peers := slices.Repeat([]slicer.Peer{{Up: true, ClockOffset: offset}}, 6)
 		o.standing.Store(&slicehost.View{Summary: slicer.Summary{Policy: p, Serves: true, Up: p.Members(), Peers: peers}})
-		if err := (clerk{o}).Closed(); strings.Contains(fmt.Sprint(err), "clock") != (offset != 0) {
+		if err := (acmeIssuer{o}).Closed(); strings.Contains(fmt.Sprint(err), "clock") != (offset != 0) {
 			t.Errorf("%v from the others it says %v", offset, err)
 		}
 	}

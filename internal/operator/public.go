@@ -38,7 +38,7 @@ func (o *Operator) publicHandler() http.Handler {
 			mux.Handle(pattern, door)
 		}
 	}
-	o.anteroom = acme.NewAnteroom(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Log: o.store, Now: o.parts.Now})
+	o.earlyServer = acme.NewEarlyServer(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Log: o.store, Now: o.parts.Now})
 	mux.HandleFunc("GET "+acme.PathHealth, o.serveNamesHealth)
 	orders := o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) })
 	mux.Handle(acme.Prefix, orders)
@@ -56,7 +56,7 @@ func (o *Operator) publicHandler() http.Handler {
 	o.counters.day.Waited = o.counters.waits.Observe
 	mux.Handle("GET "+day.Path, o.counters.day)
 	mux.Handle(nameindex.Pattern, o.whenCaughtUp(o.names))
-	mux.HandleFunc(api.PathNotice, o.board.ServePublic(clerk{o}.Current))
+	mux.HandleFunc(api.PathNotice, o.board.ServePublic(acmeIssuer{o}.Current))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	reads.ServeWitnessed(o.witnesses.Cosigned)
 	o.metrics.MustRegister(reads)
@@ -108,7 +108,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 			serve(w, r)
 			return
 		}
-		if o.anteroom.Answer(w, r) {
+		if o.earlyServer.Answer(w, r) {
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")

@@ -39,7 +39,7 @@ func (o *Operator) peerCalls() http.Handler {
 // issue finds slice 0, and then runs all that issues, until ctx ends. Before that nothing is
 // written that would keep an earlier release from the data directory.
 func (o *Operator) issue(ctx context.Context) error {
-	defer o.anteroom.Close()
+	defer o.earlyServer.Close()
 	start, err := o.firstSlice(ctx)
 	if ctx.Err() != nil {
 		return nil
@@ -52,7 +52,7 @@ func (o *Operator) issue(ctx context.Context) error {
 	o.desk.CountIn(o.counters.day)
 	o.acmeServer.CountIn(o.counters.day)
 	close(o.started)
-	o.anteroom.Close()
+	o.earlyServer.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runCore(ctx, start) })
 	g.Go(func() error { return o.followCore(ctx) })

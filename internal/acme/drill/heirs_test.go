@@ -39,10 +39,10 @@ func TestADeadDoorsOrderIsMendedAfterPowerCuts(t *testing.T) {
 			lab := labtest.Start(t, labtest.Options{Hooks: true, Scenario: fmt.Sprintf(
 				"liar = [{ operator = 1, lies = ['never-sign'] }]\nconsortium = { timeout = '5s', %s }", c.consortium)})
 			id := orphanAnOrder(t, lab)
-			cutPowerOfHeirs(t, lab)
+			cutPowerOfMenders(t, lab)
 			if c.pruned {
 				orderUntilPruned(t, lab)
-				cutPowerOfHeirs(t, lab)
+				cutPowerOfMenders(t, lab)
 			}
 			var status *api.Status
 			ask := func() (err error) {
@@ -100,7 +100,7 @@ func orphanAnOrder(t *testing.T, lab *rig.Rig) request.ID {
 	return o.Request
 }
 
-func cutPowerOfHeirs(t *testing.T, lab *rig.Rig) {
+func cutPowerOfMenders(t *testing.T, lab *rig.Rig) {
 	check(t, must(lab.Strike(scenario.Event{Action: scenario.PowerCut, Operators: []int{2, 3, 4, 5, 6}}))())
 	for _, n := range lab.Operators[1:6] {
 		check(t, n.AwaitReady(t.Context()))

@@ -51,7 +51,7 @@ func (r *run) leftovers() string {
 		if held.Requests+held.Packs+held.Parcels+held.Unexamined+held.Unstored+held.Trail > 0 {
 			return fmt.Sprintf("operator %d holds %+v", p.number, held)
 		}
-		if slices.ContainsFunc(p.life.Wards(), func(w seal.Ward) bool {
+		if slices.ContainsFunc(p.life.KeptOrders(), func(w seal.KeptOrder) bool {
 			s := r.byID[w.ID]
 			return r.open > r.lastEntryBatch(s) || r.open > w.Stamp+1 && len(s.entries) == 0
 		}) {

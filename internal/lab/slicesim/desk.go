@@ -17,14 +17,14 @@ import (
 
 // A file is what an operator has written about an order.
 type file struct {
-	stamped  bool // as its door
-	stamp    uint64
-	evidence bool // for a yes
-	order    verdict.Order
-	ward     seal.Ward // of an order that is made up; zero if none is kept
+	stamped   bool // as its door
+	stamp     uint64
+	evidence  bool // for a yes
+	order     verdict.Order
+	keptOrder seal.KeptOrder // of an order that is made up; zero if none is kept
 }
 
-// A desk is a [slicedriver.Desk] and a [slicedriver.Guardian].
+// A desk is a [slicedriver.Desk] and a [slicedriver.OrderKeeper].
 type desk struct{ *job }
 
 func (p *process) fileOf(s *site) file {
@@ -135,15 +135,15 @@ func (d desk) Sync() error {
 	})
 }
 
-func (l *life) Wards() []seal.Ward {
-	wards := l.orderer.Wards()
+func (l *life) KeptOrders() []seal.KeptOrder {
+	keptOrders := l.orderer.KeptOrders()
 	for _, f := range l.files {
-		if f.ward.Door != 0 {
-			wards = append(wards, f.ward)
+		if f.keptOrder.Door != 0 {
+			keptOrders = append(keptOrders, f.keptOrder)
 		}
 	}
-	slices.SortFunc(wards, func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	return wards
+	slices.SortFunc(keptOrders, func(a, b seal.KeptOrder) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return keptOrders
 }
 
 func (d desk) Keep(door int, it seal.Item) (possible bool) {
@@ -155,8 +155,8 @@ func (d desk) Keep(door int, it seal.Item) (possible bool) {
 		return possible
 	}
 	f := d.fileOf(s)
-	f.ward = it.Ward(it.Request.OrderID(d.run.policy), door)
-	d.run.byOrder[f.ward.Order], d.unsynced[s.order] = s.order, f
+	f.keptOrder = it.KeptOrder(it.Request.OrderID(d.run.policy), door)
+	d.run.byOrder[f.keptOrder.Order], d.unsynced[s.order] = s.order, f
 	_ = d.Sync() // The core asks again.
 	return true
 }
@@ -194,7 +194,7 @@ func (p *process) hasRequest(s *site) bool {
 func (p *process) Request(id mtc.Hash) (q *request.Request) {
 	if o := p.orders[id]; o != nil {
 		q, _ = request.Parse(o.Unsent) // It may have been released.
-	} else if s := p.run.byID[p.files[p.run.byOrder[id]].ward.ID]; s != nil {
+	} else if s := p.run.byID[p.files[p.run.byOrder[id]].keptOrder.ID]; s != nil {
 		q = s.Request
 	}
 	return q
@@ -204,7 +204,7 @@ func (d desk) Release(id mtc.Hash) {
 	if s := d.run.byOrder[id]; s == nil || s.placed != nil {
 		d.atOrders(func() { d.orderer.Release(id) })
 	} else if f, ok := d.files[s.order]; ok {
-		f.ward = seal.Ward{}
+		f.keptOrder = seal.KeptOrder{}
 		d.files[s.order] = f
 	}
 }

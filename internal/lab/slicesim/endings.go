@@ -192,14 +192,14 @@ func (r *run) tryKeys(word *lastWord) {
 
 func (a *traitor) loot(h *subscriber, stolen *accountKey) {
 	r := a.run
-	heir := r.newAccountKey()
-	fork, s := r.signEnding(h.id, stolen, heir), a.hatchBy(h, stolen)
+	mender := r.newAccountKey()
+	fork, s := r.signEnding(h.id, stolen, mender), a.hatchBy(h, stolen)
 	if r.OneIn(2) {
-		s.Request = r.signOrder(s, heir, order.Proof{KeyChanges: [][]byte{fork.word.signed}})
+		s.Request = r.signOrder(s, mender, order.Proof{KeyChanges: [][]byte{fork.word.signed}})
 	}
 	a.spring(s)
 	a.spring(fork)
-	a.spring(a.forgeEnding(pick(r, r.subscribers...), heir))
+	a.spring(a.forgeEnding(pick(r, r.subscribers...), mender))
 }
 
 // forgeEnding returns one that no key of the account has signed for the purpose.

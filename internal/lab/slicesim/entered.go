@@ -40,7 +40,7 @@ func (r *run) owedEntered() (owed bool) {
 		if !s.isOrder() || len(s.entries) == 0 || r.barredIn(s) > 0 || slices.ContainsFunc(s.entries, r.isComplete) {
 			continue
 		}
-		r.auditGuardians(s)
+		r.auditOrderKeepers(s)
 		due, must := r.mendingDueAt(s)
 		if must && r.now > due {
 			r.violate("entered", "%v has no certificate, with entries %v, though %v have passed it", s, s.entries, r.healedPassers(s))
@@ -55,8 +55,8 @@ func (r *run) isBeingMended(s *site) bool {
 	return s.isOrder() && len(s.entries) > 0 && r.open <= r.lastEntryBatch(s) && !slices.ContainsFunc(s.entries, r.isComplete)
 }
 
-// auditGuardians checks that the validators of an order's first entry have its request, while that may be needed.
-func (r *run) auditGuardians(s *site) {
+// auditOrderKeepers checks that the validators of an order's first entry have its request, while that may be needed.
+func (r *run) auditOrderKeepers(s *site) {
 	first := s.entries[0]
 	for _, p := range r.serving() {
 		suffices := func(e *entry) bool {

@@ -16,7 +16,7 @@ func (r *run) auditParcel(l *life, c *seal.Parcel) {
 			r.violate("order", "door %d packs %v with the stamp %d in batch %d, and it has the entries %v", l.number, s, it.Stamp, c.Batch, s.entries)
 		}
 		if s.isOrder() && s.door != l.number {
-			if r.count("orders packed by an heir"); !s.isMendedBy(it) {
+			if r.count("orders packed by a mender"); !s.isMendedBy(it) {
 				r.violate("order", "door %d packs %v as new, and it has the entries %v", l.number, s, s.entries)
 			}
 		} else if s.isOrder() && !s.isMendedBy(it) && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {

@@ -36,7 +36,7 @@ func (u *Upgrade) openHeld(b *beginning) error {
 	if u.held.Store(held); held.whole || old == nil {
 		return nil
 	}
-	e := &estate{Upgrade: u, old: old, first: b.Batch, parcels: map[mtc.Hash]policy.Set{}, heard: map[request.ID]*hold{}}
+	e := &owedRequests{Upgrade: u, old: old, first: b.Batch, parcels: map[mtc.Hash]policy.Set{}, heard: map[request.ID]*hold{}}
 	if err := cmp.Or(e.readLanes(), e.readList(b)); err != nil {
 		return err
 	}
@@ -48,9 +48,9 @@ func (u *Upgrade) openHeld(b *beginning) error {
 	return held.log.Commit([]wal.Entry{{Tag: tagWhole, Data: e.amendment}})
 }
 
-// An estate is what an earlier log has of the requests that may be owed an outcome. A receipt
+// owedRequests is what an earlier log has of the requests that may be owed an outcome. A receipt
 // promised one by the batch after its own, so they are in the lanes from the last window's on, or its list carries them.
-type estate struct {
+type owedRequests struct {
 	*Upgrade
 	old   *earlier
 	first uint64 // batch in format 3
@@ -60,7 +60,7 @@ type estate struct {
 	amendment []byte
 }
 
-func (e *estate) of(id request.ID) *hold {
+func (e *owedRequests) of(id request.ID) *hold {
 	if e.heard[id] == nil {
 		e.heard[id] = &hold{id: id}
 	}
@@ -68,7 +68,7 @@ func (e *estate) of(id request.ID) *hold {
 }
 
 // hearYes takes a yes that was given in a batch. It is void if the operator has new keys, since the old may have been stolen.
-func (e *estate) hearYes(id request.ID, operator int, given uint64, checked int64) {
+func (e *owedRequests) hearYes(id request.ID, operator int, given uint64, checked int64) {
 	p := e.old.policy
 	for q := p.At(e.first); q.First() > given; q = q.Previous() {
 		if q.Rekeyed().Has(operator) {
@@ -81,7 +81,7 @@ func (e *estate) hearYes(id request.ID, operator int, given uint64, checked int6
 	}
 }
 
-func (e *estate) readLanes() error {
+func (e *owedRequests) readLanes() error {
 	for _, stored := range e.old.records {
 		if stored.Batch+1 < e.first {
 			continue
@@ -111,7 +111,7 @@ func (e *estate) readLanes() error {
 }
 
 // readList reads the last window's outcomes, if this operator had decided it. If not, the archive will tell what has one.
-func (e *estate) readList(b *beginning) error {
+func (e *owedRequests) readList(b *beginning) error {
 	if b.window == nil || e.old.decided == nil || e.old.decided.Hash() != b.Window {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (e *estate) readList(b *beginning) error {
 	return nil
 }
 
-func (e *estate) readLine(list *tally.Header, o tally.Outcome, signers policy.Set) {
+func (e *owedRequests) readLine(list *tally.Header, o tally.Outcome, signers policy.Set) {
 	if short := o.State == tally.Included && (o.Yes&signers).Len() < e.old.policy.Quorum; !short && o.State != tally.Waiting {
 		e.of(o.ID).state = o.State
 		return
@@ -154,7 +154,7 @@ func (e *estate) readLine(list *tally.Header, o tally.Outcome, signers policy.Se
 	}
 }
 
-func (e *estate) takeParcels(held *holdings) error {
+func (e *owedRequests) takeParcels(held *holdings) error {
 	taken := map[request.ID]*hold{}
 	flush := func() error {
 		defer clear(taken)
@@ -179,11 +179,11 @@ func (e *estate) takeParcels(held *holdings) error {
 }
 
 // isVouched reports whether an honest operator is among some.
-func (e *estate) isVouched(some policy.Set) bool {
+func (e *owedRequests) isVouched(some policy.Set) bool {
 	return some.Has(e.Self) || some.Len() > e.old.policy.Faults()
 }
 
-func (e *estate) takeParcel(name mtc.Hash, taken map[request.ID]*hold) error {
+func (e *owedRequests) takeParcel(name mtc.Hash, taken map[request.ID]*hold) error {
 	body, err := e.old.read(name)
 	if err != nil && !errors.Is(err, wal.ErrNotFound) {
 		return err

@@ -21,7 +21,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ln.Close() })
 
-	var waiting source.Lobby
+	var waiting source.PendingConns
 	for {
 		raw, err := ln.Accept()
 		switch {

@@ -31,8 +31,8 @@ func (q *inquiry) succession(key, signer []byte, otherwise string) ([][]byte, er
 	return keys, nil
 }
 
-// checkHeir checks that a signer may count on the control that a key has shown. A listed key passes none on.
-func (q *inquiry) checkHeir(key, signer []byte, otherwise string) error {
+// checkKeyNotListed checks that a signer may count on the control that a key has shown. A listed key passes none on.
+func (q *inquiry) checkKeyNotListed(key, signer []byte, otherwise string) error {
 	keys, err := q.succession(key, signer, otherwise)
 	if err != nil {
 		return err

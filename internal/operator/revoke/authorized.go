@@ -26,7 +26,7 @@ func (q *inquiry) checkControl(r *request.Request, index uint64) error {
 		} else if err != nil {
 			return err
 		}
-		if err := q.checkHeir(o.Account, r.Account, "an order that is to show control of the names is another account's"); err != nil {
+		if err := q.checkKeyNotListed(o.Account, r.Account, "an order that is to show control of the names is another account's"); err != nil {
 			return err
 		}
 		for i, result := range o.Results {

@@ -85,7 +85,7 @@ func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) 
 			return refusal{request.Refusal(request.Unauthorized, i, "the account has not shown control of this name")}
 		}
 	}
-	if err := q.checkHeir(warrant.Account, r.Account, "the order that shows control of the names is another account's"); err != nil {
+	if err := q.checkKeyNotListed(warrant.Account, r.Account, "the order that shows control of the names is another account's"); err != nil {
 		return err
 	}
 	listed, err := rules.AnyListed(q.isListed, warrant.Key)

@@ -29,8 +29,8 @@ type Tools struct {
 	// Vouch says what the operator's records from an earlier release make of an ending that the log could take.
 	// It must not block. If it is nil, an ending needs only its owner's signature.
 	Vouch func(*ending.Ending) verdict.Fact
-	// Guardian may be nil if the Desk says yes to no ACME order.
-	Guardian Guardian
+	// OrderKeeper may be nil if the Desk says yes to no ACME order.
+	OrderKeeper OrderKeeper
 
 	// Sign is [window.SignSlice] with the operator's signing key.
 	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)

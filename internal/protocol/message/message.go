@@ -34,26 +34,26 @@ type ChainRecord []byte
 
 // The kinds that slices are made with, each with the type of its [Message.Body].
 const (
-	SliceParcel   Kind = 32 + iota // *seal.Parcel
-	SliceReply                     // *Reply
-	SliceSeal                      // *seal.Seal
-	SliceBody                      // *apply.Proposal
-	SliceProposal                  // *agree.Proposal
-	SliceVotes                     // agree.Votes
-	SliceSigned                    // *window.SignedSlice, by one operator or more
-	SlicePulse                     // *Pulse
-	SliceWant                      // Want
-	SliceRecall                    // *Recall
-	SliceHeads                     // Heads
-	SliceChanges                   // Changes
-	SliceOpening                   // *Opening
-	SliceOffer                     // *policy.Amendment
-	SliceDecided                   // *Outcome; stored and never sent
-	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
-	SliceRecords                   // *Records
-	SliceEndings                   // *Endings
-	SliceGrants                    // only the Kind of a *Recall
-	SliceWards                     // items of stored parcels that an endorser must keep; stored, and never a Message
+	SliceParcel     Kind = 32 + iota // *seal.Parcel
+	SliceReply                       // *Reply
+	SliceSeal                        // *seal.Seal
+	SliceBody                        // *apply.Proposal
+	SliceProposal                    // *agree.Proposal
+	SliceVotes                       // agree.Votes
+	SliceSigned                      // *window.SignedSlice, by one operator or more
+	SlicePulse                       // *Pulse
+	SliceWant                        // Want
+	SliceRecall                      // *Recall
+	SliceHeads                       // Heads
+	SliceChanges                     // Changes
+	SliceOpening                     // *Opening
+	SliceOffer                       // *policy.Amendment
+	SliceDecided                     // *Outcome; stored and never sent
+	SliceSnapshot                    // an encoded apply.State; stored, and never a Message
+	SliceRecords                     // *Records
+	SliceEndings                     // *Endings
+	SliceGrants                      // only the Kind of a *Recall
+	SliceKeptOrders                  // items of stored parcels that an endorser must keep; stored, and never a Message
 )
 
 // IsBulk reports whether a message is one of those that votes and signatures must not wait behind.

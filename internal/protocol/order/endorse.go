@@ -124,8 +124,8 @@ func (m *Machine) Grant(c *Case, door int, it seal.Item) (Grounds, error) {
 	if err := m.bind(o, c.keyHash, it.Stamp); err != nil {
 		return grounds, err
 	}
-	if door != m.Self && it.MakesWard() && len(o.Unsent) == 0 && m.wards.bytes[door] >= mostWardBytes(m.Policy) {
-		return grounds, errManyWards
+	if door != m.Self && it.MustBeKept() && len(o.Unsent) == 0 && m.keptOrders.bytes[door] >= mostKeptOrderBytes(m.Policy) {
+		return grounds, errManyKeptOrders
 	}
 	return grounds, nil
 }

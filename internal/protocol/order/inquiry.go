@@ -45,12 +45,12 @@ type Passing struct {
 // door is the state of a front door's inquiries.
 type door struct {
 	// An inquiry that is concluded stays for the answers of those that are late.
-	inquiries []*inquiry
-	open      int // those that are not concluded
-	byOrder   map[mtc.Hash]*siblings
-	outboxes  [policy.MaxOperator + 1]outbox
-	musters   []*muster
-	musterOf  map[mtc.Hash]*muster
+	inquiries     []*inquiry
+	open          int // those that are not concluded
+	byOrder       map[mtc.Hash]*siblings
+	outboxes      [policy.MaxOperator + 1]outbox
+	spareSearches []*spareSearch
+	spareSearchOf map[mtc.Hash]*spareSearch
 
 	readying readying
 	placed   credit

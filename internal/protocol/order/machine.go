@@ -125,14 +125,14 @@ type Machine struct {
 	// changed has the orders in out.Orders, and writing those of the last Ready.
 	changed, writing map[mtc.Hash]revision
 
-	door      door
-	pace      pace
-	checker   checker
-	wards     wards
-	seeks     []*seek // oldest first
-	numbering numbering
-	numbered  uint64                      // the last search
-	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
+	door       door
+	pace       pace
+	checker    checker
+	keptOrders keptOrders
+	seeks      []*seek // oldest first
+	numbering  numbering
+	numbered   uint64                      // the last search
+	questions  [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
 // New returns a machine that has just started. The challenges that were in progress wait for
@@ -140,10 +140,10 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, numbered: c.Life, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
-		door:      door{byOrder: map[mtc.Hash]*siblings{}, musterOf: map[mtc.Hash]*muster{}},
-		numbering: newNumbering(c.Commits),
-		wards:     wards{byOrder: map[mtc.Hash]seal.Ward{}},
-		checker:   checker{trials: map[mtc.Hash]*trial{}},
+		door:       door{byOrder: map[mtc.Hash]*siblings{}, spareSearchOf: map[mtc.Hash]*spareSearch{}},
+		numbering:  newNumbering(c.Commits),
+		keptOrders: keptOrders{byOrder: map[mtc.Hash]seal.KeptOrder{}},
+		checker:    checker{trials: map[mtc.Hash]*trial{}},
 	}
 	m.followPolicy()
 	return m
@@ -166,7 +166,7 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 func (m *Machine) review() {
 	m.reviewed = m.now
 	m.reviewPace()
-	m.reviewMusters()
+	m.reviewSpareSearches()
 	m.reviewInquiries()
 	m.reviewOutboxes()
 	m.reviewSeeks()
@@ -244,7 +244,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+len(m.door.musters)+m.door.lag+len(m.seeks) > 0 || m.numbering.awaitsPeers() {
+	if len(m.door.inquiries)+len(m.door.spareSearches)+m.door.lag+len(m.seeks) > 0 || m.numbering.awaitsPeers() {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send)}

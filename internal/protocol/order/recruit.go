@@ -13,8 +13,8 @@ import (
 // Until an order has its certificate, its front door asks the operators that missed a valid name to try
 // that now, as soon as they are up and in force. That works for as long as the client leaves its responses up.
 
-// A muster is that effort for one order.
-type muster struct {
+// A spareSearch is that effort for one order.
+type spareSearch struct {
 	order  mtc.Hash
 	expiry time.Time
 	// lost is [Machine.lostTo] of the order, and wanted those of them that have failed nothing. So waiting reads no order.
@@ -30,28 +30,28 @@ type recruit struct {
 	began, nextAsk time.Duration
 }
 
-// enlist brings an order's muster up to date.
+// enlist brings an order's spareSearch up to date.
 func (m *Machine) enlist(o *Order) {
-	u, wanted := m.door.musterOf[o.ID], (o.Missed|m.lateOf(o, m.members|m.Policy.Members()))&^o.Failed
+	u, wanted := m.door.spareSearchOf[o.ID], (o.Missed|m.lateOf(o, m.members|m.Policy.Members()))&^o.Failed
 	if o.Has(Invalid) || o.Has(Deactivated) || o.IsFinalized() && len(o.Unsent) == 0 {
 		wanted = 0
 	}
 	if u == nil && wanted != 0 {
-		u = &muster{order: o.ID, expiry: o.Expiry(m.Policy)}
-		m.door.musters, m.door.musterOf[o.ID] = append(m.door.musters, u), u
+		u = &spareSearch{order: o.ID, expiry: o.Expiry(m.Policy)}
+		m.door.spareSearches, m.door.spareSearchOf[o.ID] = append(m.door.spareSearches, u), u
 	}
 	if u != nil {
 		u.lost, u.wanted = m.lostTo(o)|wanted, wanted
 	}
 }
 
-func (m *Machine) reviewMusters() {
+func (m *Machine) reviewSpareSearches() {
 	// More work would put these further behind, so they are asked only for an order that cannot do without.
 	burdened := m.pace.mute
-	if len(m.door.musters) > 0 && m.Busy() {
+	if len(m.door.spareSearches) > 0 && m.Busy() {
 		burdened = m.members
 	}
-	for _, u := range m.door.musters {
+	for _, u := range m.door.spareSearches {
 		whom := u.wanted & m.serving &^ m.pace.silent
 		if (m.serving &^ (u.lost | m.pace.silent | m.pace.doubted)).Len() >= m.Policy.Quorum {
 			whom &^= burdened
@@ -63,17 +63,17 @@ func (m *Machine) reviewMusters() {
 			m.remind(u, operator)
 		}
 	}
-	m.door.musters = slices.DeleteFunc(m.door.musters, func(u *muster) bool {
+	m.door.spareSearches = slices.DeleteFunc(m.door.spareSearches, func(u *spareSearch) bool {
 		over := u.wanted == 0 || !m.clock.Before(u.expiry) // No operator tries an order after that.
 		if over {
-			delete(m.door.musterOf, u.order)
+			delete(m.door.spareSearchOf, u.order)
 		}
 		return over
 	})
 }
 
 // remind asks a recruit for the first time, or again if that is due.
-func (m *Machine) remind(u *muster, operator int) {
+func (m *Machine) remind(u *spareSearch, operator int) {
 	if u.recruits == nil {
 		u.recruits = map[int]*recruit{}
 	}
@@ -86,7 +86,7 @@ func (m *Machine) remind(u *muster, operator int) {
 }
 
 // askRecruit asks for the next valid name, or counts on the recruit if there is none.
-func (m *Machine) askRecruit(u *muster, operator int, inFull bool) {
+func (m *Machine) askRecruit(u *spareSearch, operator int, inFull bool) {
 	r, b := u.recruits[operator], &m.door.outboxes[operator]
 	if b.isFull() || len(b.held) > 0 {
 		return
@@ -118,7 +118,7 @@ func (m *Machine) askRecruit(u *muster, operator int, inFull bool) {
 }
 
 func (m *Machine) hearRecruit(from int, a Answer) {
-	u := m.door.musterOf[a.Authz.Order]
+	u := m.door.spareSearchOf[a.Authz.Order]
 	if u == nil || !u.wanted.Has(from) || !a.Tried || a.Verdict.Problem == request.ServerInternal {
 		return
 	}
@@ -142,7 +142,7 @@ func (m *Machine) madeUp(o *Order, operator int) {
 	if o.Missed &^= one; len(o.Unsent) > 0 {
 		m.out.Passed = append(m.out.Passed, Passing{o.RequestID(m.Policy), m.countedOn(o)})
 	}
-	if u := m.door.musterOf[o.ID]; u != nil {
+	if u := m.door.spareSearchOf[o.ID]; u != nil {
 		delete(u.recruits, operator)
 		m.enlist(o)
 	}

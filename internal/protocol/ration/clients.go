@@ -40,16 +40,16 @@ type given struct {
 	batch                           uint64
 	issuing, revoking, reservedKeys int // bytes
 	requests                        map[string]int
-	bytes                           map[purse]int
+	bytes                           map[balance]int
 	entries                         map[holder]int
 }
 
 func nothingIn(batch uint64) given {
-	return given{batch: batch, requests: map[string]int{}, bytes: map[purse]int{}, entries: map[holder]int{}}
+	return given{batch: batch, requests: map[string]int{}, bytes: map[balance]int{}, entries: map[holder]int{}}
 }
 
 // A payer that can have no more certificates can still revoke.
-type purse struct {
+type balance struct {
 	payer  string
 	issues bool
 }
@@ -77,7 +77,7 @@ func (a *Clients) Resume(l *Ledger, door int) {
 }
 
 // HasRevoked reports whether a payer has, in this batch.
-func (a *Clients) HasRevoked(payer string) bool { return a.bytes[purse{payer: payer}] != 0 }
+func (a *Clients) HasRevoked(payer string) bool { return a.bytes[balance{payer: payer}] != 0 }
 
 // Check says why, if a payer cannot afford its claim in the open batch, and when to try again.
 func (a *Clients) Check(p *policy.Policy, now time.Time, c Claim) (reason string, wait time.Duration) {
@@ -94,7 +94,7 @@ func (a *Clients) Check(p *policy.Policy, now time.Time, c Claim) (reason string
 		again = p.Close(a.batch)
 	}
 	wait = again.Sub(now)
-	if a.bytes[purse{c.Payer, c.Issues}] == 0 && a.Left.Bytes > 0 { // More is given out as the period passes.
+	if a.bytes[balance{c.Payer, c.Issues}] == 0 && a.Left.Bytes > 0 { // More is given out as the period passes.
 		wait = min(wait, max(p.Period/30, line.Span))
 	}
 	return reason, wait
@@ -107,7 +107,7 @@ func (a *Clients) refusal(c Claim, capacity int, toCome float64) (reason string,
 		requests = leastQuota
 	}
 	requests = cmp.Or(a.PerSource, requests)
-	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
+	switch counted, spent := a.requests[c.Payer], a.bytes[balance{c.Payer, c.Issues}]; {
 	case c.Decided:
 	case a.Left.Bytes <= 0 && (c.Issues || a.Left.Bytes <= -Reserve):
 		return "this front door has used its share of the operators' disks for this batch; try another operator", true
@@ -142,7 +142,7 @@ func (a *Clients) Charge(c Claim) (refund func()) {
 	add := func(sign int) {
 		*all += sign * c.Bytes
 		addTo(a.requests, c.Payer, sign*c.Count)
-		addTo(a.bytes, purse{c.Payer, c.Issues}, sign*c.Bytes)
+		addTo(a.bytes, balance{c.Payer, c.Issues}, sign*c.Bytes)
 		if addTo(a.entries, holder{third: h.third}, sign*c.Entries); h.name != "" {
 			addTo(a.entries, h, sign*c.Entries)
 		}

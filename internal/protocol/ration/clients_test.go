@@ -147,7 +147,7 @@ func TestARefundToAForgottenPayerIsNoCredit(t *testing.T) {
 	for n := range mostPayers {
 		a.Charge(Claim{Payer: fmt.Sprint(n), Count: 1, Cost: Cost{Bytes: usual, Issues: true}})
 	}
-	if refund(); a.requests["first"] != 0 || a.bytes[purse{"first", true}] != 0 {
+	if refund(); a.requests["first"] != 0 || a.bytes[balance{"first", true}] != 0 {
 		t.Errorf("it has had %d requests", a.requests["first"])
 	}
 }

@@ -19,9 +19,9 @@ import (
 // learns of an amendment from its own slices or, if it is behind, from a peer's chain or the log's.
 type amender struct {
 	*env
-	peers   *peers
-	fetcher *fetcher
-	notary  *notary
+	peers      *peers
+	fetcher    *fetcher
+	headSigner *headSigner
 
 	chain *window.Chain // it may be shorter than the newest policy's history
 
@@ -67,8 +67,8 @@ func (a *amender) follow(chain *window.Chain) {
 
 // prove extends the chain, once a quorum has signed a window that records an amendment.
 func (a *amender) prove() {
-	h := a.notary.tip()
-	if h == nil || h.Window == nil || !a.notary.isSigned(h) {
+	h := a.headSigner.tip()
+	if h == nil || h.Window == nil || !a.headSigner.isSigned(h) {
 		return
 	}
 	if p := a.state.Policy(); p.Revision() == a.chain.Len()+1 && a.newest.Pending(h.Batch) != nil {
@@ -147,7 +147,7 @@ func (a *amender) proofs() (proofs []window.Signature) {
 	if w == nil || a.state.Unproven() == 0 {
 		return nil
 	}
-	if h := a.notary.find(w.Closing.Number); h != nil {
+	if h := a.headSigner.find(w.Closing.Number); h != nil {
 		for _, s := range h.Signatures {
 			if a.state.Unproven().Has(s.Operator) {
 				proofs = append(proofs, s)

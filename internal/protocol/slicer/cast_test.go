@@ -59,7 +59,7 @@ type actor struct {
 	wakeAt time.Time
 	tasks  []Task
 
-	ordersFail bool // no ward is copied
+	ordersFail bool // no kept order is copied
 
 	lingered time.Duration // in all its lives
 

@@ -19,11 +19,11 @@ const stuckAfter = 4 * time.Second
 // comes, so any one honest peer is enough. What is older than a request's lifetime it leaps over.
 type catchup struct {
 	*env
-	peers   *peers
-	fetcher *fetcher
-	storer  *storer
-	notary  *notary
-	amender *amender
+	peers      *peers
+	fetcher    *fetcher
+	storer     *storer
+	headSigner *headSigner
+	amender    *amender
 
 	latest *window.SignedSlice // the newest that is ahead, or nil
 	target *window.SignedSlice // the one that is being worked towards
@@ -49,7 +49,7 @@ func (c *catchup) review() {
 		case (*s).InForce != c.newest.At((*s).Batch).RevisionHash():
 			*s = nil // Its signers had left, as an amendment has shown since.
 		case (*s).Number < c.next():
-			c.notary.receive(*s)
+			c.headSigner.receive(*s)
 			*s = nil
 		}
 	}
@@ -87,8 +87,8 @@ func (c *catchup) landing() uint64 {
 
 // awaitsWindow reports whether the last slice closes a batch and lacks a quorum. The log needs those signatures.
 func (c *catchup) awaitsWindow() bool {
-	tip := c.notary.tip()
-	return tip != nil && tip.Closes() && !c.notary.isSigned(tip)
+	tip := c.headSigner.tip()
+	return tip != nil && tip.Closes() && !c.headSigner.isSigned(tip)
 }
 
 func (c *catchup) repair() {
@@ -152,7 +152,7 @@ func (c *catchup) receiveOpening(o *message.Opening) {
 
 // startLeap waits for the stores to have nothing else to do.
 func (c *catchup) startLeap() {
-	if c.leap != nil && !c.leaping && !c.storer.busy && !c.notary.publishing && !c.notary.signing {
+	if c.leap != nil && !c.leaping && !c.storer.busy && !c.headSigner.publishing && !c.headSigner.signing {
 		c.leaping, c.leap.Chain = true, c.amender.chain
 		c.start(c.leap)
 	}

@@ -8,13 +8,13 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A comparer holds the past heads that peers send against the stored ones, before the notary takes them.
+// A comparer holds the past heads that peers send against the stored ones, before the headSigner takes them.
 // Their signatures do not prove them: keys that were retired one by one can come to be a quorum of a past batch.
 type comparer struct {
 	*env
-	peers  *peers
-	storer *storer
-	notary *notary
+	peers      *peers
+	storer     *storer
+	headSigner *headSigner
 
 	waiting [policy.MaxOperator + 1][]*window.SignedSlice // by sender
 	busy    bool
@@ -47,7 +47,7 @@ func (t *Compare) Run(a Archive) (err error) {
 }
 
 func (c *comparer) receive(from int, s *window.SignedSlice) {
-	if c.notary.wants(s) && len(c.waiting[from]) < message.MaxSynced {
+	if c.headSigner.wants(s) && len(c.waiting[from]) < message.MaxSynced {
 		c.waiting[from] = append(c.waiting[from], s)
 	}
 }
@@ -76,7 +76,7 @@ func (c *comparer) compared(t *Compare) {
 	for _, h := range t.heads {
 		switch {
 		case h.stored != nil && h.stored.Hash() == h.Hash():
-			c.notary.take(h.SignedSlice)
+			c.headSigner.take(h.SignedSlice)
 		case h.closed != nil && h.closed.SignedSlice().Agrees(h.Slice) != nil:
 			c.peers.accuse(h.closed.Signers()&h.Signers(), message.SliceSigned, h.closed.SignedSlice(), h.SignedSlice)
 		}

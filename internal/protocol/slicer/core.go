@@ -26,7 +26,7 @@
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
-//	heir.go     other doors' orders, until their entries are complete; wardlog.go keeps them on disk
+//	mender.go     other doors' orders, until their entries are complete; keptlog.go keeps them on disk
 //
 // The caller loops: [Core.Tick], any events, [Core.Advance], and then the Ready.
 package slicer
@@ -74,22 +74,22 @@ type Keys interface {
 // A Core is the state machine. It is for one goroutine at a time.
 type Core struct {
 	*env
-	peers    *peers
-	fetcher  *fetcher
-	storer   *storer
-	notary   *notary
-	comparer *comparer
-	amender  *amender
-	pool     *pool
-	endorser *endorser
-	voter    *voter
-	catchup  *catchup
-	backfill *backfill
-	copier   *copier
-	gossip   *gossip
-	door     *door
-	sealer   *sealer
-	heir     *heir
+	peers      *peers
+	fetcher    *fetcher
+	storer     *storer
+	headSigner *headSigner
+	comparer   *comparer
+	amender    *amender
+	pool       *pool
+	endorser   *endorser
+	voter      *voter
+	catchup    *catchup
+	backfill   *backfill
+	copier     *copier
+	gossip     *gossip
+	door       *door
+	sealer     *sealer
+	mender     *mender
 
 	snapshot uint64 // the slice of the last one written
 	// pruned is the Below of the last [Prune], and prunable what the snapshot allows.
@@ -103,19 +103,19 @@ func newCore(config Config, clock time.Time) *Core {
 	}
 	c := &Core{env: e, peers: &peers{env: e}, storer: &storer{env: e}}
 	c.fetcher = &fetcher{env: e, peers: c.peers, wants: map[mtc.Hash]*want{}}
-	c.notary = &notary{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
-	c.comparer = &comparer{env: e, peers: c.peers, storer: c.storer, notary: c.notary}
-	c.amender = &amender{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, chain: window.NewChain(config.Policy)}
+	c.headSigner = &headSigner{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
+	c.comparer = &comparer{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner}
+	c.amender = &amender{env: e, peers: c.peers, fetcher: c.fetcher, headSigner: c.headSigner, chain: window.NewChain(config.Policy)}
 	c.pool = &pool{env: e, peers: c.peers, fetcher: c.fetcher, byName: map[mtc.Hash]*held{}, charged: map[int]int{}, settled: map[mtc.Hash]uint64{}}
-	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool}
-	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, pool: c.pool, amender: c.amender}
-	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, notary: c.notary, amender: c.amender}
+	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner, pool: c.pool}
+	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, headSigner: c.headSigner, pool: c.pool, amender: c.amender}
+	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, headSigner: c.headSigner, amender: c.amender}
 	c.backfill = &backfill{env: e, peers: c.peers, fetcher: c.fetcher}
 	c.copier = &copier{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
-	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
-	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
+	c.gossip = &gossip{env: e, peers: c.peers, headSigner: c.headSigner, pool: c.pool, amender: c.amender, voter: c.voter}
+	c.door = &door{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
-	c.heir = &heir{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool, door: c.door, wards: map[request.ID]*ward{}}
+	c.mender = &mender{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner, pool: c.pool, door: c.door, keptOrders: map[request.ID]*keptOrder{}}
 	c.endorser.own = func(r *message.Reply) { c.sealer.receiveReply(e.Self, r) }
 	return c
 }
@@ -141,18 +141,18 @@ func (c *Core) Advance() Ready {
 	if c.catchup.startLeap(); c.catchup.leap == nil {
 		c.storer.store()
 		c.comparer.compare()
-		c.notary.sign()
-		c.notary.publish(c.amender.chain)
+		c.headSigner.sign()
+		c.headSigner.publish(c.amender.chain)
 		c.saveIfDue()
 	}
-	c.heir.review()
+	c.mender.review()
 	c.prune()
 	c.door.answer()
 	c.door.prepare(c.sealer.room())
 	c.endorser.examine()
 
 	c.pool.repair()
-	c.notary.repair()
+	c.headSigner.repair()
 	c.amender.repair()
 	c.catchup.repair()
 	c.backfill.repair()
@@ -193,7 +193,7 @@ func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) 
 	closed := state.Batch() > c.state.Batch()
 	c.state, c.enteredAt = state, c.now
 	c.amender.learn(state.Policy())
-	c.notary.open()
+	c.headSigner.open()
 	c.pool.settle(settled, proof == nil)
 	c.voter.open(proof)
 	if closed {
@@ -213,7 +213,7 @@ func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) 
 // land goes on from a state that the stores have, with no slice before it in memory.
 func (c *Core) land(state *apply.State) {
 	c.storer.stored, c.storer.queue, c.storer.closed = state, nil, state.Batch()
-	c.notary.heads, c.notary.synced, c.notary.published = nil, nil, 0
+	c.headSigner.heads, c.headSigner.synced, c.headSigner.published = nil, nil, 0
 	c.snapshot = state.Number()
 	c.enter(state, nil, nil)
 }
@@ -257,18 +257,18 @@ func (c *Core) Done(task Task, err error) {
 		c.sealer.pack(c.door.prepared(t))
 	case *Examine:
 		c.endorser.examined(t)
-		c.heir.examined(t)
+		c.mender.examined(t)
 	case *Inherit:
-		c.heir.inherited(t)
+		c.mender.inherited(t)
 	case *Append:
 		c.storer.appended(t)
 		c.door.appended(t)
-		c.heir.appended(t)
+		c.mender.appended(t)
 		c.replayPages()
 	case *Sign:
-		c.notary.signed(t)
+		c.headSigner.signed(t)
 	case *Publish:
-		c.notary.logged(t)
+		c.headSigner.logged(t)
 		c.door.stir()
 	case *Follow:
 		c.Log.Info("leapt ahead", "from_batch", c.state.Batch(), "to_batch", t.state.Batch())
@@ -276,7 +276,7 @@ func (c *Core) Done(task Task, err error) {
 		c.land(t.state)
 		c.door.leapt()
 		c.backfill.leapt()
-		c.notary.receive(t.Signed.SignedSlice())
+		c.headSigner.receive(t.Signed.SignedSlice())
 		c.save()
 	case *Compare:
 		c.comparer.compared(t)

@@ -20,9 +20,9 @@ import (
 // a time: idle, in a [Prepare], or in a parcel. One that the log has is also watched for signatures.
 type door struct {
 	*env
-	peers  *peers
-	storer *storer
-	notary *notary
+	peers      *peers
+	storer     *storer
+	headSigner *headSigner
 
 	tickets map[request.ID]*ticket
 	idle    []*ticket
@@ -298,11 +298,11 @@ func (d *door) answer() {
 	if reachable := d.peers.reachable(); reachable != d.reachable {
 		d.reachable, d.stirred = reachable, true
 	}
-	if !d.stirred || len(d.notary.synced) == 0 {
+	if !d.stirred || len(d.headSigner.synced) == 0 {
 		return
 	}
 	d.stirred = false
-	all := d.notary.signatures()
+	all := d.headSigner.signatures()
 	last := all.Last()
 	d.watched = slices.DeleteFunc(d.watched, func(t *ticket) bool {
 		switch {
@@ -337,7 +337,7 @@ func (d *door) judge(t *ticket, all Signatures) {
 // bestOf returns a request's first complete entry, or else its first, as [synced.best] finds it.
 func (d *door) bestOf(t *ticket) (e Entry, signed *window.SignedSlice, missing policy.Set) {
 	for i, candidate := range t.entries {
-		s, m := d.notary.synced.best(d.newest, candidate)
+		s, m := d.headSigner.synced.best(d.newest, candidate)
 		if complete := isComplete(d.newest, candidate, m); complete || i == 0 {
 			if e, signed, missing = candidate, s, m; complete {
 				break

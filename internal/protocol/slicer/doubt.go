@@ -18,13 +18,13 @@ const maxRenegedOn = 1 << 13
 
 // doubts reports whether an operator has lately left an entry short, or has signed none of the heads that are kept.
 func (s *sealer) doubts(operator int) bool {
-	signs := len(s.door.notary.synced) == 0 || s.hasSigned(operator, 0)
+	signs := len(s.door.headSigner.synced) == 0 || s.hasSigned(operator, 0)
 	return !signs || s.now.Before(s.doubted[operator])
 }
 
 // hasSigned reports whether an operator has signed a head that is kept, with that number or a later one.
 func (s *sealer) hasSigned(operator int, from uint64) bool {
-	return slices.ContainsFunc(s.door.notary.synced, func(h *window.SignedSlice) bool { return h.Number >= from && h.Signers().Has(operator) })
+	return slices.ContainsFunc(s.door.headSigner.synced, func(h *window.SignedSlice) bool { return h.Number >= from && h.Signers().Has(operator) })
 }
 
 // noteReneging finds the peers for want of whose yes a request that they passed falls short. If they

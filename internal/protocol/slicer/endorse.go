@@ -16,10 +16,10 @@ const maxExamined = 4 * seal.MaxItems
 // An endorser answers the doors' parcels. Each door has its own turn, so none can hold up another.
 type endorser struct {
 	*env
-	peers  *peers
-	storer *storer
-	notary *notary
-	pool   *pool
+	peers      *peers
+	storer     *storer
+	headSigner *headSigner
+	pool       *pool
 
 	queue []*held
 	busy  policy.Set // the doors whose parcels a task has
@@ -68,7 +68,7 @@ func (e *endorser) examine() {
 		return
 	}
 	for door := range (e.inForce().Members() &^ e.busy).All() {
-		t, count := &Examine{Policy: e.newest, Clock: e.clock, Slice: e.storer.stored.Number(), Endings: e.storer.stored.Endings().Count, synced: e.notary.synced}, 0
+		t, count := &Examine{Policy: e.newest, Clock: e.clock, Slice: e.storer.stored.Number(), Endings: e.storer.stored.Endings().Count, synced: e.headSigner.synced}, 0
 		t.OnlyHeld, t.date = e.isFirst() && e.isLate(), e.endorsementDate(e.clock)
 		e.queue = slices.DeleteFunc(e.queue, func(h *held) bool {
 			if h.Door != door || h.Batch != e.state.Batch() || count >= maxExamined {

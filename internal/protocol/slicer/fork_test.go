@@ -46,8 +46,8 @@ func TestAForkIsKeptAsEvidenceAndNotFollowed(t *testing.T) {
 	rival := own
 	rival.Proposal[0]++
 	c.forge(4, 1, message.SliceSigned, c.signedBy(rival, 2, 3, 4))
-	if c.settle(); len(c.op(1).proofs) != 1 || *c.op(1).core.notary.tip().Slice != own {
-		t.Fatalf("it keeps %d proofs, and stands at %+v", len(c.op(1).proofs), c.op(1).core.notary.tip().Slice)
+	if c.settle(); len(c.op(1).proofs) != 1 || *c.op(1).core.headSigner.tip().Slice != own {
+		t.Fatalf("it keeps %d proofs, and stands at %+v", len(c.op(1).proofs), c.op(1).core.headSigner.tip().Slice)
 	}
 	if f, err := evidence.Check(c.founding, message.NewVerifier(), c.op(1).proofs[0]); err != nil || f.Operators != set(2, 3, 4) {
 		t.Errorf("the proof shows %v, %v", f, err)

@@ -18,11 +18,11 @@ const (
 // missed, and serves what it asks for. Lost messages, restarts and lost disks are all mended so.
 type gossip struct {
 	*env
-	peers   *peers
-	notary  *notary
-	pool    *pool
-	amender *amender
-	voter   *voter
+	peers      *peers
+	headSigner *headSigner
+	pool       *pool
+	amender    *amender
+	voter      *voter
 
 	beatAt time.Time
 	last   message.Pulse // as every peer was told
@@ -56,13 +56,13 @@ func (g *gossip) beat() {
 func (g *gossip) pulse() message.Pulse {
 	s := message.Pulse{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Recovering: !g.peers.acts(), Waiting: g.peers.acts() && g.voter.needsSlice(),
-		Next: g.next(), Published: g.notary.published, Amendments: g.amender.chain.Len(), Offer: g.amender.offerName(),
-		Clock: g.clock, Windows: g.notary.storer.closed,
+		Next: g.next(), Published: g.headSigner.published, Amendments: g.amender.chain.Len(), Offer: g.amender.offerName(),
+		Clock: g.clock, Windows: g.headSigner.storer.closed,
 	}
-	if tip := g.notary.tip(); tip != nil {
+	if tip := g.headSigner.tip(); tip != nil {
 		s.Signers = tip.Signers()
 	}
-	for _, h := range g.notary.synced[max(0, len(g.notary.synced)-message.MaxSynced):] {
+	for _, h := range g.headSigner.synced[max(0, len(g.headSigner.synced)-message.MaxSynced):] {
 		s.Synced = append(s.Synced, summarize(h))
 	}
 	return s
@@ -100,7 +100,7 @@ func (g *gossip) missedBy(p *remote) (messages [][]byte) {
 	v, s := g.voter, p.pulse
 	// It made its pulse after all that this operator sent up to that round had reached it, or been lost.
 	saw := func(round uint64) bool { return s.Recovering || s.Echo.Boot == g.Boot && s.Echo.Serial > round }
-	if s.Next+1 == g.next() && v.last != nil && saw(g.notary.changed) {
+	if s.Next+1 == g.next() && v.last != nil && saw(g.headSigner.changed) {
 		messages = append(messages, frame(message.SliceVotes, v.last))
 	}
 	if !v.active || s.Next > g.next() || !saw(v.began+1) {
@@ -144,7 +144,7 @@ func (g *gossip) named(name mtc.Hash) []byte {
 		return frame(message.SliceOffer, g.amender.offered)
 	}
 	// A signature of this operator's alone may have come back from a peer. It leaves only after the recovery, as a new one would.
-	if s := g.notary.named(name); s != nil && (g.peers.recovered || s.Signers() != only(g.Self)) {
+	if s := g.headSigner.named(name); s != nil && (g.peers.recovered || s.Signers() != only(g.Self)) {
 		return frame(message.SliceSigned, s)
 	}
 	return nil

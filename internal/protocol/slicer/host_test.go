@@ -22,27 +22,27 @@ import (
 
 // A disk is all that an actor has synced. It is the Archive.
 type disk struct {
-	wal       []Write
-	steps     map[uint64]Step
-	openings  map[uint64][]byte // by the batch that closed
-	windows   map[uint64]*window.Signed
-	stamps    map[request.ID]uint64
-	wards     map[seal.Ward]*request.Request
-	endings   *endingtest.Store
-	leaps     int
-	tiles     map[uint64][]apply.Record // only where a test puts them
-	before    map[uint64]mtc.Hash       // the chain before each of those, unless it is the first of its batch
-	gap       apply.Gap                 // likewise
-	unindexed bool                      // no request is ever found, which is right if each comes once
-	wholeFrom uint64                    // the first batch that is neither leapt over nor dropped
+	wal        []Write
+	steps      map[uint64]Step
+	openings   map[uint64][]byte // by the batch that closed
+	windows    map[uint64]*window.Signed
+	stamps     map[request.ID]uint64
+	keptOrders map[seal.KeptOrder]*request.Request
+	endings    *endingtest.Store
+	leaps      int
+	tiles      map[uint64][]apply.Record // only where a test puts them
+	before     map[uint64]mtc.Hash       // the chain before each of those, unless it is the first of its batch
+	gap        apply.Gap                 // likewise
+	unindexed  bool                      // no request is ever found, which is right if each comes once
+	wholeFrom  uint64                    // the first batch that is neither leapt over nor dropped
 }
 
 func newDisk() *disk {
-	return &disk{endings: new(endingtest.Store), steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}, wards: map[seal.Ward]*request.Request{}}
+	return &disk{endings: new(endingtest.Store), steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}, keptOrders: map[seal.KeptOrder]*request.Request{}}
 }
 
 func (d *disk) backup() *disk {
-	return &disk{endings: d.endings.Clone(), wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps), wards: maps.Clone(d.wards)}
+	return &disk{endings: d.endings.Clone(), wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps), keptOrders: maps.Clone(d.keptOrders)}
 }
 
 func (d *disk) Head(slice uint64) (*window.Slice, error) {

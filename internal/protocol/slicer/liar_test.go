@@ -99,7 +99,7 @@ func TestAFalseHeadOfRetiredKeysIsNotTaken(t *testing.T) {
 	forged.Proposal[0]++
 	c.forge(4, 3, message.SliceSigned, c.signedBy(forged, 1, 2, 4))
 	c.settle()
-	for _, h := range c.op(3).core.notary.heads {
+	for _, h := range c.op(3).core.headSigner.heads {
 		if h.hash == forged.Hash() {
 			t.Fatal("it has taken the head")
 		}

@@ -75,7 +75,7 @@ func (v *voter) dated(earliest time.Time) time.Time {
 
 // needsSlice reports whether this operator does. In an idle log, it would otherwise stay forgetful for a third close.
 func (v *voter) needsSlice() bool {
-	return v.pool.isWaiting() || v.notary.fresh == 1 && v.state.Head().Closes()
+	return v.pool.isWaiting() || v.headSigner.fresh == 1 && v.state.Head().Closes()
 }
 
 // isAwaited reports whether any operator needs a slice, though it may be empty. They share that, since

@@ -125,7 +125,7 @@ func (c *Core) receiveSigned(from int, s *window.SignedSlice) {
 	if s.Number >= c.next() {
 		c.catchup.receiveSigned(s)
 	} else {
-		c.notary.receive(s)
+		c.headSigner.receive(s)
 		c.comparer.receive(from, s)
 	}
 }
@@ -170,7 +170,7 @@ func (c *Core) receiveChanges(links message.Changes, revision int) {
 			c.decide(state, &message.Outcome{Change: link.Change, Head: state.Head().Hash()})
 		}
 		if s := link.Signed; s != nil && s.Number < c.next() && revision >= c.newest.At(s.Batch).Revision() {
-			c.notary.receive(s)
+			c.headSigner.receive(s)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func TestNothingIsSaidBeforeRecoveryEnds(t *testing.T) {
 	}
 	c.op(1).issue()
 	c.lose = nil
-	if c.wait(time.Second); c.op(7).summary().Recovering || !c.op(1).core.notary.tip().Signers().Has(7) {
+	if c.wait(time.Second); c.op(7).summary().Recovering || !c.op(1).core.headSigner.tip().Signers().Has(7) {
 		t.Error("it has not recovered, and signed")
 	}
 }

@@ -40,10 +40,10 @@ func TestOneThatSignsAgainMayValidateTheNextEntry(t *testing.T) {
 		for _, operator := range signers {
 			head.Signatures = append(head.Signatures, window.Signature{Operator: operator})
 		}
-		d.notary.synced = append(d.notary.synced, head)
+		d.headSigner.synced = append(d.headSigner.synced, head)
 	}
 	short := &ticket{entries: []Entry{{Index: 256, Door: 1, Validators: set(1, 2, 3, 4, 5)}}}
-	if d.judge(short, Signatures{synced: d.notary.synced}); !short.gains(d.newest, set(1, 2, 5, 6, 7)) {
+	if d.judge(short, Signatures{synced: d.headSigner.synced}); !short.gains(d.newest, set(1, 2, 5, 6, 7)) {
 		t.Errorf("a second entry must do without %v", short.missing)
 	}
 }

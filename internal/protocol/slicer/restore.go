@@ -18,7 +18,7 @@ const snapshotEvery = 32
 
 // saveIfDue waits for a quorum's signatures. If the index is lost, peers must be able to give it up to the snapshot.
 func (c *Core) saveIfDue() {
-	if c.notary.published < c.storer.stored.Number() {
+	if c.headSigner.published < c.storer.stored.Number() {
 		return
 	}
 	if s := c.storer; s.stored.Number() >= c.snapshot+snapshotEvery && s.closed == s.stored.Batch() && c.amender.proves(s.stored) {
@@ -34,21 +34,21 @@ func (c *Core) save() {
 	c.amender.saveChain(0)
 	c.amender.saveOffer()
 	c.write(c.next(), mtc.Hash{}, frame(message.SliceSnapshot, state))
-	for _, h := range c.notary.heads {
-		if c.notary.isSigned(h) {
-			c.notary.save(h)
+	for _, h := range c.headSigner.heads {
+		if c.headSigner.isSigned(h) {
+			c.headSigner.save(h)
 		}
 	}
-	c.heir.list(c.heir.parcels...)
+	c.mender.list(c.mender.parcels...)
 	c.prunable, c.needsSync = back(c.snapshot, c.newest.Lapse()), true
 }
 
-// prune spares the parcels that wards need.
+// prune spares the parcels that kept orders need.
 func (c *Core) prune() {
 	if c.pruned >= c.prunable {
 		return
 	}
-	if below := min(c.prunable, c.heir.oldestParcel()); below > c.pruned {
+	if below := min(c.prunable, c.mender.oldestParcel()); below > c.pruned {
 		c.pruned = below
 		c.start(&Prune{Below: below})
 	}
@@ -81,7 +81,7 @@ func Restore(config Config, clock time.Time, writes []Write) (*Core, error) {
 		}
 	}
 	if err == nil {
-		err = c.heir.restore(writes)
+		err = c.mender.restore(writes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the write-ahead log: %w", err)
@@ -196,11 +196,11 @@ func (c *Core) restoreOutcome(o *message.Outcome) error {
 // restoreSigned takes signatures. Those on a close that is being replayed go to the log again, with its window.
 func (c *Core) restoreSigned(s *window.SignedSlice) {
 	for _, step := range c.storer.queue {
-		if step.Closes() && step.After.Number() == s.Number && c.notary.find(s.Number) == nil {
-			c.notary.insert(s).Window = step.After.Window()
+		if step.Closes() && step.After.Number() == s.Number && c.headSigner.find(s.Number) == nil {
+			c.headSigner.insert(s).Window = step.After.Window()
 		}
 	}
-	c.notary.take(s)
+	c.headSigner.take(s)
 }
 
 // restoreParcel takes even one that is settled, since a locked proposal may list it again.

@@ -14,9 +14,9 @@ import (
 // lateSlices is for how many slices a head is kept in any case, for signatures that come late.
 const lateSlices = 8
 
-// A notary takes decided heads through their signatures and their publication. It keeps a head only while
+// A headSigner takes decided heads through their signatures and their publication. It keeps a head only while
 // no later one has all its signers, so it has a few dozen at most, however many slices there have been.
-type notary struct {
+type headSigner struct {
 	*env
 	peers   *peers
 	fetcher *fetcher
@@ -39,7 +39,7 @@ type head struct {
 	rivals []*window.SignedSlice
 }
 
-func (n *notary) find(number uint64) *head {
+func (n *headSigner) find(number uint64) *head {
 	if i := slices.IndexFunc(n.heads, func(h *head) bool { return h.Number == number }); i >= 0 {
 		return n.heads[i]
 	}
@@ -47,12 +47,12 @@ func (n *notary) find(number uint64) *head {
 }
 
 // tip returns the head of the last slice, or nil at slice 0.
-func (n *notary) tip() *head { return n.find(n.state.Number()) }
+func (n *headSigner) tip() *head { return n.find(n.state.Number()) }
 
-func (n *notary) isSigned(h *head) bool { return len(h.Signatures) >= n.newest.Quorum }
+func (n *headSigner) isSigned(h *head) bool { return len(h.Signatures) >= n.newest.Quorum }
 
 // open begins to gather signatures on the last slice. Those on an earlier one are of no use without a quorum.
-func (n *notary) open() {
+func (n *headSigner) open() {
 	n.changed = n.peers.serial
 	n.heads = slices.DeleteFunc(n.heads, func(h *head) bool { return !n.isSigned(h) })
 	if last := n.state.Head(); last != nil {
@@ -64,8 +64,8 @@ func (n *notary) open() {
 	}
 }
 
-// receive takes good signatures on a head whose number has been decided, if the notary keeps that one.
-func (n *notary) receive(s *window.SignedSlice) {
+// receive takes good signatures on a head whose number has been decided, if the headSigner keeps that one.
+func (n *headSigner) receive(s *window.SignedSlice) {
 	h := n.find(s.Number)
 	switch {
 	case h == nil:
@@ -86,7 +86,7 @@ func (n *notary) receive(s *window.SignedSlice) {
 	}
 }
 
-func (n *notary) noteRival(h *head, s *window.SignedSlice) {
+func (n *headSigner) noteRival(h *head, s *window.SignedSlice) {
 	news := s.Signers()
 	for _, rival := range h.rivals {
 		news &^= rival.Signers()
@@ -99,17 +99,17 @@ func (n *notary) noteRival(h *head, s *window.SignedSlice) {
 	}
 }
 
-func (n *notary) accuse(h *head, s *window.SignedSlice) {
+func (n *headSigner) accuse(h *head, s *window.SignedSlice) {
 	n.peers.accuse(h.Signers()&s.Signers(), message.SliceSigned, h.SignedSlice, s)
 }
 
 // wants reports whether a past head would be worth keeping, if it is true.
-func (n *notary) wants(s *window.SignedSlice) bool {
+func (n *headSigner) wants(s *window.SignedSlice) bool {
 	return n.find(s.Number) == nil && len(s.Signatures) >= n.newest.Quorum && n.lacks(summarize(s))
 }
 
 // take is receive for a head that is known to be true.
-func (n *notary) take(s *window.SignedSlice) {
+func (n *headSigner) take(s *window.SignedSlice) {
 	if n.wants(s) {
 		n.save(n.insert(s))
 	} else {
@@ -118,19 +118,19 @@ func (n *notary) take(s *window.SignedSlice) {
 }
 
 // insert adds a head that is older than the tip.
-func (n *notary) insert(s *window.SignedSlice) *head {
+func (n *headSigner) insert(s *window.SignedSlice) *head {
 	h := &head{Head: Head{SignedSlice: s}, hash: s.Hash()}
 	n.heads = slices.Insert(n.heads, slices.IndexFunc(n.heads, func(h *head) bool { return h.Number > s.Number }), h)
 	n.published = max(n.published, s.Number)
 	return h
 }
 
-func (n *notary) save(h *head) {
+func (n *headSigner) save(h *head) {
 	n.write(n.next(), mtc.Hash{}, frame(message.SliceSigned, h.SignedSlice))
 }
 
 // lacks reports whether signatures on a decided head would add anything.
-func (n *notary) lacks(s message.Synced) bool {
+func (n *headSigner) lacks(s message.Synced) bool {
 	return s.Number <= n.state.Number() && s.Batch >= n.horizon(n.state.Batch()) &&
 		!slices.ContainsFunc(n.heads, func(h *head) bool { return covers(n.newest, summarize(h.SignedSlice), s) })
 }
@@ -138,7 +138,7 @@ func (n *notary) lacks(s message.Synced) bool {
 // sign signs the newest head, and before it the newest window. This is the sign-once guard: those are
 // heads that the core has decided or a quorum has signed, and the record of that is synced before the
 // task starts. The record has the slice's entries, so the stores need not have them yet.
-func (n *notary) sign() {
+func (n *headSigner) sign() {
 	if n.signing || !n.peers.recovered || n.state.Head() == nil {
 		return
 	}
@@ -156,7 +156,7 @@ func (n *notary) sign() {
 }
 
 // dateFor returns the time of a checkpoint's signature, which says that the signer knows of no larger log.
-func (n *notary) dateFor(h *head) time.Time {
+func (n *headSigner) dateFor(h *head) time.Time {
 	if h.Number < n.state.Number() {
 		return time.Time{}
 	}
@@ -166,7 +166,7 @@ func (n *notary) dateFor(h *head) time.Time {
 	return n.clock
 }
 
-func (n *notary) signed(t *Sign) {
+func (n *headSigner) signed(t *Sign) {
 	s := &window.SignedSlice{Slice: t.Head, Signatures: []window.Signature{t.Signature}}
 	if n.signing = false; t.Head.Number >= n.peers.unheard {
 		n.fresh++
@@ -176,7 +176,7 @@ func (n *notary) signed(t *Sign) {
 }
 
 // unlogged returns the heads that have signatures for the log.
-func (n *notary) unlogged() (heads []Head) {
+func (n *headSigner) unlogged() (heads []Head) {
 	for _, h := range n.heads {
 		if n.isSigned(h) && h.logged != h.SignedSlice && h.Number <= n.storer.stored.Number() {
 			heads = append(heads, h.Head)
@@ -185,14 +185,14 @@ func (n *notary) unlogged() (heads []Head) {
 	return heads
 }
 
-func (n *notary) publish(chain *window.Chain) {
+func (n *headSigner) publish(chain *window.Chain) {
 	if heads := n.unlogged(); len(heads) > 0 && !n.publishing {
 		n.publishing = true
 		n.start(&Publish{Heads: heads, Chain: chain})
 	}
 }
 
-func (n *notary) logged(t *Publish) {
+func (n *headSigner) logged(t *Publish) {
 	n.publishing = false
 	for _, s := range t.Heads {
 		if n.find(s.Number).logged = s.SignedSlice; s.Closes() {
@@ -202,7 +202,7 @@ func (n *notary) logged(t *Publish) {
 	n.prune()
 }
 
-func (n *notary) prune() {
+func (n *headSigner) prune() {
 	var kept []*head
 	n.synced = nil
 	oldest := min(n.horizon(n.storer.stored.Batch()), n.oldestOrder) // An order must be known to be complete for as long as it could be mended.
@@ -231,7 +231,7 @@ func signedName(p *policy.Policy, slice uint64) mtc.Hash {
 }
 
 // named returns the signatures that have a name, if they are here.
-func (n *notary) named(name mtc.Hash) *window.SignedSlice {
+func (n *headSigner) named(name mtc.Hash) *window.SignedSlice {
 	newest := name == signedName(n.newest, 0)
 	for _, h := range n.heads {
 		if len(h.Signatures) > 0 && (newest && h.Number == n.published || name == signedName(n.newest, h.Number)) {
@@ -242,7 +242,7 @@ func (n *notary) named(name mtc.Hash) *window.SignedSlice {
 }
 
 // repair fetches the signatures that peers announce and this operator lacks.
-func (n *notary) repair() {
+func (n *headSigner) repair() {
 	tip := n.tip()
 	for _, p := range n.peers.all {
 		want := func(slice uint64) {

@@ -24,7 +24,7 @@ type announcement struct {
 	heads []message.Synced
 }
 
-func (n *notary) signatures() Signatures {
+func (n *headSigner) signatures() Signatures {
 	s := Signatures{
 		policy: n.newest, members: n.inForce().Members(), self: n.Self, synced: n.synced,
 		heads: make([]*window.Slice, len(n.heads)), peers: make([]announcement, len(n.peers.all)),

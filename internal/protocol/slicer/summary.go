@@ -89,16 +89,16 @@ type Held struct {
 func (c *Core) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Up: c.peers.inTouch(),
-		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.notary.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),
+		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.headSigner.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),
 		Endings: c.storer.stored.Endings(), LacksEndings: !c.copier.isDone(), ShareUsed: c.state.ShareUsed(c.Self),
-		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
+		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.headSigner.published,
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
-		Head: c.state.Head(), Window: c.state.Window(), Signatures: c.notary.signatures(), Confirmed: c.peers.confirmed,
+		Head: c.state.Head(), Window: c.state.Window(), Signatures: c.headSigner.signatures(), Confirmed: c.peers.confirmed,
 		Held: Held{
 			Requests: len(c.door.tickets), Packs: len(c.sealer.packs), Parcels: len(c.pool.all), Settled: len(c.pool.settled),
 			Unexamined: len(c.endorser.queue), Candidates: len(c.voter.candidates), Unstored: len(c.storer.queue),
-			Heads: len(c.notary.heads), Trail: len(c.catchup.trail), Wants: len(c.fetcher.wants),
+			Heads: len(c.headSigner.heads), Trail: len(c.catchup.trail), Wants: len(c.fetcher.wants),
 		},
 	}
 	for _, p := range c.peers.all {

@@ -21,7 +21,7 @@ type ticket struct {
 	reasons   []Reason // each operator's last answer, if that was a no
 	told      Stage
 	ended     bool
-	adopted   bool // it is another door's: see [heir]
+	adopted   bool // it is another door's: see [mender]
 
 	epoch     int  // in which it was last looked up
 	spent     bool // it cannot be packed in this batch
@@ -117,10 +117,10 @@ func (t *ticket) gains(p *policy.Policy, validators policy.Set) bool {
 
 // measure takes a request with no complete entry, and returns one that is still to be signed. If there is none, it notes that all are short.
 func (d *door) measure(t *ticket) (awaited *Entry) {
-	last := d.notary.synced[len(d.notary.synced)-1]
+	last := d.headSigner.synced[len(d.headSigner.synced)-1]
 	t.missing, t.spares = 0, 0
 	for i, e := range t.entries {
-		switch signed, missing := d.notary.synced.best(d.newest, e); {
+		switch signed, missing := d.headSigner.synced.best(d.newest, e); {
 		case signed != nil:
 			t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
 		case d.awaitsClose(e) && d.isLastChance(t, e) && !t.gains(d.newest, e.Validators&d.reachable):

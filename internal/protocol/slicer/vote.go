@@ -15,11 +15,11 @@ import (
 // A voter takes the next slice to its decision. It is the agree.Host, and propose.go has the rest of it.
 type voter struct {
 	*env
-	peers   *peers
-	fetcher *fetcher
-	notary  *notary
-	pool    *pool
-	amender *amender
+	peers      *peers
+	fetcher    *fetcher
+	headSigner *headSigner
+	pool       *pool
+	amender    *amender
 
 	last agree.Votes     // the precommits that decided the last slice, if they did
 	past *agree.Instance // the one before this ballot's, for evidence
@@ -131,7 +131,7 @@ func (v *voter) receiveLate(m *message.Message) {
 // vote takes part in a slice only once a quorum has signed the one before. So whoever
 // has decided a slice knows that all before it are published.
 func (v *voter) vote() {
-	if v.peers.acts() && v.notary.published == v.state.Number() {
+	if v.peers.acts() && v.headSigner.published == v.state.Number() {
 		v.join()
 		if wake := v.agreement.Advance(v.now, v); !wake.IsZero() {
 			v.due(wake)

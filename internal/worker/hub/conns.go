@@ -22,9 +22,9 @@ func (l strangers) Accept() (net.Conn, error) {
 	return &source.Stranger{Conn: conn}, nil
 }
 
-// receive keeps a new connection in the lobby until it has shown whose it is.
+// receive keeps a new connection pending until it has shown whose it is.
 func (h *Hub) receive(ctx context.Context, conn net.Conn) context.Context {
-	handshake, end := h.lobby.Enter(ctx, source.Of(conn.RemoteAddr().String()), handshakeTimeout)
+	handshake, end := h.pendingConns.Enter(ctx, source.Of(conn.RemoteAddr().String()), handshakeTimeout)
 	spare := context.AfterFunc(handshake, func() { cut(conn) })
 	h.guests.Store(conn, func() {
 		spare()
@@ -47,7 +47,7 @@ func (h *Hub) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// welcome takes a connection from the lobby, and reports whether it has charged it to its worker.
+// welcome takes a pending connection, and reports whether it has charged it to its worker.
 func (h *Hub) welcome(conn *tls.Conn) bool {
 	leave, isNew := h.guests.LoadAndDelete(conn)
 	if !isNew {

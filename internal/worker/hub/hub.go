@@ -42,14 +42,14 @@ type Config struct {
 
 // A Hub is safe for concurrent use, once its handlers are set.
 type Hub struct {
-	config     Config
-	log        *slog.Logger
-	mux        http.ServeMux
-	roster     atomic.Pointer[credential.Roster]
-	complaints rate.Sometimes
-	forClients map[string]int64 // the memory of each path that carries clients' calls
-	forLinks   map[string]func(context.Context, *tls.Conn)
-	lobby      source.Lobby
+	config       Config
+	log          *slog.Logger
+	mux          http.ServeMux
+	roster       atomic.Pointer[credential.Roster]
+	complaints   rate.Sometimes
+	forClients   map[string]int64 // the memory of each path that carries clients' calls
+	forLinks     map[string]func(context.Context, *tls.Conn)
+	pendingConns source.PendingConns
 	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
 	guests, conns sync.Map
 	// strays has, by name, when a worker last called a path that this release lacks.

@@ -18,8 +18,8 @@ import (
 func TestAKeyThatTheWorkerKnowsSavesTheQuestionAndNoCheck(t *testing.T) {
 	t.Parallel()
 	_, former, _ := ed25519.GenerateKey(nil)
-	_, heir, _ := ed25519.GenerateKey(nil)
-	keys := map[string]ed25519.PrivateKey{"former": former, "heir": heir}
+	_, mender, _ := ed25519.GenerateKey(nil)
+	keys := map[string]ed25519.PrivateKey{"former": former, "mender": mender}
 	w := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
 		v := acme.RelayOf(r.Context()).(*relayedCall)
 		vouched := v.Vouches(must(x509.MarshalPKIXPublicKey(keys[r.URL.RawQuery].Public())))
@@ -28,10 +28,10 @@ func TestAKeyThatTheWorkerKnowsSavesTheQuestionAndNoCheck(t *testing.T) {
 	for i, step := range []struct{ present, signer, want string }{
 		{"former", "former", "vouched true, asked true"},
 		{"former", "former", "vouched true, asked false"},
-		{"former", "heir", "vouched false, asked true"},
-		{"heir", "former", "vouched false, asked true"},
-		{"heir", "heir", "vouched true, asked true"},
-		{"heir", "heir", "vouched true, asked false"},
+		{"former", "mender", "vouched false, asked true"},
+		{"mender", "former", "vouched false, asked true"},
+		{"mender", "mender", "vouched true, asked true"},
+		{"mender", "mender", "vouched true, asked false"},
 	} {
 		if got := w.post(bothWays[0]+"?"+step.present, sign(keys[step.signer])); got.body != step.want {
 			t.Errorf("call %d, %+v: got %q", i, step, got.body)

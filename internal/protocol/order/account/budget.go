@@ -9,16 +9,16 @@ import (
 
 // Anyone can make up keys without end, so what each operator has this one store in a
 // period is capped. An honest operator passes on what liars gave it. That must not stop
-// its own clients, so each has several purses, and a new account or change waits on
+// its own clients, so each has several budgets, and a new account or change waits on
 // none that another operator can empty.
-type purse uint8
+type budgetKind uint8
 
 const (
-	pulled   purse = iota // what was copied from its feed
-	offered               // what it offered, as the front door
-	answered              // what it said of the keys that this operator asked about
-	forged                // contacts that do not verify; an honest peer sends none
-	purses
+	pulled   budgetKind = iota // what was copied from its feed
+	offered                    // what it offered, as the front door
+	answered                   // what it said of the keys that this operator asked about
+	forged                     // contacts that do not verify; an honest peer sends none
+	budgetKinds
 )
 
 const (
@@ -40,13 +40,13 @@ var ErrFull = errors.New("this operator has made as many changes to accounts as 
 
 var errOverBudget = errors.New("the peer has sent too many new records in this period")
 
-// A spending is what has gone from each purse, and when they were last renewed. They refill all at once, where a rate would trickle.
+// A spending is what has gone from each budget, and when they were last renewed. They refill all at once, where a rate would trickle.
 type spending struct {
 	since time.Duration
-	spent [policy.MaxOperator + 1][purses]uint64
+	spent [policy.MaxOperator + 1][budgetKinds]uint64
 }
 
-func (m *Machine) allowance(of int, p purse) uint64 {
+func (m *Machine) allowance(of int, p budgetKind) uint64 {
 	whole := budgetUnit * min(max(m.Policy.Capacity, leastBudget), mostBudget)
 	if m.Large || m.Cramped {
 		whole = min(whole, budgetUnit*mostWhenLarge)
@@ -65,12 +65,12 @@ func (m *Machine) allowance(of int, p purse) uint64 {
 	return whole
 }
 
-// renewBudget begins a period. Records are kept for ever, so once the store is large a purse
+// renewBudget begins a period. Records are kept for ever, so once the store is large a budget
 // refills only slowly. One that is emptied every period then gets little, and the others stay full.
 func (m *Machine) renewBudget() {
 	m.budget.since = m.now
 	for of := range m.budget.spent {
-		for p := range purses {
+		for p := range budgetKinds {
 			spent := &m.budget.spent[of][p]
 			if m.Large && !m.Cramped && p != forged {
 				*spent = min(*spent, m.allowance(of, p)) // which may have been larger
@@ -82,9 +82,11 @@ func (m *Machine) renewBudget() {
 	}
 }
 
-func (m *Machine) isSpent(of int, p purse) bool { return m.budget.spent[of][p] >= m.allowance(of, p) }
+func (m *Machine) isSpent(of int, p budgetKind) bool {
+	return m.budget.spent[of][p] >= m.allowance(of, p)
+}
 
-func (m *Machine) spend(of int, p purse, cost int) { m.budget.spent[of][p] += uint64(cost) }
+func (m *Machine) spend(of int, p budgetKind, cost int) { m.budget.spent[of][p] += uint64(cost) }
 
 // IsShort reports whether this front door has used half of what it may in this period.
 func (m *Machine) IsShort() bool {

@@ -31,8 +31,8 @@ func (m *Machine) isAheadOfPeers(date int64) bool {
 	return refusers > m.Policy.Faults()
 }
 
-// merge adds what another copy of a record has to this operator's own, if a purse can pay for it.
-func (m *Machine) merge(from int, p purse, theirs Record) error {
+// merge adds what another copy of a record has to this operator's own, if a budget can pay for it.
+func (m *Machine) merge(from int, p budgetKind, theirs Record) error {
 	r, err := m.record(theirs.ID)
 	if err != nil || theirs.Key == nil {
 		return err

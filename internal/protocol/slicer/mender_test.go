@@ -17,20 +17,20 @@ import (
 )
 
 func (a *actor) inherit(t *Inherit) {
-	maps.DeleteFunc(a.wards, func(w seal.Ward, _ *request.Request) bool { return slices.Contains(t.Ended, w.Order) })
+	maps.DeleteFunc(a.keptOrders, func(w seal.KeptOrder, _ *request.Request) bool { return slices.Contains(t.Ended, w.Order) })
 	if t.OldestOrder = a.oldestOrder(); t.List {
-		t.Wards = slices.SortedFunc(maps.Keys(a.wards), func(a, b seal.Ward) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+		t.KeptOrders = slices.SortedFunc(maps.Keys(a.keptOrders), func(a, b seal.KeptOrder) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	}
 	for i := range t.Copies {
 		c := &t.Copies[i]
-		if c.Done = a.wards[c.Ward] != nil; !c.Done && !a.ordersFail {
-			a.wards[c.Ward] = a.requestAt(c.Place)
+		if c.Done = a.keptOrders[c.KeptOrder] != nil; !c.Done && !a.ordersFail {
+			a.keptOrders[c.KeptOrder] = a.requestAt(c.Place)
 		}
 	}
 	for i := range t.Items {
 		it := &t.Items[i]
 		if it.Entries, _ = a.find(it.ID); it.Load && it.Place == (Place{}) {
-			it.Request = a.wards[it.Ward]
+			it.Request = a.keptOrders[it.KeptOrder]
 		} else if it.Load {
 			it.Request = a.requestAt(it.Place)
 		}
@@ -40,7 +40,7 @@ func (a *actor) inherit(t *Inherit) {
 func (a *actor) requestAt(at Place) *request.Request {
 	i := slices.IndexFunc(a.wal, func(w Write) bool { return w.Name == at.Parcel })
 	if i < 0 {
-		a.Fatalf("operator %d has pruned the parcel of a ward", a.number)
+		a.Fatalf("operator %d has pruned the parcel of a keptOrder", a.number)
 	}
 	m, err := message.ParseSliced(a.newest, a.wal[i].Raw)
 	a.check(err)
@@ -79,14 +79,14 @@ func TestTheNextOperatorMendsTheOrderOfADeadDoor(t *testing.T) {
 	c.expectEntries(id, 3*time.Second, 1, 3)
 	c.expectEntries(id, time.Minute, 1, 3)
 	for _, a := range c.actors[2:] {
-		if len(c.answers) > 0 || len(a.core.heir.wards)+len(a.core.door.tickets)+len(a.wards) > 0 {
+		if len(c.answers) > 0 || len(a.core.mender.keptOrders)+len(a.core.door.tickets)+len(a.keptOrders) > 0 {
 			t.Errorf("operator %d holds %+v, and the answers are %v", a.number, a.summary().Held, c.answers)
 		}
 	}
 	c.op(4).certificate(c.expect(c.op(4).submit(order), time.Second, Complete))
 }
 
-func TestAnHeirThatDoesNothingIsPassedOver(t *testing.T) {
+func TestAMenderThatDoesNothingIsPassedOver(t *testing.T) {
 	c, _, id := orphan(t)
 	c.op(1).crash()
 	c.op(2).stalls = func(t Task) bool { return is[*Sign](t) || is[*Prepare](t) }
@@ -101,7 +101,7 @@ func TestADoorThatIsUpHasTimeToMendItsOrder(t *testing.T) {
 	c.expectEntries(id, 15*time.Second, 1, 3)
 }
 
-func TestAnHeirKeepsTheStampAcrossAClose(t *testing.T) {
+func TestAMenderKeepsTheStampAcrossAClose(t *testing.T) {
 	c, order, id := orphan(t)
 	c.op(1).crash()
 	c.op(2).crash()
@@ -116,7 +116,7 @@ func TestAnHeirKeepsTheStampAcrossAClose(t *testing.T) {
 	}
 }
 
-func TestHeirsTryEverMoreRarelyAndAtOnceWhenAPeerReturns(t *testing.T) {
+func TestMendersTryEverMoreRarelyAndAtOnceWhenAPeerReturns(t *testing.T) {
 	c, _, id := orphanUnder(t, policy.Policy{Instant: true, Period: time.Hour})
 	c.op(6).refuses = request.Refusal(request.Unauthorized, 0, "404")
 	c.op(1).crash()
@@ -129,7 +129,7 @@ func TestHeirsTryEverMoreRarelyAndAtOnceWhenAPeerReturns(t *testing.T) {
 		return false
 	}
 	if c.expectEntries(id, 80*time.Second, 1); parcels < 4 || parcels > 7 {
-		t.Errorf("an heir has packed it %d times", parcels)
+		t.Errorf("a mender has packed it %d times", parcels)
 	}
 	c.op(6).crash()
 	c.op(6).refuses = request.Verdict{}
@@ -137,7 +137,7 @@ func TestHeirsTryEverMoreRarelyAndAtOnceWhenAPeerReturns(t *testing.T) {
 	c.expectEntries(id, 5*time.Second, 1, 3)
 }
 
-func TestHeirsOutlastARestart(t *testing.T) {
+func TestMendersOutlastARestart(t *testing.T) {
 	c, _, id := orphan(t)
 	for _, a := range c.actors {
 		a.crash()
@@ -148,7 +148,7 @@ func TestHeirsOutlastARestart(t *testing.T) {
 	c.expectEntries(id, 6*time.Second, 1, 3)
 }
 
-func TestWithoutInstantHeirsMendWhatTheCloseShowsToBeShort(t *testing.T) {
+func TestWithoutInstantMendersMendWhatTheCloseShowsToBeShort(t *testing.T) {
 	c, order, id := orphanUnder(t, policy.Policy{Period: 20 * time.Second})
 	c.op(1).crash()
 	c.op(2).crash()
@@ -161,7 +161,7 @@ func TestWithoutInstantHeirsMendWhatTheCloseShowsToBeShort(t *testing.T) {
 }
 
 func TestWithoutInstantAnOrderInItsLastBatchIsMendedBeforeTheClose(t *testing.T) {
-	for name, dies := range map[string]struct{ operator, mender int }{"by its door": {3, 1}, "by an heir": {1, 2}} {
+	for name, dies := range map[string]struct{ operator, mender int }{"by its door": {3, 1}, "by a mender": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
 			order := c.order()
@@ -217,7 +217,7 @@ func TestAnOrderOutlastsAValidatorThatStopsAtItsLastClose(t *testing.T) {
 	c.expect(id, time.Second, Complete)
 }
 
-func TestAnHeirSeeksSpareValidators(t *testing.T) {
+func TestAMenderSeeksSpareValidators(t *testing.T) {
 	c := newCast(t, policy.Policy{Period: 20 * time.Second}, 7)
 	order := c.order()
 	c.op(1).stamps[order.ID(c.founding)] = order.Batch
@@ -231,7 +231,7 @@ func TestAnHeirSeeksSpareValidators(t *testing.T) {
 	c.expect(c.op(4).submit(order), 5*time.Second, Complete)
 }
 
-func TestAnHeirStopsSeekingASpareThatNeverEndorses(t *testing.T) {
+func TestAMenderStopsSeekingASpareThatNeverEndorses(t *testing.T) {
 	c := newCast(t, policy.Policy{Period: 2 * time.Minute}, 7)
 	order := c.order()
 	c.op(1).stamps[order.ID(c.founding)] = order.Batch
@@ -247,7 +247,7 @@ func TestAnHeirStopsSeekingASpareThatNeverEndorses(t *testing.T) {
 		return false
 	}
 	if c.passClose(); parcels != spareTries {
-		t.Errorf("an heir has packed it %d times", parcels)
+		t.Errorf("a mender has packed it %d times", parcels)
 	}
 }
 
@@ -275,7 +275,7 @@ func TestAnOrderIsMendedAfterAnOutageAcrossTwoCloses(t *testing.T) {
 		c, order := afterAnOutage(t, 2, 5, 6)
 		c.expect(order.ID(c.founding), time.Second, Complete)
 	})
-	t.Run("by an heir", func(t *testing.T) {
+	t.Run("by a mender", func(t *testing.T) {
 		c, order := afterAnOutage(t, 2, 1, 6)
 		c.expect(c.op(4).submit(order), time.Second, Complete)
 	})
@@ -286,7 +286,7 @@ func TestAnOrderIsMendedAfterAnOutageThatOutlastsItsLifetime(t *testing.T) {
 		c, order := afterAnOutage(t, 5, 5, 6)
 		c.expect(order.ID(c.founding), time.Second, Complete)
 	})
-	t.Run("by an heir", func(t *testing.T) {
+	t.Run("by a mender", func(t *testing.T) {
 		c, order := afterAnOutage(t, 5, 1, 6)
 		c.expect(c.op(4).submit(order), time.Second, Complete)
 	})
@@ -295,8 +295,8 @@ func TestAnOrderIsMendedAfterAnOutageThatOutlastsItsLifetime(t *testing.T) {
 func TestAnOrderThatHasExpiredIsNotMended(t *testing.T) {
 	c, order := afterAnOutage(t, 9, 5, 6)
 	c.expect(order.ID(c.founding), 5*time.Second, Stranded)
-	if later, _ := c.op(2).find(order.ID(c.founding)); len(c.op(2).wards)+len(later) > 0 { // The first entry is past the horizon.
-		t.Errorf("an heir keeps %v, and it has got the entries %v", c.op(2).wards, later)
+	if later, _ := c.op(2).find(order.ID(c.founding)); len(c.op(2).keptOrders)+len(later) > 0 { // The first entry is past the horizon.
+		t.Errorf("a mender keeps %v, and it has got the entries %v", c.op(2).keptOrders, later)
 	}
 }
 

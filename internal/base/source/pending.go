@@ -8,10 +8,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/files"
 )
 
-// A Lobby holds the connections that have yet to show who they are. When it is full,
+// PendingConns holds the connections that have yet to show who they are. When it is full,
 // the source that has most loses its oldest, so a crowd pushes out only its own.
 // Its size is its share of the process's files. One goroutine owns it.
-type Lobby struct {
+type PendingConns struct {
 	size   int
 	guests []guest // oldest first
 	counts map[Source]int
@@ -24,7 +24,7 @@ type guest struct {
 }
 
 // Enter returns the context of a new connection's handshake.
-func (l *Lobby) Enter(ctx context.Context, from Source, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (l *PendingConns) Enter(ctx context.Context, from Source, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if l.size == 0 {
 		l.size = files.OfProcess().ForHandshakes()
 	}
@@ -39,7 +39,7 @@ func (l *Lobby) Enter(ctx context.Context, from Source, timeout time.Duration) (
 	return handshake, end
 }
 
-func (l *Lobby) evict() {
+func (l *PendingConns) evict() {
 	if clear(l.counts); l.counts == nil {
 		l.counts = make(map[Source]int)
 	}

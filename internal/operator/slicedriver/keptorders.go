@@ -12,9 +12,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A Guardian has the requests that must outlast their parcels: see [seal.Ward].
-type Guardian interface {
-	Wards() []seal.Ward
+// An OrderKeeper has the requests that must outlast their parcels: see [seal.KeptOrder].
+type OrderKeeper interface {
+	KeptOrders() []seal.KeptOrder
 	// Keep begins to store a request, and waits for no write. It reports false if it never can.
 	Keep(door int, _ seal.Item) bool
 	// Request returns nil for one that is not on disk, or cannot be read.
@@ -25,19 +25,19 @@ type Guardian interface {
 
 func (with Tools) inherit(t *slicer.Inherit) (err error) {
 	for _, order := range t.Ended {
-		with.Guardian.Release(order)
+		with.OrderKeeper.Release(order)
 	}
-	if t.List && with.Guardian != nil {
-		t.Wards = with.Guardian.Wards()
+	if t.List && with.OrderKeeper != nil {
+		t.KeptOrders = with.OrderKeeper.KeptOrders()
 	}
 	parcels := parcelReader{read: with.Read, policy: t.Policy}
 	for i := range t.Copies {
 		c := &t.Copies[i]
-		if c.Done = with.Guardian.Request(c.Order) != nil; c.Done {
+		if c.Done = with.OrderKeeper.Request(c.Order) != nil; c.Done {
 			continue
 		}
 		if it, err := parcels.item(c.Place); err == nil {
-			c.Done = !with.Guardian.Keep(c.Door, it)
+			c.Done = !with.OrderKeeper.Keep(c.Door, it)
 		} else {
 			c.Done = errors.Is(err, wal.ErrNotFound) || errors.Is(err, wal.ErrDamaged)
 		}
@@ -54,7 +54,7 @@ func (with Tools) inherit(t *slicer.Inherit) (err error) {
 			return err
 		}
 		if it.Load && it.Place == (slicer.Place{}) {
-			it.Request = with.Guardian.Request(it.Order)
+			it.Request = with.OrderKeeper.Request(it.Order)
 		} else if it.Load {
 			it.Request = parcels.request(it.Place)
 		}

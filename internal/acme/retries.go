@@ -20,11 +20,11 @@ import (
 // certbot, lego and dehydrated exit at a 503, and most clients give a call 30 s. But the first two follow redirects, lego for two
 // minutes in all, so a door that is slow or cut off has them send the very same call again. dehydrated has no time limit, so the door repeats its call itself.
 
-// encoreTime is how long after its first arrival a call may be sent round again.
-const encoreTime = 90 * time.Second
+// retryTime is how long after its first arrival a call may be sent round again.
+const retryTime = 90 * time.Second
 
-// A tour is what a call's tries have done so far.
-type tour struct {
+// A retryState is what a call's tries have done so far.
+type retryState struct {
 	began time.Time
 	// A registration is counted and charged once, unless its key is unfit.
 	counted, charged, unfit bool
@@ -32,43 +32,43 @@ type tour struct {
 	acted bool
 }
 
-// isOver keeps the tour of a registration that was counted and failed for as long as a stranger could repeat that, at a customer's cost.
-func (t tour) isOver() bool {
+// isOver keeps the retryState of a registration that was counted and failed for as long as a stranger could repeat that, at a customer's cost.
+func (t retryState) isOver() bool {
 	if (t.counted || t.unfit) && !t.acted {
 		return time.Since(t.began) > 2*nonceLife
 	}
-	return time.Since(t.began) > 2*encoreTime
+	return time.Since(t.began) > 2*retryTime
 }
 
-// encores has the tours. It is safe for concurrent use.
-type encores struct {
-	mu    sync.Mutex
-	tours map[callID]tour
-	swept time.Time
+// retries has the retryStates. It is safe for concurrent use.
+type retries struct {
+	mu          sync.Mutex
+	retryStates map[callID]retryState
+	swept       time.Time
 }
 
-// note keeps a call's tour for its next try, and returns when the first came.
-func (e *encores) note(id callID, t tour, arrived time.Time) (began time.Time) {
+// note keeps a call's retryState for its next try, and returns when the first came.
+func (e *retries) note(id callID, t retryState, arrived time.Time) (began time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.tours == nil {
-		e.tours = map[callID]tour{}
+	if e.retryStates == nil {
+		e.retryStates = map[callID]retryState{}
 	}
-	if time.Since(e.swept) > encoreTime {
+	if time.Since(e.swept) > retryTime {
 		e.swept = time.Now()
-		maps.DeleteFunc(e.tours, func(_ callID, t tour) bool { return t.isOver() })
+		maps.DeleteFunc(e.retryStates, func(_ callID, t retryState) bool { return t.isOver() })
 	}
-	t = cmp.Or(t, e.tours[id])
+	t = cmp.Or(t, e.retryStates[id])
 	t.began = cmp.Or(t.began, arrived)
-	e.tours[id] = t
+	e.retryStates[id] = t
 	return t.began
 }
 
-// of returns the tour of a call's earlier tries.
-func (e *encores) of(id callID) tour {
+// of returns the retryState of a call's earlier tries.
+func (e *retries) of(id callID) retryState {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.tours[id]
+	return e.retryStates[id]
 }
 
 // again has the body of a call that is to be served once more.
@@ -76,7 +76,7 @@ type again []byte
 
 func (again) Error() string { return "the call is to be served again" }
 
-// untilAnswered serves a call as often as [Server.encore] asks.
+// untilAnswered serves a call as often as [Server.retry] asks.
 func (h handler) untilAnswered(r *http.Request) (response, error) {
 	for {
 		out, err := h(r)
@@ -104,7 +104,7 @@ func (s *Server) repeatable(h func(*call) (response, error)) handler {
 			out, err = h(c)
 		}
 		c.Request = r
-		return out, s.encore(c, err)
+		return out, s.retry(c, err)
 	}
 }
 
@@ -127,8 +127,8 @@ func mayPass(err error) bool {
 	return isPassing(err) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-// encore has a repeatable call go round again in the place of a 503, if it has waited as long as it may.
-func (s *Server) encore(c *call, err error) error {
+// retry has a repeatable call go round again in the place of a 503, if it has waited as long as it may.
+func (s *Server) retry(c *call, err error) error {
 	switch {
 	case !mayPass(err), c.misplaced:
 		return err
@@ -139,7 +139,7 @@ func (s *Server) encore(c *call, err error) error {
 	}
 	follows, stays := c.goesRound()
 	switch {
-	case !follows && !stays, time.Since(s.encores.note(s.idOf(c), c.tour, c.arrived)) >= encoreTime:
+	case !follows && !stays, time.Since(s.retries.note(s.idOf(c), c.retryState, c.arrived)) >= retryTime:
 		return err
 	case stays:
 		return again(c.signed)

@@ -7,12 +7,12 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The methods in this file make Orders a slicedriver.Guardian.
+// The methods in this file make Orders a slicedriver.OrderKeeper.
 
-// Wards is [order.Machine.Wards].
-func (s *Orders) Wards() (wards []seal.Ward) {
-	s.enter(func(m *order.Machine) { wards = m.Wards() })
-	return wards
+// KeptOrders is [order.Machine.KeptOrders].
+func (s *Orders) KeptOrders() (keptOrders []seal.KeptOrder) {
+	s.enter(func(m *order.Machine) { keptOrders = m.KeptOrders() })
+	return keptOrders
 }
 
 // Keep is [order.Machine.Keep].
@@ -26,7 +26,7 @@ func (s *Orders) Keep(door int, it seal.Item) (possible bool) {
 	return possible
 }
 
-// Request returns that of a ward, or nil.
+// Request returns that of a kept order, or nil.
 func (s *Orders) Request(id mtc.Hash) (r *request.Request) {
 	if o := s.warm(id); o != nil {
 		r, _ = request.Parse(o.Unsent) // It may have been released.

@@ -18,7 +18,7 @@ func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
 		"gone, from the same source": {from: peer, hangsUp: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var l Lobby
+			var l PendingConns
 			distant, end := l.Enter(t.Context(), peer, time.Second)
 			defer end()
 			var open []func() error

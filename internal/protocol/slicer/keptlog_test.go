@@ -25,7 +25,7 @@ func strandFor(t *testing.T, slices int, copies bool) (*cast, request.ID) {
 	return c, id
 }
 
-func TestAWardOutlastsSnapshotsAndARestart(t *testing.T) {
+func TestAKeptOrderOutlastsSnapshotsAndARestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		slices         int
 		copies, copied bool
@@ -37,8 +37,8 @@ func TestAWardOutlastsSnapshotsAndARestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, id := strandFor(t, test.slices, test.copies)
 			for _, a := range c.actors[2:5] {
-				if copied := len(a.wards) > 0; copied != test.copied || copied && a.wal[0].Until <= a.newest.Lapse()+1 {
-					t.Errorf("operator %d has %d requests with its orders, and its log begins at slice %d", a.number, len(a.wards), a.wal[0].Until)
+				if copied := len(a.keptOrders) > 0; copied != test.copied || copied && a.wal[0].Until <= a.newest.Lapse()+1 {
+					t.Errorf("operator %d has %d requests with its orders, and its log begins at slice %d", a.number, len(a.keptOrders), a.wal[0].Until)
 				}
 			}
 			for _, a := range c.actors[2:] {
@@ -67,7 +67,7 @@ func TestAnOrderThatIsCompleteInTimeIsNeverCopied(t *testing.T) {
 		c.op(1).submit(c.order())
 		c.wait(time.Second)
 	}
-	if c.wait(10 * time.Second); len(c.op(2).core.heir.wards)+len(c.op(2).core.heir.parcels) > 0 {
-		t.Error("wards are left")
+	if c.wait(10 * time.Second); len(c.op(2).core.mender.keptOrders)+len(c.op(2).core.mender.parcels) > 0 {
+		t.Error("keptOrders are left")
 	}
 }

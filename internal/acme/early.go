@@ -16,26 +16,26 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// An Anteroom answers the polls of acknowledged orders until an upgrade's slices begin. No [Server] can run
+// An EarlyServer answers the polls of acknowledged orders until an upgrade's slices begin. No [Server] can run
 // before that, since an earlier release could not read what it writes, and some clients exit at a 503.
-type Anteroom struct {
+type EarlyServer struct {
 	door   *Server // It has no accounts and no orders.
 	orders *orderstore.Earlier
 	// open is the first batch that was not published at the start. Unless the disk is an old copy, no order made since it opened has ended.
 	open uint64
 }
 
-// NewAnteroom reads no file. Of the options it needs Policy, Self, Config, Dir, Log and Now.
-func NewAnteroom(o Options) *Anteroom {
+// NewEarlyServer reads no file. Of the options it needs Policy, Self, Config, Dir, Log and Now.
+func NewEarlyServer(o Options) *EarlyServer {
 	door := &Server{Options: o, metrics: newMetrics()}
-	return &Anteroom{door: door, orders: runner.EarlierOrders(o.Dir), open: door.published()}
+	return &EarlyServer{door: door, orders: runner.EarlierOrders(o.Dir), open: door.published()}
 }
 
 // Close makes it answer no more.
-func (a *Anteroom) Close() { a.orders.Close() }
+func (a *EarlyServer) Close() { a.orders.Close() }
 
 // Answer reports whether it could answer a call. If not, it has written nothing, and may have read the body.
-func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
+func (a *EarlyServer) Answer(w http.ResponseWriter, r *http.Request) bool {
 	id, polls := strings.CutPrefix(r.URL.Path, pathOrder)
 	if !polls && r.URL.Path != pathNewNonce || !a.orders.Exist() {
 		return false
@@ -60,7 +60,7 @@ func (a *Anteroom) Answer(w http.ResponseWriter, r *http.Request) bool {
 }
 
 // poll fails with a *problem, unless only a Server can tell. No log has the endings yet, so it goes by those on the disk.
-func (a *Anteroom) poll(r *http.Request, hexID string) (response, error) {
+func (a *EarlyServer) poll(r *http.Request, hexID string) (response, error) {
 	s, id := a.door, mtc.Hash{}
 	body, err := serve.ReadBody(r, jws.MaxSize+1)
 	if err := cmp.Or(err, id.UnmarshalText([]byte(hexID))); err != nil {

@@ -16,28 +16,28 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A slowGuardian has one request, which is on disk only once the test says so.
-type slowGuardian struct {
-	Guardian
+// A slowOrderKeeper has one request, which is on disk only once the test says so.
+type slowOrderKeeper struct {
+	OrderKeeper
 	given, stored *request.Request
 }
 
-func (g *slowGuardian) Keep(_ int, it seal.Item) bool {
+func (g *slowOrderKeeper) Keep(_ int, it seal.Item) bool {
 	g.given = it.Request
 	return true
 }
 
-func (g *slowGuardian) Request(mtc.Hash) *request.Request { return g.stored }
+func (g *slowOrderKeeper) Request(mtc.Hash) *request.Request { return g.stored }
 
 func TestACopyIsDoneOnlyOnceItIsOnDiskOrItsParcelIsLost(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	items := []seal.Item{sealtest.Item(p, 0, 0), sealtest.Item(p, 1, 0)}
 	parcel := seal.Pack(p, 1, 0, 1, items, sealtest.Unsigned)
-	g := new(slowGuardian)
+	g := new(slowOrderKeeper)
 	isDone := func(unread error) bool {
 		task := &slicer.Inherit{Policy: p, Copies: []slicer.Copying{{Place: slicer.Place{Parcel: parcel.Name, Item: 1}}}}
 		read := func(mtc.Hash) ([]byte, error) { return message.Join(message.SliceParcel, parcel.Marshal()), unread }
-		if err := (Tools{Guardian: g, Read: read}).Perform(task); err != nil {
+		if err := (Tools{OrderKeeper: g, Read: read}).Perform(task); err != nil {
 			t.Fatal(err)
 		}
 		return task.Copies[0].Done

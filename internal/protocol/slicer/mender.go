@@ -15,22 +15,22 @@ const (
 	// neglect is how many times [env.shortWait] a door that is up has to mend an entry. It may have lost its disk.
 	neglect = 10
 	// A lying door can leave any number of entries short. So each review looks at mostReviewed of
-	// one door's wards, and mostTried bytes of their requests are in memory.
+	// one door's kept orders, and mostTried bytes of their requests are in memory.
 	mostReviewed = 4096
 	mostTried    = Budget / 16
 )
 
-// Inherit is the [Task] by which a core reaches the wards on its operator's disk. Its parts are done in this order.
+// Inherit is the [Task] by which a core reaches the kept orders on its operator's disk. Its parts are done in this order.
 type Inherit struct {
 	task
 	Policy *policy.Policy
 	// Ended are the orders whose requests need no longer be kept.
 	Ended []mtc.Hash
-	// If List is set, Wards is a result: all that the ACME orders have.
-	List   bool
-	Wards  []seal.Ward
-	Copies []Copying
-	Items  []Inheriting
+	// If List is set, KeptOrders is a result: all that the ACME orders have.
+	List       bool
+	KeptOrders []seal.KeptOrder
+	Copies     []Copying
+	Items      []Inheriting
 	// OldestOrder is a result, as in [Prepare].
 	OldestOrder uint64
 }
@@ -41,17 +41,17 @@ type Place struct {
 	Item   int
 }
 
-// Copying is one ward whose request an [Inherit] copies from its parcel to the ACME orders. It comes again until it is done.
+// Copying is one kept order whose request an [Inherit] copies from its parcel to the ACME orders. It comes again until it is done.
 type Copying struct {
-	seal.Ward
+	seal.KeptOrder
 	Place Place
 	// Done is a result: the orders have it on disk, or never can.
 	Done bool
 }
 
-// Inheriting is one ward that an [Inherit] looks up.
+// Inheriting is one kept order that an [Inherit] looks up.
 type Inheriting struct {
-	seal.Ward
+	seal.KeptOrder
 	Place Place // of its request; zero if the ACME orders have that
 	// Entries and Copying are results, as in [Preparing].
 	Entries []Entry
@@ -61,43 +61,43 @@ type Inheriting struct {
 	Request *request.Request
 }
 
-// An heir owes a certificate to each ACME order that this operator has said yes to. It enters again those that their
+// A mender owes a certificate to each ACME order that this operator has said yes to. It enters again those that their
 // own door leaves short, since an ACME client, unlike a native one, cannot send its request to another door. It never
 // packs an order that has no entry: operators that have not seen the stamp would take any.
-type heir struct {
+type mender struct {
 	*env
-	peers  *peers
-	storer *storer
-	notary *notary
-	pool   *pool
-	door   *door
+	peers      *peers
+	storer     *storer
+	headSigner *headSigner
+	pool       *pool
+	door       *door
 
-	wards   map[request.ID]*ward
-	parcels []*wardParcel
-	estates [policy.MaxOperator + 1]estate
-	listed  int // the door's epoch at the last [Inherit.List], plus one
-	lookAt  time.Time
-	busy    bool // a task is running
+	keptOrders map[request.ID]*keptOrder
+	parcels    []*keptOrderParcel
+	doorOrders [policy.MaxOperator + 1]doorOrders
+	listed     int // the door's epoch at the last [Inherit.List], plus one
+	lookAt     time.Time
+	busy       bool // a task is running
 
 	reachable policy.Set
 	hopeAt    time.Time // when a peer last came back, or a batch opened
 }
 
-// An estate has the wards of one door.
-type estate struct {
-	waiting  []*ward // by the time of their next look
-	trying   []*ward
+// doorOrders has the kept orders of one door.
+type doorOrders struct {
+	waiting  []*keptOrder // by the time of their next look
+	trying   []*keptOrder
 	doorSeen time.Time // when that was last reachable
 }
 
-// A ward is a ticket without its request. For each try, the door gets a copy with it.
-type ward struct {
-	seal.Ward
+// A keptOrder is a ticket without its request. For each try, the door gets a copy with it.
+type keptOrder struct {
+	seal.KeptOrder
 	ticket ticket
-	in     *wardParcel // nil once the ACME orders have its request
-	item   int         // in that
-	copied bool        // they may have it
-	// lookUpAt is set if slices that the heir has not seen may have entries of it.
+	in     *keptOrderParcel // nil once the ACME orders have its request
+	item   int              // in that
+	copied bool             // they may have it
+	// lookUpAt is set if slices that the mender has not seen may have entries of it.
 	lookUpAt time.Time
 	shortAt  time.Time // when it was first found so
 	try      *ticket
@@ -106,34 +106,34 @@ type ward struct {
 	tries, hopes int
 }
 
-func (h *heir) keep(kept seal.Ward, lookUpAt time.Time) *ward {
-	w := h.wards[kept.ID]
+func (h *mender) keep(kept seal.KeptOrder, lookUpAt time.Time) *keptOrder {
+	w := h.keptOrders[kept.ID]
 	if w == nil {
-		e := &h.estates[kept.Door]
-		w = &ward{Ward: kept, lookUpAt: lookUpAt, ticket: ticket{Item: seal.Item{ID: kept.ID, Stamp: kept.Stamp}, epoch: -1, adopted: true}}
-		h.wards[kept.ID], e.waiting = w, append(e.waiting, w)
+		e := &h.doorOrders[kept.Door]
+		w = &keptOrder{KeptOrder: kept, lookUpAt: lookUpAt, ticket: ticket{Item: seal.Item{ID: kept.ID, Stamp: kept.Stamp}, epoch: -1, adopted: true}}
+		h.keptOrders[kept.ID], e.waiting = w, append(e.waiting, w)
 	}
 	return w
 }
 
-// keepAll takes the new wards among some items of a parcel that is written. It returns nil if there are none.
-func (h *heir) keepAll(parcel *seal.Parcel, until uint64, has func(item int) bool, lookUpAt time.Time) []*wardParcel {
-	c := &wardParcel{name: parcel.Name, until: until}
+// keepAll takes the new kept orders among some items of a parcel that is written. It returns nil if there are none.
+func (h *mender) keepAll(parcel *seal.Parcel, until uint64, has func(item int) bool, lookUpAt time.Time) []*keptOrderParcel {
+	c := &keptOrderParcel{name: parcel.Name, until: until}
 	for i, it := range parcel.Items {
-		if has(i) && h.wards[it.ID] == nil && it.MakesWard() {
-			w := h.keep(it.Ward(it.Request.OrderID(h.newest), parcel.Door), lookUpAt)
-			w.in, w.item, c.wards = c, i, append(c.wards, w)
+		if has(i) && h.keptOrders[it.ID] == nil && it.MustBeKept() {
+			w := h.keep(it.KeptOrder(it.Request.OrderID(h.newest), parcel.Door), lookUpAt)
+			w.in, w.item, c.keptOrders = c, i, append(c.keptOrders, w)
 		}
 	}
-	if c.wards == nil {
+	if c.keptOrders == nil {
 		return nil
 	}
 	h.parcels = append(h.parcels, c)
-	return []*wardParcel{c}
+	return []*keptOrderParcel{c}
 }
 
-// examined follows the endorser's, and lists the wards in the commit that its yeses wait for.
-func (h *heir) examined(t *Examine) {
+// examined follows the endorser's, and lists the kept orders in the commit that its yeses wait for.
+func (h *mender) examined(t *Examine) {
 	var lookUpAt time.Time
 	if t.Slice != h.storer.stored.Number() {
 		lookUpAt = h.now.Add(h.shortWait()) // Most have ended by then.
@@ -145,10 +145,10 @@ func (h *heir) examined(t *Examine) {
 	}
 }
 
-func (h *heir) appended(t *Append) {
+func (h *mender) appended(t *Append) {
 	for _, step := range t.Steps {
 		for _, r := range step.Change.Records {
-			if w := h.wards[r.ID]; w != nil {
+			if w := h.keptOrders[r.ID]; w != nil {
 				w.ticket.note(h.newest, entryOf(step, r))
 			}
 		}
@@ -156,18 +156,18 @@ func (h *heir) appended(t *Append) {
 }
 
 // review runs twice in a tick.
-func (h *heir) review() {
+func (h *mender) review() {
 	list := h.listed <= h.door.epoch
 	if list || h.door.reachable&^h.reachable != 0 {
 		h.hopeAt = h.now
 	}
 	task := &Inherit{Policy: h.newest, List: list && h.peers.recovered}
-	if h.reachable = h.door.reachable; h.busy || !task.List && (len(h.wards) == 0 || !h.due(h.lookAt)) {
+	if h.reachable = h.door.reachable; h.busy || !task.List && (len(h.keptOrders) == 0 || !h.due(h.lookAt)) {
 		return
 	}
 	h.lookAt = h.now.Add(h.tick / 2)
 	if h.due(h.lookAt); h.peers.recovered {
-		h.reviewEstates(task)
+		h.reviewDoors(task)
 	}
 	h.copyLasting(task) // Catching up fills the write-ahead log too.
 	h.forgetSpent()
@@ -176,19 +176,19 @@ func (h *heir) review() {
 	}
 }
 
-func (h *heir) reviewEstates(task *Inherit) {
+func (h *mender) reviewDoors(task *Inherit) {
 	h.listed = h.door.epoch + 1
-	for door := range h.estates {
+	for door := range h.doorOrders {
 		if h.reachable.Has(door) {
-			h.estates[door].doorSeen = h.now
+			h.doorOrders[door].doorSeen = h.now
 		}
-		h.reviewEstate(&h.estates[door], task)
+		h.reviewDoorOrders(&h.doorOrders[door], task)
 	}
 }
 
-func (h *heir) reviewEstate(e *estate, task *Inherit) {
+func (h *mender) reviewDoorOrders(e *doorOrders, task *Inherit) {
 	room := mostTried
-	e.trying = slices.DeleteFunc(e.trying, func(w *ward) bool {
+	e.trying = slices.DeleteFunc(e.trying, func(w *keptOrder) bool {
 		if w.try != nil && !w.try.ended {
 			room -= w.Size
 			return false
@@ -200,15 +200,15 @@ func (h *heir) reviewEstate(e *estate, task *Inherit) {
 		w := e.waiting[0]
 		switch e.waiting[0], e.waiting = nil, e.waiting[1:]; {
 		case h.isOver(w):
-			delete(h.wards, w.ID)
+			delete(h.keptOrders, w.ID)
 			if w.in = nil; w.copied {
 				task.Ended = append(task.Ended, w.Order)
 			}
 		case h.isDue(w, e) && room > 0:
 			w.begin(h.now, h.hopeAt)
-			room, e.trying, task.Items = room-w.Size, append(e.trying, w), append(task.Items, Inheriting{Ward: w.Ward, Place: w.place(), Load: true})
+			room, e.trying, task.Items = room-w.Size, append(e.trying, w), append(task.Items, Inheriting{KeptOrder: w.KeptOrder, Place: w.place(), Load: true})
 		case !w.lookUpAt.IsZero() && !h.now.Before(w.lookUpAt):
-			e.waiting, task.Items = append(e.waiting, w), append(task.Items, Inheriting{Ward: w.Ward})
+			e.waiting, task.Items = append(e.waiting, w), append(task.Items, Inheriting{KeptOrder: w.KeptOrder})
 		default:
 			e.waiting = append(e.waiting, w)
 		}
@@ -216,20 +216,20 @@ func (h *heir) reviewEstate(e *estate, task *Inherit) {
 }
 
 // isOver reports whether an order needs no other entry, or can get none. Any quorum completes one that all have validated.
-func (h *heir) isOver(w *ward) bool {
+func (h *mender) isOver(w *keptOrder) bool {
 	unentered := len(w.ticket.entries) == 0 && w.lookUpAt.IsZero() && h.storer.stored.Batch() > w.Stamp+1
 	expired := w.ID.Batch() < h.oldestOrder && h.state.Batch() > w.Stamp && !w.ID.CountsIn(h.newest, h.state.Batch())
 	return unentered || expired || slices.ContainsFunc(w.ticket.entries, func(e Entry) bool {
-		_, missing := h.notary.synced.best(h.newest, e)
+		_, missing := h.headSigner.synced.best(h.newest, e)
 		return e.Revoked || isComplete(h.newest, e, missing) || e.Validators == h.newest.At(e.Batch).Members()
 	})
 }
 
 // isDue reports whether all of an order's entries are short, those who are reachable might do better, and it is time to try.
-func (h *heir) isDue(w *ward, e *estate) bool {
+func (h *mender) isDue(w *keptOrder, e *doorOrders) bool {
 	t := &w.ticket
 	t.passers = h.reachable // Only a try shows who has passed it.
-	if len(t.entries) == 0 || len(h.notary.synced) == 0 || !h.peers.acts() || h.door.measure(t) != nil || t.spares > 0 && !h.door.seeksSpares(t) {
+	if len(t.entries) == 0 || len(h.headSigner.synced) == 0 || !h.peers.acts() || h.door.measure(t) != nil || t.spares > 0 && !h.door.seeksSpares(t) {
 		return false
 	}
 	w.shortAt = cmp.Or(w.shortAt, h.now)
@@ -238,9 +238,9 @@ func (h *heir) isDue(w *ward, e *estate) bool {
 		h.isNext(w, e) && h.door.isPackable(t, h.reachable)
 }
 
-func (h *heir) rest(tries int) time.Duration { return min(h.tick<<min(tries, 16), h.newest.Period/4) }
+func (h *mender) rest(tries int) time.Duration { return min(h.tick<<min(tries, 16), h.newest.Period/4) }
 
-func (w *ward) begin(now, hopeAt time.Time) {
+func (w *keptOrder) begin(now, hopeAt time.Time) {
 	if w.tries > 0 && hopeAt.After(w.triedAt) {
 		w.tries, w.hopes = w.hopes, w.hopes+1
 	}
@@ -248,7 +248,7 @@ func (w *ward) begin(now, hopeAt time.Time) {
 }
 
 // isNext reports whether it is this operator's turn. The turns go round from the order's door.
-func (h *heir) isNext(w *ward, e *estate) bool {
+func (h *mender) isNext(w *keptOrder, e *doorOrders) bool {
 	distance := func(operator int) int { return (operator - w.Door + policy.MaxOperator) % (policy.MaxOperator + 1) }
 	wait := h.tick
 	for operator := range (h.reachable & w.ticket.entries[0].Validators).All() {
@@ -260,18 +260,18 @@ func (h *heir) isNext(w *ward, e *estate) bool {
 	return min(short, h.now.Sub(e.doorSeen)) >= wait || short >= wait+neglect*h.shortWait()
 }
 
-func (h *heir) inherited(task *Inherit) {
+func (h *mender) inherited(task *Inherit) {
 	h.busy, h.oldestOrder = false, task.OldestOrder
-	for _, kept := range task.Wards {
+	for _, kept := range task.KeptOrders {
 		h.keep(kept, h.now).copied = true
 	}
 	for _, c := range task.Copies {
 		if c.Done {
-			h.wards[c.ID].in = nil
+			h.keptOrders[c.ID].in = nil
 		}
 	}
 	for _, found := range task.Items {
-		w := h.wards[found.ID]
+		w := h.keptOrders[found.ID]
 		if found.Copying {
 			w.lookUpAt = h.now.Add(h.shortWait())
 			continue
