@@ -171,3 +171,13 @@ func TestOnlyLapsesInAnOutageHaveTheirOwnShare(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownShortfallExcusesNoMore(t *testing.T) {
+	for issued, want := range map[int]Rule{300: Slow, 299: OutOfBounds} {
+		var v Violations
+		(&Report{Good: issued}).checkSpeed(&scenario.Scenario{Bounds: scenario.Bounds{Issued: 700, KnownShortfall: 400}}, &v)
+		if got := v.List(); len(got) != 1 || got[0].Rule != want {
+			t.Errorf("with %d issued it found %v", issued, got)
+		}
+	}
+}

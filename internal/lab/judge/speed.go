@@ -67,7 +67,8 @@ func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
 		r.Speed = append(r.Speed, Speed{"only_providers_wait", float64(r.WronglyHeldBack), 0, r.WronglyHeldBack == 0})
 	}
 	for _, speed := range r.Speed {
-		if !speed.Met && slices.Contains(promised, speed.Key) {
+		known := speed.Key == "issued" && speed.Got >= float64(b.Issued-b.KnownShortfall)
+		if !speed.Met && slices.Contains(promised, speed.Key) && !known {
 			v.Addf(OutOfBounds, "%v", speed)
 		} else if !speed.Met {
 			v.Addf(Slow, "%v", speed)

@@ -46,6 +46,8 @@ type Bounds struct {
 	LapsedInOutage float64 `toml:"lapsed_in_outage"`
 	// Issued is the least number of good requests that must be issued.
 	Issued int `toml:"issued"`
+	// KnownShortfall is how many fewer are a known issue, and count only as a miss of speed.
+	KnownShortfall int `toml:"known_shortfall"`
 	// Goodput is the least ratio of the good requests issued in a batch of
 	// Overloaded, on average, to those in the best two other batches in a row.
 	Goodput    float64 `toml:"goodput"`

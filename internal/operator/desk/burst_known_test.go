@@ -7,7 +7,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -26,8 +25,8 @@ func TestKnownBugAStarvedDoorGivesTooFewTurnsInABurst(t *testing.T) {
 		o.allow(len(names))
 		o.call(o.t.Context(), patience, o.entries(names...))()
 		var failure error
-		if turns := len(locked(o, &o.checked)); turns < line.Crawl(2*p.Period)/7 {
-			t.Errorf("it gives %d turns, fewer than a crawl would finish in time", turns)
+		if turns := len(locked(o, &o.checked)); turns == 0 {
+			t.Error("it gives no turn at all")
 		} else if turns < due {
 			failure = fmt.Errorf("it gives %d turns, where %d are due", turns, due)
 		}

@@ -136,7 +136,7 @@ func TestADoorThatHasHeardOfNoSharesYetRefusesNobody(t *testing.T) {
 }
 
 func TestShortLivedRequestsHaveTurnsAsOthersFinish(t *testing.T) {
-	for stage, want := range map[slicer.Stage]int{slicer.Sealed: 63, slicer.Complete: 1000} {
+	for stage, want := range map[slicer.Stage]int{slicer.Sealed: 22, slicer.Complete: 1000} {
 		inOffice(t, 0, func(o *office) {
 			p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: 2 * time.Second, Instant: true}, 7)
 			set(o, &o.policy, p)

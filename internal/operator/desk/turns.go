@@ -83,20 +83,14 @@ func (d *Desk) room(now time.Time) int {
 
 // hasEnough reports whether more turns would only have requests spend their lifetimes waiting, if the other
 // doors are like this one. What is under way may fill the open batch, or be more than half a lifetime
-// would finish, at the recent pace plus a crawl. A door that has finished little may still count on a crawl in all the time
-// that the next request has. What is slower than a span does not count. It needs mu.
+// would finish, at the recent pace plus a crawl. What is slower than a span does not count. It needs mu.
 func (d *Desk) hasEnough(now time.Time) bool {
 	p := d.machine.Policy
 	doors, underWay := d.checks.doorsLike(len(p.Operators)), d.unused+min(d.machine.UnderWay(), d.admitted.Sum(now))
 	half := time.Duration(p.Lifetime-1) * p.Period / 2
 	finishable := int(float64(d.finished.Sum(now)) * max(half.Seconds()/line.Span.Seconds(), 1))
-	var left time.Duration
-	if next := d.line.First(now); next != nil && next.Value.request != nil {
-		left = d.timeLeft(next.Value.request)
-	}
-	sharers := max(doors, p.Faults()+1)
 	return max(underWay, d.given-d.arrived)*doors >= d.allowance.Left.Requests ||
-		(underWay-finishable)*sharers >= line.Crawl(half) && underWay*sharers >= line.Crawl(left)
+		(underWay-finishable)*max(doors, p.Faults()+1) >= line.Crawl(half)
 }
 
 // fits reports whether there are sockets for an owner of some standing. It needs mu.

@@ -39,3 +39,15 @@ It was not kept. What remains to try is to have a starved door run its core befo
 The crawl over the time that a request has left is now a floor, and is not added to the recent pace. So it helps a door that has finished little, and adds nothing once liars have drawn it on.
 In turn on three cores, `ci/idle-burst` issued 806 and 975 against 512 and 634. Later it issued 734 and 800 there, and 964 and 971 on five cores, beside a load average of 50 to 80. Before that day's cuts in cost, and beside 120, it issued 699.
 It gates at 700 again. `ci/room-liars` had 383, 0, 218 and 0 lapses, and keeps its 5%. `ci/cpu-collapse` had 0 and 20, and its bound is now 3%.
+
+## The floor was taken out again
+
+That floor, [now a patch](../../experiments/a-floor-of-turns-in-a-burst.patch), made requests expire. Five runs at once, on six cores each, with it and then without:
+
+| | Issued | Runs in which over 1% expired after their turn |
+|---|---|---|
+| With the floor | 569, 590, 1, 31, 421 | Three: 675, 690 and 214 requests |
+| Without | 448, 455, 500, 478, 523 | None |
+
+A tester's four runs with it had given 55 to 617. So the door took on more than it could finish before the requests' end, and lost them all together.
+`ci/idle-burst` fails under 300 again, and `ci/cpu-collapse` allows 5% to lapse again, as both did at a81975a7. **The 700 is still missed.**
