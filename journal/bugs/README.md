@@ -785,6 +785,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [The simulator faulted a newcomer that it had not started](testing/the-simulator-held-back-a-newcomer.md)
 - [Traefik's drill failed now and then on busy cores](testing/traefik-renewed-before-its-routers.md)
 - [`Watch` reported a fault after its context had ended](testing/watch-reported-after-its-end.md)
+- [A steady run ended before its last order](testing/a-steady-run-ended-before-its-last-order.md)
 
 ## Upgrades
 

@@ -162,7 +162,8 @@ func (r *run) behindOf(some policy.Set) string {
 func (r *run) owed() (owed bool) {
 	owed = r.owedEntered()
 	for _, u := range r.pursuits {
-		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
+		// A steady run audits every order, so it waits for those that are still at their challenges.
+		if u.done || u.began == 0 && !u.site.good && !r.Steady || !r.answersFor(u.door) {
 			continue
 		}
 		inHandover := r.inHandover() // First, since it may set handedOver.

@@ -34,7 +34,7 @@ It was not kept. What remains to try is to have a starved door run its core befo
 **Bounds.** `cpu-collapse` had 26, 53 and 79 lapses of 9,000, two of those runs on cores that were shared, so its bound went from 10% to 5%.
 `crash-all`, `long-pause` and `window-roll` had none in two such runs each, so their `lapsed_in_outage` is about halved. `room-liars` had 116, 192 and 452, and keeps its 5%. The default stays at 1%.
 
-## A fourth attempt, which stayed
+## A fourth attempt
 
 The crawl over the time that a request has left is now a floor, and is not added to the recent pace. So it helps a door that has finished little, and adds nothing once liars have drawn it on.
 In turn on three cores, `ci/idle-burst` issued 806 and 975 against 512 and 634. Later it issued 734 and 800 there, and 964 and 971 on five cores, beside a load average of 50 to 80. Before that day's cuts in cost, and beside 120, it issued 699.
