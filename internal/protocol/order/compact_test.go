@@ -101,3 +101,12 @@ func FuzzACompactFinalizeProvesOnlyItsOwnKeyAndOrder(f *testing.F) {
 		}
 	})
 }
+
+// Only the compact form has the request's key among its signed bytes.
+func TestAPlainFinalizeProvesNoOtherKey(t *testing.T) {
+	f := newFinalizing()
+	err := order.VerifyProof(f.policy, f.request(f.call, ordertest.NewKey("thief").SPKI))
+	if err == nil || !strings.Contains(err.Error(), "not the one in the CSR") {
+		t.Errorf("with a thief's key: %v", err)
+	}
+}
