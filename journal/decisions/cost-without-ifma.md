@@ -26,7 +26,7 @@ All are counts on paper. None is built.
 |---|---|---|
 | Limbs of 46 bits in doubles, with each product split by two fused multiply-adds | 20,200 | 5 to 7%, and none on Intel's cores without IFMA |
 | One level of Karatsuba, on even and odd limbs | 20,000 | 5% |
-| Two levels: nine convolutions of 19 limbs. The square and the reduction add into the same nine sums, so each column is interpolated once. Two columns must share their loads, or loads become the limit | 16,500 | 8 to 9% |
+| Two levels: nine convolutions of 19 limbs. The square and the reduction add into the same nine sums, so each column is interpolated once. Two columns must share their loads, or loads become the limit, and convolutions so short waste much at their ends | 16,500 to 19,000 | 5 to 9% |
 | Test no account's key, which the Baseline Requirements allow | | 12%, but the manual promises that test |
 | The door sends checkpoints of the exponentiation, and each operator checks a random combination | | Most of it, but a prime modulus has a known group order, so a lying door gets through with a chance of about 1 in 256 at each operator. It is also a borrowed check |
 

@@ -1,4 +1,6 @@
-# Half the cost of a certificate: the first half of the work
+# Half the cost of a certificate
+
+**The latest figures are [at the end](#the-second-half-at-3334669e): 0.77 of the CPU, 10.2 kB written, and half of the lab.** The rest is the first half of the work.
 
 The target is half of dae14858's CPU, 10 kB written to disk in place of 33, and half of the lab's own CPU, with no longer a wait. **All three are missed.**
 This round left the ACME handlers and `base/serve` alone, since they were being rewritten.
@@ -102,3 +104,30 @@ That has the forecast, the previews and the testers' fixes too. Three runs each,
 | The median wait, s | 4.26, 3.97, 3.93 | 3.93, 3.85, 3.85 |
 
 The ratio is 0.85, against 0.90 at c8a1e0e5 on another machine. Nobody has looked for the cause of that difference.
+
+## The second half, at 3334669e
+
+Three runs each, in turn, on a Zen 3 of 32 cores. The machine waited 364 and 222 s for its host in the first pair, and under 15 s in the others.
+
+| For a certificate | dae14858 | 3334669e |
+|---|---|---|
+| All seven, ms | 29.24, 28.80, 29.30 | 23.85, 21.33, 22.40 |
+| The busiest | 5.16, 5.04, 5.12 | 4.22, 3.78, 3.96 |
+| The lab | 6.99, 6.70, 6.89 | 3.70, 3.25, 3.41 |
+| Written by a core, kB | 37.4, 35.9, 36.0 | 10.2, 10.2, 10.2 |
+| The median wait, s | 5.40, 3.93, 3.97 | 3.70, 3.56, 3.56 |
+| Unfinished at the end, of 49,600 | 61, 52, 55 | 40, 39, 37 |
+
+Runs of 40 s gave 26.6, 24.0 and 23.4 ms at a81975a7, and 21.8, 20.1 and 20.2 at 2a3c9284. The cores went from 7.8 to 6.2 ms, and the workers from 16.2 to 14.0.
+That build still had [shortcuts for keys and requests](../reviews/review-of-half-the-cost.md), worth an estimated 2%, which were then taken out. The rest of the step from 20.2 to 22.4 is the host: in turn on a busier one, that build took 24.5, 23.0 and 23.2 ms, and 6cf052e0 took 23.6, 23.6 and 22.4.
+
+| Work | Its own gain, of all CPU | How that is known |
+|---|---|---|
+| [Fewer copies of a request](fewer-copies-of-a-request.md) | 5%, and 13 kB | Three runs each, in turn |
+| [The link to workers](cheaper-checks.md) | 3% | Profiles |
+| [The door's calls](what-an-order-costs-its-door.md) | 2 to 3% | Profiles. A whole run showed none |
+| [Arithmetic](an-operators-arithmetic.md) | 1% with IFMA, and none on this machine | A benchmark of the kernel |
+| [The lab](the-labs-cpu.md) | None | One `lantern` cost 25.9, 23.3 and 24.4 ms under the old lab, and 24.2, 24.3 and 24.6 under the new, in turn on a busy host. An earlier try was void: its host took half of the CPU, and most owners were not served |
+
+**Why half is missed.** Four efforts each set out to halve one part by structure, and each found it flat. What remains is mostly what the rules ask of all seven: [a quarter is the test of RSA keys](cost-without-ifma.md), and a quarter is the kernel, chiefly its sockets.
+The wrong guess was that the door and the copies were where the time went. The seven's common work is about three quarters of the sum.
