@@ -144,3 +144,29 @@ scenarios/measure.py table out
 **Through the consortium's name, do operators of 16 cores now hold 3,100 a second with two out, and how near do operators of 32 come to 6,400? What gives way first?**
 One machine of 32 cores still carries only a fraction of that. The least that answers the first is two machines of eight cores for each operator, and eight for the owners, who now cost less. Short runs come first, while the bottleneck can still be mended.
 The second needs twice as many, for a few minutes.
+
+## The short runs
+
+Each ran once, through the name, with the mix of `reissue.toml` and a close in the middle. The code was main as the cuts in cost landed, so no row shows one change by itself. An operator had two machines of eight cores, but for the run at 6,400.
+
+| | Offered; for how long | Issued a second | What differed from the run before | What we saw |
+|---|---|---|---|---|
+| 1 | 3,100; 120 s | None | | The lab's sites crashed on half of the machines. A start before this one was given up, since the owners' machines began late |
+| 2 | 3,100; 120 s | 1,536 | That was mended | Hosts took 3 to 5 cores from three cores' machines. Reading accounts was 14% of a core |
+| 3 | 3,100; 100 s | 2,108 | Operators' machines were kept awake, and the worst were given to the owners or left out | Handshakes were 37% of the workers |
+| 4 | 3,100; 100 s | 2,435 | A client's connection stays with its worker. A larger cache of accounts. One more machine swapped | Handshakes 31%: 6.5 connections for an order, where we expected under 3 |
+| 5 | 3,100; 100 s | **2,940** | Running clients drop a connection after 3 s idle. Four workers, not three | 2.9 connections, and 17%. No small account was refused. The busiest operator over the least busy: 1.14 |
+| 6 | 2,600; 220 s, two out for 100 | 2,034 while out | | The owners' machines lost up to 5 cores, and the lab was 2.9 s late. Both caught up in 19 s |
+| 7 | 6,400; 100 s, on 32 cores | 4,054 | Six workers on three machines, and the core alone on a fourth | 5,700 for the 8 s before the close, and then no entry for 4 s |
+| 8 | 2,300; 180 s, two out for 90 | 2,275 while out | The owners' machines were kept awake too | No door that was up refused anyone. Both caught up in 15 s |
+| 9 | 2,000; the same | 1,989 while out | | The same |
+
+**Most of the gain from run 2 to run 5 is the lab's and the machines', and not the product's.** The first tables of this file had the same three faults, so they understate that code too.
+
+- **Keeping a machine awake.** Eight busy threads lost almost nothing to their hosts, while a half idle machine lost up to five cores. So what a host takes is mostly delay in waking a core that has halted.
+  A loop of the lowest priority on each core, as Linux's `idle=poll` would do, cut that to about half a core on most machines. One or two in a run still lose 2 to 5.
+- **The lab's balancer drew a worker for each call,** so a client shook hands with all three. HAProxy has it shake hands once. The cost benchmark has one worker, and is not affected.
+- **A door takes every connection of the lab for a proxy's,** since the owners' addresses come in a header. It keeps such a connection open only in a reserved place, and a worker has about 2,200.
+  Idle Caddys held them for two minutes, so all others connected again for each call. A direct client needs no place, and a real proxy has few connections. `load.idle_for` makes up for that, and `measure.py` sets it.
+
+**Wrong guesses.** We took the handshakes for those of clients who were being refused, and so for an effect of overload. They were its cause. We expected a lock or a goroutine to bind, and none did.
