@@ -149,3 +149,26 @@ The fourth round had 27 new ones, and the last run nine. That build had one run 
 ## The third question for more machines
 
 **Now that long orders wait for a sixth passer, and orders cost less, does `one-name.toml` meet its targets on three new seeds?** Each run has nine machines, as before.
+
+## The third answer
+
+**All three runs of 3334669e met 99.99% and the median wait. All three missed the p99.** The scenario was unchanged, with its whole drain. No good site was rejected, and no reason was false.
+Every machine was [kept awake](where-the-time-goes.md#the-short-runs), which the earlier runs were not. So the machines share the gain with the code, most of all in the waits. None was replaced, and 74 more of ours ran other tests meanwhile.
+
+| | Seed 81 | Seed 82 | Seed 83 | Target |
+|---|---|---|---|---|
+| `first_try` | **99.998%** | **99.999%** | **99.998%** | 99.99% |
+| Missed, of 244,000 | 5 | 3 | 6 | 24 |
+| Of those: 500 at a challenge; a timeout there | 2; 3 | 2; 1 | 2; 4 | |
+| `lost_with_door` | 991 | 786 | 945 | |
+| The wait: median; p90; p99 | 4.6; 11.7; **38.8** s | 4.6; 8.8; **31.4** s | 4.6; 9.2; **36.1** s | 5; 30 |
+| The lab's longest delay | 0.13 s | 0.13 s | 0.13 s | 1 s |
+| Most CPU that a host took from an operator | 4% | 5% | 16% | |
+| **Served, but after over 30 s** | 3,327 | 1,840 | 2,331 | |
+| Their longest step: a challenge; the directory; finalize; newOrder | 2,161; 394; 368; 312 | 955; 365; 251; 231 | 1,063; 419; 430; 329 | |
+| At or beside: the hang; the cut of one; the 15 s with no quorum | 742; 364; 449 | 332; 251; 263 | 717; 287; 371 | |
+| The power cut; the first full disk; the first slow CPU | 326; 385; 387 | 278; 251; 209 | 325; 228; 134 | |
+| With a site that is slow by design | 446 | 375 | 392 | |
+
+The misses that we read have 10 to 100 names, taken one by one, and most have slow sites. The 500s had four passers left after the death of operator 7. The timeouts look like the end of the run.
+No one fault makes the p99. Those lost with their door and the slow sites use up about half of the 1% that it allows.
