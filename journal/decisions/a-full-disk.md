@@ -9,7 +9,7 @@ The least that answers it is a machine of four cores for each operator, and one 
 
 ## The answer
 
-**A restart takes 1 to 3 s, and took 6 on a machine that had half of its CPU. A rebuild at full size would take 46 to 67 minutes, where it would have taken about four hours.** Neither ran at full size.
+**At 200 orders a second a restart takes 1 to 3 s, and took 6 on a machine that had half of its CPU. A rebuild at full size would take 46 to 67 minutes, where it would have taken about four hours.** Neither ran at full size.
 A machine had 24 GiB free, and an operator must leave 8, or it counts as short of disk and copies few accounts. So the largest run had half of the entries, with the smallest keys.
 
 Each ran once, with 336 batches, 4 million accounts, 200 orders a second through the consortium's name, and operators 90 to 300 ms apart. They took about 52 core-hours.
@@ -30,7 +30,8 @@ Each ran once, with 336 batches, 4 million accounts, 200 orders a second through
 
 - **The target of an hour is not shown.** The mix's batches had 38,000 entries and not 250,000, and the copy pauses for a round trip at each, so its true pace is probably between the two columns. Requests and accounts are copied at the same time.
 - **The rebuilt operator still called itself forgetful** when the last run ended, after 30 minutes. It had every account, but had yet to read four peers' feeds to their ends.
-- **A restart does not grow with the history,** from 13 to 42 million. It does grow with the load of the last minute, which the write-ahead log has: [the runs at full rate](where-the-time-goes.md) have that figure.
+- **A restart does not grow with the history,** from 13 to 42 million. It does grow with the load of the last minute, which the write-ahead log has.
+  After a power cut at 2,300 and 3,100 a second, [an operator](where-the-time-goes.md#the-long-runs-for-3334669e) took **5.5 and 9.7 s** just to open its stores and replay that, which misses the target. Which store took the time was not measured.
 - **A mirror** copies about 600,000 entries a second on just over a core, so 84 million would take under three minutes.
 - **What the history lacks:** observations, orders, and accounts' contacts, each of whose signatures a rebuilt operator checks. Its operators also begin with no cursors, so all seven read all feeds throughout, which a real consortium would not.
 - **The owners who were lost** were 1,139 of 96,000, 3,685 of 300,000 and 970 of 360,000. The kill and the lost disk excuse 208, 303 and 264. Nearly all others got no answer at the directory, and those that we read came while the last operators were still writing their history.

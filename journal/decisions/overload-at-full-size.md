@@ -62,3 +62,32 @@ The burst had no `--scale`, and had `--set consortium.cores=8 --workers 3 --work
 ## The second question for more machines
 
 **With [the five causes mended](an-overload-that-ends.md), do the four rows meet their targets?** The machines are those of the first answer. Orders now cost less, so a first run finds the best rate again.
+
+## The second answer
+
+**The rush meets its target, and the burst misses by one. The two lasting overloads still miss, on the rate and on recovery.** These are all the runs, one of each on a new seed, at 3334669e. Every machine was [kept awake](where-the-time-goes.md#the-short-runs).
+
+A first run, at de79b75d, offered 150, 190, 230, 270 and 320 a second for a minute each. It issued 142, 177, 169, 159 and 140, so the scenarios had `--scale 0.09`, which is 180 a second.
+
+| | Three times | Ten times | Target |
+|---|---|---|---|
+| Entries in each batch of two minutes: before | 20,162; 19,425 | 18,622; 17,856 | |
+| During | 15,915; 15,146 | 11,983; 14,036 | |
+| After, with 10,800 offered in each | 21,236; 20,653 | 17,145; 18,265; 16,290; 15,812 | |
+| As a share of the best two batches | **74%** | **71%**, by our count | 90% |
+| The wait of owners who came from a minute after it: median; p99 | **13; 226 s** | not known | ordinary |
+| An operator's memory, at most | 824 MiB | not known | bounded |
+| Most CPU that a host took from an operator | 12% | 13% | |
+
+- **The tenfold run has no report.** We ended it six minutes after its load, at a time limit of our own, while it still had owners waiting. So it had not recovered either.
+- **The rate.** Against the batches before the overload, the first run kept 78%. The first answer's 84% and 69% were of a lower best rate, and these are 129 and 108 a second where those were 113 and 102.
+- **Recovery.** Doors ran at their full rate for four minutes afterwards, with half of it offered. Providers waited 84 s in their own queues at the median, so the backlog is probably theirs. We did not split the p99.
+- 46 orders of the first run became invalid through the CA's fault. We did not read why.
+
+| | Measured | Target |
+|---|---|---|
+| **Two providers' rush:** small accounts that were refused | none | none |
+| Their wait: median; p99 | 8.7; 20.3 s | 30 s |
+| Lost, of 108,000 | 4, each with 100 names and 500 at a challenge | 10 |
+| **24,000 stock clients in ten seconds,** at operators of 16 cores: lost | **1.** It took 30 slow names one by one, and its order expired with the short batches | none |
+| The wait: median; p99 | 5.6; 11.7 s | |

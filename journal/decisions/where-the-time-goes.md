@@ -170,3 +170,68 @@ Each ran once, through the name, with the mix of `reissue.toml` and a close in t
   Idle Caddys held them for two minutes, so all others connected again for each call. A direct client needs no place, and a real proxy has few connections. `load.idle_for` makes up for that, and `measure.py` sets it.
 
 **Wrong guesses.** We took the handshakes for those of clients who were being refused, and so for an effect of overload. They were its cause. We expected a lock or a goroutine to bind, and none did.
+
+## The long runs, for 3334669e
+
+**With 16 cores an operator holds 2,300 a second with two out. It issues 3,100 while all seven are up, and 2,437 with two out, so that target is missed.**
+Each ran once, through the name, for 20 minutes. For the five around the close, operator 3 was cut off and operator 1 had no power. An operator had its core and one worker on one machine, and three workers on another.
+All machines were new, were kept awake, and had their parts by number. None was replaced. Nothing between the two rates ran with this code.
+
+| | 2,300 a second | 3,100 a second | Target |
+|---|---|---|---|
+| Issued a second: before the outage | 2,300 | 3,100 | |
+| While two were out | 2,311 | **2,437** | the rate |
+| Afterwards | 2,300 | 2,835 to 3,000, with a backlog | |
+| Good owners with no certificate, by four minutes after the load | 4,396 of 2,760,000 | 6,278 of 3,720,000 | |
+| First runs lost with a door | 6,549 | 5,599 | |
+| First runs lost otherwise | **23** | **2,514** | none |
+| Small accounts that got 503 at a door that was up | 0 | 2,132 | 0 |
+| The two catch up | 29 and 35 s | 38 and 46 s | 120 s |
+| A core's memory, by quarters of the run, at most | 1,851; 2,836; 3,066; 2,535 MiB | 2,412; 2,822; 3,169; 3,167 | flat |
+| **A small account's order,** in seconds: median; p90; p99 | | | |
+| newOrder | 0.09; 0.16; 0.38 | 0.20; 3.0; 12 | |
+| Challenges | 1.3; 2.5; 22 | 3.2; 13; 54 | |
+| Finalize | 2.0; 2.8; 3.9 | 3.1; 5.3; 12 | |
+| All of it | 3.7; 5.5; 24 | 7.7; 22; 66 | |
+| A provider's, all of it | 4.4; 5.9; 24 | 102; 244; 390 | |
+| **Fourth; sixth; last operator:** the median slice | 0.47; 0.49; 0.51 | 0.61; 0.64; 0.71 | |
+| p99 | 0.61; 0.67; 0.84 | 1.03; 1.28; 1.88 | |
+| **Before the outage:** an operator's cores; its CPU for a certificate | 4.8; 2.1 ms | 6.4; 2.1 ms | |
+| The busiest operator over the least busy | 1.17 | 1.18 | 1.2 |
+| Over the whole run, of the five that stayed up | 1.22 | 1.10 | |
+| Sent; written, in MB a second, by one of those | 43; 22 | 55; 31 | |
+| The lab's longest delay | 0.6 s | 1.7 s | 1 s |
+
+- **The 23** all timed out at a challenge. The two that we read took 100 slow names one by one, and were cut off by the end of the run.
+- **The 2,514** are mostly 1,625 with 503 at newOrder, and 799 that reached operator 1 and were not excused: 707 timed out at the directory and 86 had no answer at newOrder. Why so many came to it late was not traced.
+- **Memory** rises with the orders that wait, up to the collector's aim. At 2,300 it fell again. At 3,100 the backlog outlasted the load.
+- **An operator did not have 16 cores.** Its sites took 1.4, its hosts 1.1, and the network's tunnels an estimated 3 to 4, from their processes' CPU time in a short run. We did not sample the idle loops, so the true idle time is not known.
+
+## 32 cores an operator
+
+**They issue about 4,000 a second, and 6,400 is missed.** The core had a machine of eight cores to itself, and six workers had three more. Each ran once for 200 s, with a close and no fault, on the same machines. A first start of the second was given up, since it began two minutes late.
+
+| | Offered 6,400 | Offered 4,500 | 4,500, with no host that has over a ninth of the sites |
+|---|---|---|---|
+| Issued a second; in the best 17 s | 3,873; 5,560 | 3,986; 5,144 | 4,101; 5,001 |
+| Served, by the end of the run | 912,078 of 1,280,000 | 885,304 of 900,000 | 880,932 of 900,000 |
+| A small account's wait: median; p99 | 14 s; never | 7.4; 68 s | 8.8; 40 s |
+| The cores of a core; of its workers | 3.2 to 4.4; 5.6 to 7.0 | 2.8 to 4.3; 5.4 to 6.4 | 3.2 to 4.4; 5.2 to 6.5 |
+| The busiest operator over the least busy | 1.13 | 1.17 | 1.11 |
+| A core's memory | 3,366 MiB | 2,906 MiB | 3,101 MiB |
+
+- **What stops it is the core's machine.** No core got beyond 4.5 of its eight cores, and the slower machines stayed there while their backlogs grew. Tunnels for its 50 MB a second each way probably had most of the rest. Eight cores are the most to be had here.
+  A core costs about 1 ms for a certificate, so 6,400 a second needs 6 to 7 cores for it alone. Of that, orders and ACME take 24%, the collector 16 to 19%, stores 15%, the scheduling of checks 12% and slices 11%. Workers used under a third of their machines.
+- **A close costs 2 to 4 s with no entry,** since it voids all that is endorsed and not yet in a slice. Doors then take fewer orders for a while, as they have finished fewer. That is once an hour, and weighs on a run of 200 s.
+- **A wrong guess:** the bound on visits to one host, of about 3,900 here, since a third of the sites have the same one. Spreading them halved the p99 of challenges, and gained 3% in the rate.
+- The largest slice had 10,336 entries, which 7 MiB would not have held.
+
+All the runs for this question, with those of [overload](overload-at-full-size.md#the-second-answer) and [one URL](one-url-at-full-size.md#the-third-answer), took about 570 core-hours.
+
+```sh
+taskset -c $each_core chrt -i 0 $busy_loop &
+scenarios/measure.py play --bin bin --out out/$host --data /var/tmp/run --here $host --start $start --set load.one_name=true \
+  --rate 2300 --length 1200 --outage 300 --drain 240 --linger 200 --at-others 3 --cores $seven --beside $seven_more --load $seven_others
+```
+
+For 32 cores, give `--beside` three times, with `--at-core 0 --at-others 2`.
