@@ -341,6 +341,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [the-old-bugs-at-a81975a7](reviews/the-old-bugs-at-a81975a7.md) | The 158 scripts that have shown a bug, at a81975a7 | Current |
 | [closing-the-names-port](reviews/closing-the-names-port.md) | The closing of the name's port in an overload, read and tried | Current |
 | [the-cheaper-mechanisms-on-real-processes](reviews/the-cheaper-mechanisms-on-real-processes.md) | The cheaper mechanisms, tried on real processes | Current |
+| [review-of-the-ceilings-and-late-changes](reviews/review-of-the-ceilings-and-late-changes.md) | Two readings of the lifted ceilings, and of the last changes | Current |
 
 ## Speed
 
