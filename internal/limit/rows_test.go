@@ -12,10 +12,10 @@ import (
 var rewrite = flag.Bool("rewrite", false, "write the tables into the manual")
 
 func TestTheManualHasEveryLimit(t *testing.T) {
-	checkTable(t, "owners/providers.md", "| Through ACME | Counted for each | An hour | The operator's setting |", ACME, func(r *Row) (string, string) {
+	checkTable(t, "../../docs/owners/providers.md", "| Through ACME | Counted for each | An hour | The operator's setting |", ACME, func(r *Row) (string, string) {
 		return strconv.Itoa(r.Refill), strings.Replace("`"+r.Setting+"`", "``", "none", 1)
 	})
-	checkTable(t, "design/shared-resources.md", "| What is counted | For each | At once | Comes back |", others, func(r *Row) (string, string) {
+	checkTable(t, "README.md", "| What is counted | For each | At once | Comes back |", others, func(r *Row) (string, string) {
 		if r.Per == 0 {
 			return amount(r), ""
 		}
@@ -37,8 +37,7 @@ func amount(r *Row) string {
 // checkTable compares the table under a heading with the rows, whose last two cells are given.
 func checkTable(t *testing.T, page, heading string, rows []*Row, cells func(*Row) (string, string)) {
 	t.Helper()
-	path := "../../docs/" + page
-	text, err := os.ReadFile(path)
+	text, err := os.ReadFile(page)
 	before, rest, found := strings.Cut(string(text), heading)
 	if !found {
 		t.Fatalf("%s has no table that begins %q (%v)", page, heading, err)
@@ -51,7 +50,7 @@ func checkTable(t *testing.T, page, heading string, rows []*Row, cells func(*Row
 		fmt.Fprintf(&want, "\n| %s | %s | %s | %s |", r.Counts, r.Each, third, fourth)
 	}
 	if *rewrite {
-		if err := os.WriteFile(path, []byte(before+heading+want.String()+"\n\n"+after), 0o644); err != nil {
+		if err := os.WriteFile(page, []byte(before+heading+want.String()+"\n\n"+after), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	} else if got != want.String() {

@@ -75,7 +75,7 @@ The standalone form took 145 to 148 µs, and now 146 to 149 and 142 to 151. So t
 
 ## Other verifiers
 
-OpenSSL's branch for the draft (17982124b2) was run in TLS handshakes at draft 9. [relying-party.md](../../docs/owners/relying-party.md#other-verifiers-at-draft-9) has the results. The draft's own `demo` needs Go 1.27, and was not run.
+OpenSSL's branch for the draft (17982124b2) was run in TLS handshakes at draft 9. [relying-party.md](../../docs/reference/formats.md#other-verifiers) has the results. The draft's own `demo` needs Go 1.27, and was not run.
 
 - **Its server first sent no compact certificate at all.** The client names a landmark only once it has the hashes of all subtrees up to it, and we had left out those with only null entries. Hence `Window.LandmarkSubtrees`.
 - **Go 1.26 cannot parse draft 9.** `crypto/x509` takes only strings in a name, and the issuer is now a relative OID. No `crypto/tls` client of that release can reach a site with such a certificate. This weighs on which draft a new consortium should get.

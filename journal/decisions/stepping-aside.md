@@ -3,7 +3,7 @@
 **The problem.** With one URL, dae14858 served 98.0 to 99.4% of owners at the first try, [mostly failing at dead doors and full disks](one-url-at-full-size.md). A door that was cut off or out of disk passed the name's health check, and one that was cut off sent every sixth client to a dead peer.
 An orderly restart in a burst gave 233 of 376 slow finalizes 503. Of nine stock clients, only a refused connection moves all cheaply, and one 503 ends six.
 
-**The choice.** [The manual](../../docs/operators/stepping-aside.md) has the rules. They are one function, `asideRule.look`, which reads only what the core has last published, so it works while a lock is stuck. A pulse has one more bit: "serves and has room".
+**The choice.** [The manual](../../docs/operators/one-url.md#stepping-aside) has the rules. They are one function, `asideRule.look`, which reads only what the core has last published, so it works while a lock is stuck. A pulse has one more bit: "serves and has room".
 
 | Option | Why not |
 |---|---|
