@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/issuance"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -30,15 +31,45 @@ type core struct {
 	life    context.Context
 	running *sync.WaitGroup
 	passers sync.Map // an *atomic.Uint64, by request
+
+	table      *issuance.Table
+	pursued    map[request.ID]func() // The table's lock guards it.
+	delivering sync.Mutex
 }
 
-func (c *core) Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) func() {
-	it := seal.Item{Request: must(request.Parse(r.Append(nil))), ID: r.ID(c.policy)}
-	ctx, withdraw := context.WithCancel(c.life)
-	c.Passed(it.ID, passers)
-	c.running.Go(func() { c.pursue(ctx, it, news) })
-	return withdraw
+// attached returns the table that the core works for.
+func (c *core) attached() *issuance.Table {
+	c.table, c.pursued = issuance.New(), map[request.ID]func(){}
+	c.table.Attach(func(f func(issuance.Core)) { f(c) })
+	return c.table
 }
+
+func (c *core) Submit(r *request.Request, passers policy.Set) {
+	it := seal.Item{Request: must(request.Parse(r.Append(nil))), ID: r.ID(c.policy)}
+	if c.Passed(it.ID, passers); c.pursued[it.ID] != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, c.pursued[it.ID] = context.WithCancel(c.life)
+	c.running.Go(func() {
+		c.pursue(ctx, it, func(a slicer.Answer) {
+			c.delivering.Lock()
+			defer c.delivering.Unlock()
+			a.ID = it.ID
+			c.table.Hear([]slicer.Answer{a})
+			c.table.Deliver()
+		})
+	})
+}
+
+func (c *core) Withdraw(id request.ID) {
+	if cancel := c.pursued[id]; cancel != nil {
+		cancel()
+		delete(c.pursued, id)
+	}
+}
+
+func (*world) Acknowledged() {}
 
 func (c *core) Passed(id request.ID, passers policy.Set) { c.passersOf(id).Or(uint64(passers)) }
 
@@ -211,8 +242,8 @@ func (w *world) entered(order mtc.Hash, from, to uint64) (apply.Record, error) {
 	return apply.Record{}, api.ErrUnknown
 }
 
-// Submit takes a revocation.
-func (w *world) Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+// Revoke takes a revocation.
+func (w *world) Revoke(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
 	time.Sleep(time.Duration(w.sealTime.Load()))
 	r := must(request.Parse(reqs[0].Append(nil)))
 	if err := order.VerifyProof(w.policy, r); err != nil {

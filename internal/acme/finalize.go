@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/issuance"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -32,18 +33,18 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, order.ErrOtherKey
 	}
 	var (
-		u    *submission
-		paid bill
+		record *issuance.Record
+		paid   bill
 	)
 	if !o.IsFinalized() || o.MayPack(s.Self) && !s.outcome(c.Context(), o).isFinal() {
 		leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
 		defer leave()
-		if u, err = s.pack(c, o, r, &paid); err != nil {
+		if record, err = s.pack(c, o, r, &paid); err != nil {
 			paid.refund()
 			return response{}, err
 		}
 	}
-	out, err := s.awaitEntry(c, &finalized, u)
+	out, err := s.awaitEntry(c, &finalized, record)
 	if finalized.CameTooLate(s.newest()) {
 		paid.refund()
 	}
@@ -51,7 +52,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 }
 
 // pack gives the core an order's request, if its account may have that.
-func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (*submission, error) {
+func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (*issuance.Record, error) {
 	if s.hasLeft() {
 		return nil, errLeft()
 	}
@@ -79,27 +80,27 @@ func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (
 }
 
 // awaitEntry holds a finalize until the order has ended, or is in the log and must wait for the close.
-// If its client can wait no longer, it is promised nothing before a signed slice has the order: no disk has a seal. u may be nil.
-func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, error) {
+// If its client can wait no longer, it is promised nothing before a signed slice has the order: no disk has a seal. record may be nil.
+func (s *Server) awaitEntry(c *call, o *order.Order, record *issuance.Record) (response, error) {
 	for inTime := true; ; {
 		var changed <-chan struct{}
-		stage, news := u.progress()
-		leaving := !s.newest().Members().Has(s.Self)
-		if u == nil || stage.Final() || leaving {
+		latest, news := record.Progress()
+		stage, leaving := latest.Stage, !s.newest().Members().Has(s.Self)
+		if record == nil || stage.Final() || leaving {
 			changed = s.Issuer.Changed()
 		}
 		var known outcome
 		switch instant := !o.Wishes().Compact && s.newest().At(s.published()).Instant; {
-		case instant && stage == slicer.Complete && u.standalone: // The log would build the certificate, which only its download needs.
+		case instant && stage == slicer.Complete && s.makesStandalone(latest): // The log would build the certificate, which only its download needs.
 			known = outcome{issued: new(api.Status), acknowledged: true}
-		case u == nil, stage.Final(), stage == slicer.Included && !instant, !inTime, leaving:
+		case record == nil, stage.Final(), stage == slicer.Included && !instant, !inTime, leaving:
 			known = s.outcome(c.Context(), o)
 		}
-		switch refusal := s.opposition(u); {
+		switch refusal := s.opposition(o, latest); {
 		case refusal != nil:
 			return response{}, refusal
 		case stage == slicer.Rejected && !known.acknowledged:
-			if o.Refusals, o.Stamp, o.Stamped = u.reasons, u.stamp, true; o.CameTooLate(s.newest()) {
+			if o.Refusals, o.Stamp, o.Stamped = latest.Reasons, latest.Stamp, true; o.CameTooLate(s.newest()) {
 				return response{}, newProblem(http.StatusForbidden, typeOrderNotReady, "%s; make a new one", tooLate)
 			}
 			return response{}, whyUnendorsed(s.newest(), o)
@@ -107,7 +108,7 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 			return response{}, errLeft()
 		case known.isFinal(), known.untilClose, !inTime && (known.acknowledged || stage == slicer.Included || stage == slicer.Complete):
 			return s.showOutcome(c.base, o, known), nil
-		case !inTime && u == nil:
+		case !inTime && record == nil:
 			return response{}, tryLater(time.Second, "only the operator that made the order can get it its certificate; repeat the call there, or poll the order")
 		case !inTime && stage == slicer.Sealed:
 			return response{}, tryLater(time.Second, "five operators have endorsed the order, but have yet to sign it into the log; repeat the call, or poll the order")
@@ -116,6 +117,11 @@ func (s *Server) awaitEntry(c *call, o *order.Order, u *submission) (response, e
 		}
 		inTime = c.await(news, changed)
 	}
+}
+
+// makesStandalone reports whether a Complete answer has all that makes a certificate in that form.
+func (s *Server) makesStandalone(a slicer.Answer) bool {
+	return a.Signed != nil && a.Entry != nil && s.newest().At(a.Entry.Batch).Instant
 }
 
 // await reports whether one of two channels was closed while the client could still wait. It

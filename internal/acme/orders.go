@@ -203,7 +203,8 @@ func (s *Server) showOutcome(base string, o *order.Order, known outcome) respons
 			out.retryAfter, out.untilClose = s.untilTurn(s.room.turn(s.published(), o.ID)), true
 		default:
 			out.retryAfter = pollAgain
-			if p := s.opposition(s.submissions.find(o.RequestID(s.Policy))); p != nil && known.revoked == nil {
+			latest, _ := s.Issuing.Order(o.RequestID(s.Policy)).Progress()
+			if p := s.opposition(o, latest); p != nil && known.revoked == nil {
 				object.Error = p
 			}
 		}

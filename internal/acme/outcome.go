@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -149,10 +150,10 @@ func explainNoes(p *policy.Policy, summary string, noes []api.Verdict) *problem 
 	return badRequest(kind, "%s", strings.Join(parts, ". "))
 }
 
-// opposition returns the problem of an order that is still open, but has too many final noes for an entry, or else nil. u may be nil.
-func (s *Server) opposition(u *submission) *problem {
-	if noes := u.objections(); noes != nil {
-		return explainNoes(s.newest(), "too many operators refuse the order for it to get a certificate", noes)
+// opposition returns the problem of an order that is still open, but has too many final noes for an entry, or else nil.
+func (s *Server) opposition(o *order.Order, latest slicer.Answer) *problem {
+	if latest.Stage == slicer.Opposed && len(latest.Reasons) > 0 {
+		return explainNoes(s.newest(), "too many operators refuse the order for it to get a certificate", verdictsOf(latest.Reasons, o.Names))
 	}
 	return nil
 }

@@ -146,7 +146,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
 	s.noteActed(c)
-	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
+	_, err = s.Issuer.Revoke(ctx, []*request.Request{r})
 	if rejected, ok := errors.AsType[*api.RejectedError](err); ok {
 		return s.whyNotRevoked(rejected.Status)
 	}

@@ -21,10 +21,10 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/issuance"
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -33,10 +33,8 @@ import (
 
 // An Issuer is the operator's core, with its log.
 type Issuer interface {
-	// Issue gives the core a request until news has had a final answer. news does not block.
-	Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func())
-	// Passed adds to a request's passers.
-	Passed(request.ID, policy.Set)
+	// Acknowledged counts an order that a signed slice has, as the desk does other requests. It does not block.
+	Acknowledged()
 	// Logged returns what the log alone says of a request, or [api.ErrUnknown], or an *api.RetryError if it cannot tell.
 	Logged(context.Context, request.ID) (*api.Status, error)
 	// Changed is closed at the next slice or signature.
@@ -53,8 +51,8 @@ type Issuer interface {
 	// FewEndingsLeft reports whether this door has used half of its room for key changes in the open batch.
 	FewEndingsLeft() bool
 
-	// Submit has the operators check revocations, and returns once the log has them.
-	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
+	// Revoke has the operators check revocations, and returns once the log has them.
+	Revoke(context.Context, []*request.Request) ([]*request.Receipt, error)
 	// Charge is that of desk.Desk.
 	Charge(ration.Claim) (refund func(), err error)
 }
@@ -100,6 +98,7 @@ type Options struct {
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders
+	Issuing  *issuance.Table
 	Issuer   Issuer
 	Rules    Rules
 	Revoker  Revoker
@@ -118,7 +117,7 @@ type Server struct {
 	limits *limits
 	// Polls wait in the room for a close, and in the heldPolls for any slice or signature.
 	room, heldPolls waitingRoom
-	submissions     submissions
+	surveys         surveys
 	backlog         *backlog
 	metrics         *metrics
 	held            *semaphore.Weighted // the polls that are held open
@@ -146,7 +145,7 @@ func NewServer(o Options) (*Server, error) {
 	s.SetLimits(o.Config)
 	round := callsPerCore * pace.Cores()
 	s.rounds, s.forecast = rounds{size: round, free: round, trip: s.trip}, newForecast(pace.Cores(), s.keepsUp)
-	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuer.Passed
+	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuing.Passed
 	o.Orders.LimitReady(s.roomToFinalize)
 	return s, nil
 }
@@ -154,7 +153,7 @@ func NewServer(o Options) (*Server, error) {
 // Run gives the core the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
 	var resuming sync.WaitGroup
-	resuming.Go(func() { s.resumeSubmissions(ctx) })
+	resuming.Go(func() { s.resumeOrders(ctx) })
 	s.releasePolls(ctx)
 	resuming.Wait()
 }

@@ -51,7 +51,7 @@ func (s *surveys) prune(oldest uint64) {
 // survey reports whether enough peers share an order's stamp. It asks a quorum, unless that has shown it, or has just
 // been done. It takes the overtime at most.
 func (s *Server) survey(o *order.Order) bool {
-	u, isNew := s.submissions.surveys.join(question{o.ID, o.Batch})
+	u, isNew := s.surveys.join(question{o.ID, o.Batch})
 	if isNew {
 		ctx, cancel := context.WithTimeout(context.Background(), overtime)
 		defer cancel()

@@ -150,7 +150,8 @@ func (s *Server) releasePolls(ctx context.Context) {
 		if next := s.published(); next != woken && pace.For(ctx, s.headStart()) {
 			woken = next
 			s.Orders.WakePolls()
-			s.submissions.prune(s.Orders.OldestKept())
+			s.Issuing.Prune(s.Orders.OldestKept())
+			s.surveys.prune(s.Orders.OldestKept())
 			s.room.empty(ctx, s.Rate)
 		}
 	})

@@ -197,9 +197,10 @@ func (w *world) start(n int) {
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
+	issuer := &core{world: w, door: n, life: ctx, running: &running}
 	s := must(NewServer(Options{
 		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
-		Accounts: run.Accounts, Orders: run.Orders, Issuer: &core{world: w, door: n, life: ctx, running: &running},
+		Accounts: run.Accounts, Orders: run.Orders, Issuing: issuer.attached(), Issuer: issuer,
 		Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
 	}))
 	w.mu.Lock()

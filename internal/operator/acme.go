@@ -42,7 +42,7 @@ func (o *Operator) openACME() (err error) {
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: o.parts.Disk,
 		Rate: pollsPerCore * pace.Cores(), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: acmeIssuer{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuing: o.issuing, Issuer: acmeIssuer{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
 		Checked: checked, Proven: o.noteProven, Halted: o.stoppedByHalts, Now: o.parts.Now, Logger: o.log,
 	})
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/issuance"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -53,7 +54,7 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		Desk: o.newEndorser, Network: o.link, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
 		Stepped: func(v *slicehost.View, answers []slicer.Answer) {
 			o.standing.Store(v)
-			o.tickets.hear(answers)
+			o.issuing.Hear(answers)
 		},
 		Equip: func(t *slicedriver.Tools) {
 			t.Log, t.Origins, t.Held = wrap(o.parts.Log, t.Log), o.upgrade.Origins(t.Origins), o.upgrade.Held
@@ -66,8 +67,8 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 	}
 	o.origins.Store(h.Origins())
 	o.host.Store(h)
-	o.tickets.attach(h)
-	defer o.tickets.attach(nil)
+	o.issuing.Attach(func(f func(issuance.Core)) { h.Do(func(c *slicer.Core) { f(c) }) })
+	defer o.issuing.Attach(nil)
 	defer o.host.Store(nil)
 	defer o.standing.Store(nil)
 	return h.Run(ctx)
@@ -111,10 +112,10 @@ func (o *Operator) followCore(ctx context.Context) error {
 			if h, load := o.host.Load(), o.load(); h != nil {
 				h.Do(func(c *slicer.Core) { c.SetLoad(load) })
 			}
-		case <-o.tickets.stepped:
+		case <-o.issuing.Stepped():
 			now := o.view()
 			o.follow(old, now)
-			o.tickets.deliver()
+			o.issuing.Deliver()
 			old = now
 		}
 	}

@@ -20,7 +20,7 @@ func (o *Operator) End(ctx context.Context, e *ending.Ending) error {
 		return err
 	}
 	final, r := make(chan slicer.Answer, 1), e.Request(view.Batch)
-	withdraw := o.tickets.issue(r.ID(o.policy), r, view.Policy.Everyone(), func(a slicer.Answer) {
+	withdraw := o.issuing.Issue(r.ID(o.policy), r, view.Policy.Everyone(), func(_ slicer.Stage, a slicer.Answer) {
 		if a.Stage.Final() {
 			final <- a
 		}

@@ -12,9 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
-	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -64,7 +62,7 @@ func (c acmeIssuer) CatchingUp() bool {
 	return behind && v.Closed() == nil
 }
 
-func (c acmeIssuer) Submit(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
+func (c acmeIssuer) Revoke(ctx context.Context, revocations []*request.Request) ([]*request.Receipt, error) {
 	return c.desk.Submit(ctx, revocations)
 }
 
@@ -85,15 +83,7 @@ func forOrder(err error) error {
 	return err
 }
 
-// Issue counts an order's acknowledgement, as the desk does those of other requests.
-func (c acmeIssuer) Issue(order *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func()) {
-	return c.Operator.Issue(order, passers, func(a slicer.Answer) {
-		if a.Stage == slicer.Included {
-			c.counters.acknowledged.Inc()
-		}
-		news(a)
-	})
-}
+func (c acmeIssuer) Acknowledged() { c.counters.acknowledged.Inc() }
 
 // watched is a validator whose challenges the desk counts, and their front doors pay for.
 type watched struct {

@@ -243,7 +243,7 @@ func (m *Machine) hear(from int, a Answer) {
 			in.passedHere = m.now
 		}
 	} else {
-		in.Failed, in.noes = in.Failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
+		in.Failed, in.noes = in.Failed.With(from), append(in.noes, OperatorResult{Operator: from, Verdict: a.Verdict})
 		if forbidsOnly(a.Verdict) {
 			in.forbidden = in.forbidden.With(from)
 		}
@@ -452,7 +452,7 @@ func (in *inquiry) resultsFor(o *Order, lost policy.Set) []OperatorResult {
 		if lost.Has(operator) {
 			verdict = o.whyLost(operator)
 		}
-		results = append(results, OperatorResult{operator, verdict})
+		results = append(results, OperatorResult{Operator: operator, Verdict: verdict})
 	}
 	slices.SortFunc(results, func(a, b OperatorResult) int { return a.Operator - b.Operator })
 	return results

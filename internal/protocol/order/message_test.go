@@ -36,7 +36,7 @@ func FuzzUnmarshal(f *testing.F) {
 	no := request.Refusal(request.DNS, 0, "no")
 	f.Add((&Order{
 		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}, true}},
-		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{1, no}}}}, Owner: "owner",
+		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{Operator: 1, Verdict: no}}}}, Owner: "owner",
 	}).Append(nil, nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		o, err := Unmarshal(mtc.Hash{}, stored)

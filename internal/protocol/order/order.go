@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -192,10 +193,7 @@ type Authz struct {
 }
 
 // An OperatorResult is a result with its source.
-type OperatorResult struct {
-	Operator int
-	Verdict  request.Verdict
-}
+type OperatorResult = verdict.Reason
 
 // An AuthzID names the authorization of one name of an order.
 type AuthzID struct {

@@ -259,7 +259,7 @@ func readState(r *wire.Reader) State {
 
 func readResults(r *wire.Reader) (results []OperatorResult) {
 	for range r.U8() {
-		results = append(results, OperatorResult{r.U8(), readVerdict(r)})
+		results = append(results, OperatorResult{Operator: r.U8(), Verdict: readVerdict(r)})
 	}
 	return results
 }

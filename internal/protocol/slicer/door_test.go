@@ -123,7 +123,7 @@ func TestAnOrderEndsExactlyWhenTheBatchAfterItsStampCloses(t *testing.T) {
 		a.refuses = request.Refusal(request.CAA, 0, "forbidden")
 	}
 	order, native := c.op(1).submit(c.order()), c.op(1).submit(c.request())
-	if answer := c.expect(native, time.Second, Rejected); len(answer.Reasons) != 3 || answer.Reasons[0] != (Reason{5, c.op(5).refuses}) {
+	if answer := c.expect(native, time.Second, Rejected); len(answer.Reasons) != 3 || answer.Reasons[0] != (Reason{Operator: 5, Verdict: c.op(5).refuses}) {
 		t.Errorf("the reasons are %+v", answer.Reasons)
 	}
 	c.expect(order, c.founding.Close(1).Sub(c.clock)-time.Millisecond, Opposed)

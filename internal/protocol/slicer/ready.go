@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -97,10 +98,7 @@ type Answer struct {
 }
 
 // A Reason is one operator's no.
-type Reason struct {
-	Operator int
-	request.Verdict
-}
+type Reason = verdict.Reason
 
 // An Entry is one of a request's entries in the log.
 type Entry struct {

@@ -90,7 +90,7 @@ func (t *ticket) lives(p *policy.Policy, batch uint64) bool {
 func (t *ticket) hear(operator int, v request.Verdict) {
 	t.reasons = slices.DeleteFunc(t.reasons, func(r Reason) bool { return r.Operator == operator })
 	if !v.Yes() {
-		t.reasons = append(t.reasons, Reason{operator, v})
+		t.reasons = append(t.reasons, Reason{Operator: operator, Verdict: v})
 	}
 }
 
@@ -149,7 +149,7 @@ func (d *door) isLastChance(t *ticket, e Entry) bool {
 }
 
 // isBar reports whether a no is for a revocation, of the request's key or of its entry.
-func (r Reason) isBar() bool {
+func isBar(r Reason) bool {
 	return r.Problem == request.BadPublicKey || r.Problem == request.AlreadyRevoked
 }
 
@@ -158,7 +158,7 @@ func (r Reason) isBar() bool {
 func (t *ticket) hopefuls() policy.Set {
 	set := t.passers
 	for _, r := range t.reasons {
-		if r.Final && (!r.isBar() || !t.isLogged() || t.isOrder() || t.Held) {
+		if r.Final && (!isBar(r) || !t.isLogged() || t.isOrder() || t.Held) {
 			set &^= only(r.Operator)
 		}
 	}
@@ -212,7 +212,7 @@ func (d *door) isHopeless(t *ticket) bool {
 	p := d.inForce()
 	objectors := t.objectors()
 	for _, r := range t.reasons {
-		if t.isLogged() && !r.isBar() {
+		if t.isLogged() && !isBar(r) {
 			objectors &^= only(r.Operator) // Unless a revocation bars it, a late signature can still give it a certificate.
 		}
 	}
