@@ -24,9 +24,9 @@ type Config struct {
 	URL string `toml:"url,omitempty"`
 	// TermsOfService is the URL of terms that a new account must agree to.
 	TermsOfService string `toml:"terms_of_service,omitempty"`
-	// HeldPolls is how many polls may be held open at once; further ones are
+	// LongPolls is how many polls may be held open at once; further ones are
 	// answered at once. By default, as many as the listener has room for.
-	HeldPolls int `toml:"held_polls,omitempty"`
+	LongPolls int `toml:"held_polls,omitempty"`
 
 	Limits    Limits     `toml:"limits,omitempty"`
 	Overrides []Override `toml:"overrides,omitempty"`
@@ -89,7 +89,7 @@ func (c Config) Check() error {
 		}
 	}
 	l := c.Limits
-	if min(c.HeldPolls, l.Account, l.Domain, l.Source, l.NewAccounts, l.Failures) < 0 {
+	if min(c.LongPolls, l.Account, l.Domain, l.Source, l.NewAccounts, l.Failures) < 0 {
 		return errors.New("acme: held_polls and limits cannot be negative")
 	}
 	for i, o := range c.Overrides {

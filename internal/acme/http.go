@@ -38,8 +38,8 @@ type response struct {
 	retryAfter time.Duration
 	// body is sent as JSON, unless it is nil or a chain.
 	body any
-	// held, if set, asks that the answer be put off if there is room.
-	held *heldPoll
+	// poll, if set, asks that the answer be put off if there is room.
+	poll *longPoll
 	// untilClose says that its client waits for a close, and should take no file meanwhile.
 	untilClose bool
 }
@@ -102,7 +102,7 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		if err == nil && out.held != nil && s.hold(w, r, e, out.held) {
+		if err == nil && out.poll != nil && s.hold(w, r, e, out.poll) {
 			return
 		}
 		s.answer(w, e, out, s.asProblem(r.Context(), r.Pattern, err))

@@ -206,7 +206,7 @@ func TestAnyOperatorServesAFinalizedOrder(t *testing.T) {
 }
 
 func TestWaitingIsCheap(t *testing.T) {
-	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+	inWorld(t, Config{LongPolls: 1}, func(w *world) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		closes := w.policy.Close(w.policy.OpenBatch(time.Now()))

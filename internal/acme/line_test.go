@@ -229,7 +229,7 @@ func TestOrderKeepsItsPlaceThroughLegosLongestPause(t *testing.T) {
 func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 	for name, short := range map[string]func(*world){
 		"held":       func(*world) {},
-		"held_polls": func(w *world) { w.operator(1).server.held.TryAcquire(math.MaxInt32) },
+		"held_polls": func(w *world) { w.operator(1).server.pollSlots.TryAcquire(math.MaxInt32) },
 		"no room":    func(w *world) { w.room.Store(new(serve.Tight)) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 type metrics struct {
 	responses, challenges *prometheus.CounterVec
-	held                  prometheus.Gauge
+	longPolls             prometheus.Gauge
 	day                   *day.Recorder // or nil
 }
 
@@ -24,7 +24,7 @@ func newMetrics() *metrics {
 			Name: "lantern_acme_challenges_total",
 			Help: "Challenges that this front door has concluded, by type and status.",
 		}, []string{"type", "status"}),
-		held: prometheus.NewGauge(prometheus.GaugeOpts{
+		longPolls: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "lantern_acme_held_polls",
 			Help: "Polls that are being held open.",
 		}),
@@ -43,7 +43,7 @@ func (s *Server) Collectors() []prometheus.Collector {
 		})
 	}
 	return []prometheus.Collector{
-		s.metrics.responses, s.metrics.challenges, s.metrics.held,
+		s.metrics.responses, s.metrics.challenges, s.metrics.longPolls,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lantern_acme_waiting_calls", Help: "Calls that wait for this operator's CPU."},
 			func() float64 { return float64(s.rounds.length()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lantern_acme_waiting_orders", Help: "New orders and accounts that wait for this front door to finish others."},

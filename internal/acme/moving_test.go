@@ -92,7 +92,7 @@ func TestStockClientsOutwaitAFullDiskAtEveryStep(t *testing.T) {
 func (w *world) serveAs(ctx context.Context, agent, url string, signed []byte, waited time.Duration) int {
 	r, answer := httptest.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(signed)), httptest.NewRecorder()
 	r.Header = http.Header{"Content-Type": {"application/jose+json"}, "User-Agent": {agent}}
-	w.operator(1).server.ServeHTTP(answer, HeldSince(r, time.Now().Add(-waited)))
+	w.operator(1).server.ServeHTTP(answer, WaitingSince(r, time.Now().Add(-waited)))
 	return answer.Code
 }
 

@@ -60,8 +60,8 @@ const LongestStay = retryTime + holdPoll + overtime
 // Stays reports whether a client waits for an answer without limit, and repeats no call: dehydrated.
 func Stays(agent string) bool { return strings.HasPrefix(agent, "dehydrated/") }
 
-// HeldSince returns a request that has already waited for the server since a moment.
-func HeldSince(r *http.Request, began time.Time) *http.Request {
+// WaitingSince returns a request that has already waited for the server since a moment.
+func WaitingSince(r *http.Request, began time.Time) *http.Request {
 	return r.WithContext(context.WithValue(r.Context(), beganKey{}, began))
 }
 

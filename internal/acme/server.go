@@ -115,12 +115,12 @@ type Server struct {
 
 	runKey [32]byte // for each callID
 	limits *limits
-	// Polls wait in the room for a close, and in the heldPolls for any slice or signature.
-	room, heldPolls waitingRoom
+	// Polls wait in the room for a close, and in the sliceRoom for any slice or signature.
+	room, sliceRoom waitingRoom
 	surveys         surveys
 	backlog         *backlog
 	metrics         *metrics
-	held            *semaphore.Weighted // the polls that are held open
+	pollSlots       *semaphore.Weighted // one for each long poll
 	rounds          rounds
 	forecast        *forecast
 	gates           gates
@@ -139,7 +139,7 @@ func NewServer(o Options) (*Server, error) {
 	s := &Server{
 		Options: o, limits: &limits{bindings: bound, domain: o.Rules.Domain, table: limit.NewTable()}, metrics: newMetrics(),
 		issuers: issuerCertificates(o.Policy), backlog: newBacklog(),
-		held: semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
+		pollSlots: semaphore.NewWeighted(int64(cmp.Or(o.Config.LongPolls, math.MaxInt32))),
 	}
 	rand.Read(s.runKey[:])
 	s.SetLimits(o.Config)

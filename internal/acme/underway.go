@@ -46,7 +46,7 @@ func (u *underWay) answered(id mtc.Hash, out response) {
 	switch _, downloaded := out.body.(chain); {
 	case downloaded, out.untilClose:
 		u.expect(id, 0)
-	case out.held != nil:
+	case out.poll != nil:
 		u.expect(id, holdPoll)
 	default:
 		u.expect(id, min(out.retryAfter, holdPoll)+nextCall)

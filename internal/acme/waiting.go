@@ -89,7 +89,7 @@ func (r *waitingRoom) empty(ctx context.Context, rate int) {
 
 // awaitNews shows an order. If that is processing, the answer is to be held.
 func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
-	base, poll := c.base, &heldPoll{order: o.ID, deadline: c.deadline}
+	base, poll := c.base, &longPoll{order: o.ID, deadline: c.deadline}
 	var processing bool // It was, at some time since the call came.
 	poll.look = func() (response, error) {
 		o, err := s.Orders.Find(poll.order)
@@ -115,13 +115,13 @@ func (s *Server) awaitNews(c *call, o *order.Order) (response, error) {
 		case known.untilClose:
 			poll.news = s.room.join()
 		default:
-			poll.news = s.heldPolls.join()
+			poll.news = s.sliceRoom.join()
 		}
 		if s.published() != next || !known.untilClose && pace.IsClosed(changed) {
 			poll.news = ended()
 		}
 		processing = true
-		out.held, poll.optional = poll, known.untilClose // Some clients sleep for minutes after any answer, so news of others is none.
+		out.poll, poll.optional = poll, known.untilClose // Some clients sleep for minutes after any answer, so news of others is none.
 		return out, nil
 	}
 	for {
@@ -139,12 +139,12 @@ func ended() context.Context {
 	return ctx
 }
 
-// releasePolls empties the heldPolls after each change, and the waiting room after each close, until ctx ends.
+// releasePolls empties the sliceRoom after each change, and the waiting room after each close, until ctx ends.
 // A close first leaves the operator a moment for the last signatures and the mirrors.
 func (s *Server) releasePolls(ctx context.Context) {
-	var heldPolls sync.WaitGroup
-	defer heldPolls.Wait()
-	heldPolls.Go(func() { s.afterChanges(ctx, func() { s.heldPolls.empty(ctx, s.Rate) }) })
+	var emptying sync.WaitGroup
+	defer emptying.Wait()
+	emptying.Go(func() { s.afterChanges(ctx, func() { s.sliceRoom.empty(ctx, s.Rate) }) })
 	woken := s.published()
 	s.afterChanges(ctx, func() {
 		if next := s.published(); next != woken && pace.For(ctx, s.headStart()) {

@@ -98,7 +98,7 @@ func TestOwnerWhoIsToWaitForABatchKeepsNoConnection(t *testing.T) {
 
 // BenchmarkWaitingPoll is the handler's part of one poll of an order that waits for its batch.
 func BenchmarkWaitingPoll(b *testing.B) {
-	w := newWorld(b, policy.Policy{}, Config{HeldPolls: 1}, func() {})
+	w := newWorld(b, policy.Policy{}, Config{LongPolls: 1}, func() {})
 	defer func() {
 		for n := range w.operators {
 			w.stop(n)
@@ -106,7 +106,7 @@ func BenchmarkWaitingPoll(b *testing.B) {
 	}()
 	a, s := w.owner(), w.operator(1).server
 	o := w.finalized(a, "a.test", "www.a.test")
-	s.held.TryAcquire(1)
+	s.pollSlots.TryAcquire(1)
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()

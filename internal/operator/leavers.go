@@ -24,7 +24,7 @@ func (o *Operator) hasLeft(latest *window.Signed) bool {
 	return latest != nil && !(p.Members() | latest.Under(p).Members()).Has(o.number)
 }
 
-// asksLeaverForWindow reports whether this operator has left, and a call is for a held window by its number.
+// asksLeaverForWindow reports whether this operator has left, and a call is for a stored window by its number.
 // It may never catch up with peers, but such a window cannot pass for the newest.
 func (o *Operator) asksLeaverForWindow(r *http.Request) bool {
 	n, err := strconv.ParseUint(path.Base(r.URL.Path), 10, 64)
@@ -57,7 +57,7 @@ func (o *Operator) collectFromLeavers(ctx context.Context) error {
 }
 
 // collect adds a leaver's signature to window n, and reports whether it could. The leaver
-// may be a liar, so all that is taken from it is a good signature on the window that is held.
+// may be a liar, so all that is taken from it is a good signature on the window that is stored.
 func (o *Operator) collect(ctx context.Context, hc *http.Client, p *policy.Policy, leaver int, n uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
@@ -70,11 +70,11 @@ func (o *Operator) collect(ctx context.Context, hc *http.Client, p *policy.Polic
 		return false
 	}
 	i := slices.IndexFunc(theirs.Signatures, func(s window.Signature) bool { return s.Operator == leaver })
-	held, err := o.store.Window(n)
-	if err != nil || i < 0 || !o.keys.Cosigned(p, held.Window, theirs.Signatures[i]) {
+	stored, err := o.store.Window(n)
+	if err != nil || i < 0 || !o.keys.Cosigned(p, stored.Window, theirs.Signatures[i]) {
 		return false
 	}
-	if err = o.store.Publish(held.Merge(theirs.Signatures[i])); err != nil {
+	if err = o.store.Publish(stored.Merge(theirs.Signatures[i])); err != nil {
 		o.log.Error("cannot store the signature of an operator that has left", "operator", leaver, "batch", n, "error", err)
 	}
 	return err == nil

@@ -73,7 +73,7 @@ func (o *Operator) publicHandler() http.Handler {
 // whenCaughtUp keeps an old copy of the log from its readers.
 func (o *Operator) whenCaughtUp(reads http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if o.servesLog() || o.asksForHeldRecord(r) || o.asksLeaverForWindow(r) || takesAnyAge(w, r) {
+		if o.servesLog() || o.asksForStoredRecord(r) || o.asksLeaverForWindow(r) || takesAnyAge(w, r) {
 			reads.ServeHTTP(w, r)
 			return
 		}
@@ -97,7 +97,7 @@ func (o *Operator) whenStarted(serve http.HandlerFunc) http.Handler {
 			patience = ordinaryStart
 		}
 		if !o.hasStarted() {
-			r = acme.HeldSince(r, time.Now())
+			r = acme.WaitingSince(r, time.Now())
 			select {
 			case <-o.started:
 			case <-r.Context().Done():

@@ -17,8 +17,8 @@ import (
 // not serve the log either, and may need this very operator before they do. A record
 // proves itself, so it is served and taken with no quorum.
 
-// asksForHeldRecord reports whether a call is for the record of an amendment that the log has.
-func (o *Operator) asksForHeldRecord(r *http.Request) bool {
+// asksForStoredRecord reports whether a call is for the record of an amendment that the log has.
+func (o *Operator) asksForStoredRecord(r *http.Request) bool {
 	text, ok := strings.CutPrefix(r.URL.Path, api.PathAmendments+"/")
 	k, _ := strconv.Atoi(text) // No record has the number 0.
 	return ok && k >= 1 && k <= o.store.View().Chain(o.policy).Len()

@@ -38,7 +38,7 @@ func (d *Desk) Stamp(r *request.Request, batch uint64) (stamp uint64) {
 	return stamp
 }
 
-// mostPrepared is how many orders are prepared at once. It gives them their share of a busy machine, and keeps workers busy.
+// mostPrepared is how many orders of one parcel have their keys tested at once. Each parcel of a task has that many, since they go side by side.
 const mostPrepared = 64
 
 // Prepare does the slow part of Facts and Grant for orders whose proofs hold, all at once, and returns what is wrong

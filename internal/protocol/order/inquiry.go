@@ -85,8 +85,8 @@ type inquiry struct {
 	*siblings
 	// inFull are the operators that are asked with the order's terms.
 	inFull policy.Set
-	// held and due are those whose outboxes have it in the lists of these names.
-	held, due policy.Set
+	// queued and due are those whose outboxes have it in the lists of these names.
+	queued, due policy.Set
 
 	passes.Count
 	forbidden policy.Set // those of failed that saw the right response

@@ -239,7 +239,7 @@ func (m *Machine) Ready() Ready {
 	if m.now-m.reviewed >= reviewEvery {
 		m.review()
 	}
-	m.sendHeld()
+	m.sendQueued()
 	m.numberCommit()
 	clear(m.questions[:])
 	out := m.out
@@ -261,7 +261,7 @@ func (m *Machine) TakeChecks() (checks []Check) {
 // HasNews reports whether the messages since the last Ready call for another before its Wait is over.
 func (m *Machine) HasNews() bool {
 	return len(m.out.Orders)+len(m.out.Send)+len(m.out.Sought) > 0 || m.numbering.awaited ||
-		slices.ContainsFunc(m.door.outboxes[:], func(b outbox) bool { return len(b.held) > 0 })
+		slices.ContainsFunc(m.door.outboxes[:], func(b outbox) bool { return len(b.queued) > 0 })
 }
 
 // IsStored reports whether the last Ready but one, or an earlier one, had the newest version of an order.

@@ -24,7 +24,7 @@ const (
 
 // An outbox has this front door's questions for one peer.
 type outbox struct {
-	held []*inquiry // until there is room
+	queued []*inquiry // until there is room
 	// The mark is behind the questions of marked, and ahead of those of fresh.
 	marked, fresh stretch
 	marks         uint64
@@ -44,12 +44,12 @@ func (b *outbox) isFull() bool {
 
 // question asks those of some operators that have not answered, now or when they have room.
 func (m *Machine) question(in *inquiry, whom policy.Set) {
-	for operator := range (whom & m.unanswered(in) &^ in.held).All() {
+	for operator := range (whom & m.unanswered(in) &^ in.queued).All() {
 		switch b := &m.door.outboxes[operator]; {
 		case operator == m.Self:
 			m.sendAsk(in, operator)
-		case b.isFull() || len(b.held) > 0:
-			b.held, in.held = append(b.held, in), in.held.With(operator)
+		case b.isFull() || len(b.queued) > 0:
+			b.queued, in.queued = append(b.queued, in), in.queued.With(operator)
 		default:
 			b.fresh.add(m.sendAsk(in, operator))
 		}
@@ -78,7 +78,7 @@ func (m *Machine) sendAsk(in *inquiry, operator int) (bytes int) {
 // repeat is question for operators that have been asked before.
 func (m *Machine) repeat(in *inquiry, whom policy.Set) {
 	self := policy.Set(0).With(m.Self)
-	for operator := range (whom &^ self & m.unanswered(in) &^ (in.held | in.due)).All() {
+	for operator := range (whom &^ self & m.unanswered(in) &^ (in.queued | in.due)).All() {
 		b := &m.door.outboxes[operator]
 		b.fresh.due, in.due = append(b.fresh.due, in), in.due.With(operator)
 	}
@@ -100,18 +100,18 @@ func (m *Machine) hearMark(from int, mark Marked) {
 	}
 }
 
-// sendHeld uses the room that there is, and sends the marks that would make more.
-func (m *Machine) sendHeld() {
+// sendQueued uses the room that there is, and sends the marks that would make more.
+func (m *Machine) sendQueued() {
 	for peer := range m.members.All() {
 		b := &m.door.outboxes[peer]
-		for len(b.held) > 0 && !b.isFull() {
-			in := b.held[0]
-			b.held[0], b.held = nil, b.held[1:]
-			if in.held &^= policy.Set(0).With(peer); !in.concluded && m.unanswered(in).Has(peer) {
+		for len(b.queued) > 0 && !b.isFull() {
+			in := b.queued[0]
+			b.queued[0], b.queued = nil, b.queued[1:]
+			if in.queued &^= policy.Set(0).With(peer); !in.concluded && m.unanswered(in).Has(peer) {
 				b.fresh.add(m.sendAsk(in, peer))
 			}
 		}
-		needed := len(b.held)+len(b.marked.due)+len(b.fresh.due) > 0 || b.fresh.asks >= maxUnreadAsks/8 || b.fresh.bytes >= maxUnreadBytes/8
+		needed := len(b.queued)+len(b.marked.due)+len(b.fresh.due) > 0 || b.fresh.asks >= maxUnreadAsks/8 || b.fresh.bytes >= maxUnreadBytes/8
 		if !needed || b.awaited && m.now-b.markedAt < markAgain {
 			continue
 		}
@@ -127,6 +127,6 @@ func (m *Machine) reviewOutboxes() {
 	ended := func(in *inquiry) bool { return in.concluded }
 	for i := range m.door.outboxes {
 		b := &m.door.outboxes[i]
-		b.held, b.marked.due, b.fresh.due = slices.DeleteFunc(b.held, ended), slices.DeleteFunc(b.marked.due, ended), slices.DeleteFunc(b.fresh.due, ended)
+		b.queued, b.marked.due, b.fresh.due = slices.DeleteFunc(b.queued, ended), slices.DeleteFunc(b.marked.due, ended), slices.DeleteFunc(b.fresh.due, ended)
 	}
 }

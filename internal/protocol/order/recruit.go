@@ -88,7 +88,7 @@ func (m *Machine) remind(u *spareSearch, operator int) {
 // askRecruit asks for the next valid name, or counts on the recruit if there is none.
 func (m *Machine) askRecruit(u *spareSearch, operator int, inFull bool) {
 	r, b := u.recruits[operator], &m.door.outboxes[operator]
-	if b.isFull() || len(b.held) > 0 {
+	if b.isFull() || len(b.queued) > 0 {
 		return
 	}
 	r.nextAsk = m.now + min(max(askAfter, m.now-r.began), m.patience())

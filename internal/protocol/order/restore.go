@@ -220,10 +220,10 @@ func (m *Machine) keepCommit(c Commit) {
 // hearAnnounce checks only the first signature by each key. A front door that sends a bad one after that can only mislead itself.
 func (m *Machine) hearAnnounce(door int, a Announce) {
 	n := &m.numbering
-	if held := n.of(door); a.Door != door {
+	if kept := n.of(door); a.Door != door {
 		return
-	} else if a.isAbove(held) {
-		if (held.Number == 0 || held.Revision != a.Revision) && (!m.mayAsk(door, signatureCost) || !m.isSigned(a.Commit)) {
+	} else if a.isAbove(kept) {
+		if (kept.Number == 0 || kept.Revision != a.Revision) && (!m.mayAsk(door, signatureCost) || !m.isSigned(a.Commit)) {
 			return
 		}
 		m.keepCommit(a.Commit)

@@ -11,9 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A heldPoll is all that is kept of a poll while it waits. There may be tens of thousands,
+// A longPoll is all that is kept of a poll while it waits. There may be tens of thousands,
 // so it must not refer to its call.
-type heldPoll struct {
+type longPoll struct {
 	order    mtc.Hash
 	news     context.Context
 	deadline time.Time
@@ -25,28 +25,28 @@ type heldPoll struct {
 
 // hold answers a poll when there is news or at its deadline, and reports whether there
 // was room for that. That keeps a client from coming straight back, since some ignore Retry-After.
-func (s *Server) hold(w http.ResponseWriter, r *http.Request, e envelope, poll *heldPoll) bool {
-	if poll.optional && serve.RoomFor(r.Context()) < serve.Ample || !s.held.TryAcquire(1) {
+func (s *Server) hold(w http.ResponseWriter, r *http.Request, e envelope, poll *longPoll) bool {
+	if poll.optional && serve.RoomFor(r.Context()) < serve.Ample || !s.pollSlots.TryAcquire(1) {
 		return false
 	}
-	s.metrics.held.Inc()
+	s.metrics.longPolls.Inc()
 	until, cancel := context.WithDeadline(poll.news, poll.deadline)
 	leave := func() {
 		cancel()
-		s.metrics.held.Dec()
-		s.held.Release(1)
+		s.metrics.longPolls.Dec()
+		s.pollSlots.Release(1)
 	}
 	wake := func(w http.ResponseWriter, end error) context.Context {
 		cancel()
 		out, err := poll.look()
-		if out.held != nil && end == nil && time.Now().Before(poll.deadline) {
+		if out.poll != nil && end == nil && time.Now().Before(poll.deadline) {
 			until, cancel = context.WithDeadline(poll.news, poll.deadline)
 			return until
 		}
 		if leave(); errors.Is(end, serve.ErrHungUp) {
 			s.Orders.HangUp(poll.order)
 		}
-		out.held = nil
+		out.poll = nil
 		s.underWay.answered(poll.order, out)
 		s.answer(w, e, out, s.asProblem(context.Background(), e.pattern, err))
 		return nil
@@ -67,7 +67,7 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show f
 	var (
 		source, deadline = sourceOf(c.Request), c.deadline
 		starts           = len(c.payload) > 0
-		poll             = &heldPoll{order: id.Order, deadline: until}
+		poll             = &longPoll{order: id.Order, deadline: until}
 		mayHold          = s.mayHold(c)
 	)
 	poll.look = func() (out response, err error) {
@@ -81,7 +81,7 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show f
 			return out, errNotKept
 		}
 		if out = show(o); changed != nil && mayHold && time.Now().Before(until) {
-			out.held, poll.news = poll, changed
+			out.poll, poll.news = poll, changed
 		}
 		// One that could not be held must not come straight back, or a backlog would bring the calls that make
 		// it grow. And certbot's 30 polls must outlast the line and the challenge. So the pause grows with the wait.
