@@ -69,7 +69,6 @@ func TestARealWitnessCosignsTheLog(t *testing.T) {
 			t.Fatalf("want %q: %v", reason, err)
 		}
 	}
-	h.await(h.Policy, 7) // Both commands need a window.
 	issue("first.witness.test")
 	refused("no operator has its cosignature")
 	audit := exec.Command(h.Lantern, "audit", "--policy", h.path(1, "policy.toml"), "--witnesses", h.path(1, "witnesses.txt"), "--sample", "1")

@@ -31,7 +31,7 @@ type Verdict string
 // The verdicts, from best to worst.
 const (
 	OK          Verdict = "ok"
-	Unwitnessed Verdict = "unwitnessed" // too few of Options.Witnesses vouch for its newest window
+	Unwitnessed Verdict = "unwitnessed" // too few of Options.Witnesses vouch for its log
 	Stale       Verdict = "stale"       // it lacks windows, signatures or entries that exist
 	Unreachable Verdict = "unreachable" // it did not answer
 	Wrong       Verdict = "wrong"       // it served what is not the log
@@ -85,6 +85,8 @@ type Result struct {
 	NotHeld uint64 `json:"not_held,omitempty"`
 
 	Evidence *Evidence `json:"-"` // if the verdict is Wrong
+
+	firstBatch mtc.Subtree // the log of its checkpoint, if it has no window
 }
 
 // Run audits each source, and returns their results in order. A reference that

@@ -41,6 +41,7 @@ func (e *exam) checkFirstBatch(ctx context.Context) error {
 	if err != nil || log.End == 0 {
 		return err
 	}
+	e.result.firstBatch = log
 	return e.checkOpenBatch(ctx, note, log)
 }
 

@@ -13,20 +13,22 @@ import (
 )
 
 // demandWitnesses fails each source that has passed, unless witnesses vouch for the log of its newest window.
+// Before the first window, they must vouch for that of its checkpoint.
 func demandWitnesses(ctx context.Context, o *Options, known *knowledge, references []*logclient.Client, results []Result) {
 	verdicts := map[mtc.Subtree]error{}
 	deadline := time.Now().Add(o.Grace)
 	for i, r := range results {
-		if r.Verdict != OK || r.Published == 0 {
+		if r.Verdict != OK {
 			continue
 		}
-		at := slices.IndexFunc(known.respondents, func(s *respondent) bool { return s.client.URL() == r.Source && len(s.view) > 0 })
-		if at < 0 {
-			results[i].Verdict, results[i].Reason = Unwitnessed, "it gave no window when the audit began"
+		log := r.firstBatch
+		if at := slices.IndexFunc(known.respondents, func(s *respondent) bool { return s.client.URL() == r.Source && len(s.view) > 0 }); at >= 0 {
+			newest := known.respondents[at].view[0]
+			log = mtc.Subtree{End: newest.Size, Hash: newest.Root}
+		} else if log.End == 0 {
+			results[i].Verdict, results[i].Reason = Unwitnessed, "it gave no window and no checkpoint when the audit began"
 			continue
 		}
-		newest := known.respondents[at].view[0]
-		log := mtc.Subtree{End: newest.Size, Hash: newest.Root}
 		err, asked := verdicts[log]
 		for !asked || err != nil && time.Now().Before(deadline) && pace.For(ctx, time.Second) {
 			limited, cancel := context.WithTimeout(ctx, o.Timeout)
