@@ -66,7 +66,7 @@ func setHalt(cmd *cobra.Command, path, reason string) error {
 	if err != nil {
 		return err
 	}
-	if was != "" && reason == "" { // A resume gets its line only after a halt's, which may have failed.
+	if was != "" && reason == "" { // A resume gets its line only after a halt's, and the file may have been made by hand.
 		if err := trail.In(c.Data).AddHalt(was); err != nil {
 			return err
 		}

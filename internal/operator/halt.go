@@ -29,13 +29,13 @@ const (
 // A haltState is read as one, so that no pass gets through between a halt and its end.
 type haltState struct {
 	reason  string    // "" unless it is halted
-	resumed time.Time // when its last halt ended, in whole seconds
+	resumed time.Time // the first whole second after its last halt
 }
 
 // halted returns this operator's reason, or "". It does not block.
 func (o *Operator) halted() string { return o.halt.Load().reason }
 
-// readHalt keeps the last state if it fails.
+// readHalt keeps the last state if it fails. It may take a second.
 func (o *Operator) readHalt() error {
 	reason, err := datadir.Halted(o.config.Data)
 	was := o.halt.Load()
@@ -58,7 +58,13 @@ func (o *Operator) readHalt() error {
 	} else if resume, err = o.trail().Last(trail.Resume); err != nil {
 		return err
 	}
-	o.halt.Store(&haltState{resumed: resume.Time.Truncate(time.Second)})
+	// Checks are dated in whole seconds, so the halt lasts until the next. Another may begin meanwhile.
+	resumed := resume.Time.Truncate(time.Second).Add(time.Second)
+	time.Sleep(min(time.Until(resumed), time.Second))
+	if again, err := datadir.Halted(o.config.Data); err != nil || again != "" {
+		return o.readHalt()
+	}
+	o.halt.Store(&haltState{resumed: resumed})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/trail"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -106,6 +108,48 @@ func TestNoCheckFromBeforeAResumeGivesAFirstEntry(t *testing.T) {
 	}
 	if r.halt.Store(&haltState{resumed: time.Now().Add(time.Hour)}); !r.pass(r.order, time.Now()).Holds() {
 		t.Error("a resume under a clock that was ahead stops the operator")
+	}
+}
+
+func TestNoCheckFromTheSecondOfAResumeCounts(t *testing.T) {
+	p := policytest.NewCA(policy.Policy{}).Policy
+	c := configure(t, p)
+	logtest.Must(t, datadir.Halt(c.Data, "a drill"))
+	r := openHaltRig(t, c, p)
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	before := time.Now()
+	logtest.Must(t, datadir.Resume(c.Data))
+	for _, when := range []string{"a resume", "a restart"} {
+		logtest.Must(t, r.readHalt())
+		if earlier, later := r.pass(r.order, before), r.pass(r.order, time.Now()); earlier.Holds() || !later.Holds() {
+			t.Errorf("after %s, a check from just before gets %+v, and one from just after %+v", when, earlier, later)
+		}
+		r.halt.Store(nil)
+	}
+}
+
+func TestAHaltWithNoLineStillVoidsChecksIfItsFileIsDeleted(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		p := policytest.NewCA(policy.Policy{}).Policy
+		c := configure(t, p)
+		r, before := openHaltRig(t, c, p), time.Now().Add(-2*time.Second)
+		path := string(r.trail())
+		logtest.Must(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700), datadir.Halt(c.Data, "a drill"), r.readHalt()))
+		logtest.Must(t, errors.Join(os.Remove(path), os.Remove(filepath.Join(c.Data, "halt"))))
+		if running {
+			logtest.Must(t, r.readHalt())
+		}
+		for range 2 {
+			r.halt.Store(nil)
+			if logtest.Must(t, r.readHalt()); r.pass(r.order, before).Holds() {
+				t.Errorf("deleted while running: %t; a check from before the halt counts after a restart", running)
+			}
+		}
+		var lines []string
+		logtest.Must(t, r.trail().Each(func(l trail.Line) { lines = append(lines, string(l.Event)+":"+l.Reason) }, trail.Halt, trail.Resume))
+		if got := strings.Join(lines, " "); got != "halt:a drill resume:" {
+			t.Errorf("the trail has %q", got)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ package trail
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -163,7 +164,26 @@ func (t Trail) Last(events ...Event) (last Line, _ error) {
 }
 
 // AddHalt adds a line for a halt, or for its end if the reason is "", unless the trail says that already.
-func (t Trail) AddHalt(reason string, members ...any) error {
+// A halt that gets no line leaves a file beside the trail, and the next call adds it. So its end gets a line,
+// however it comes.
+func (t Trail) AddHalt(reason string, members ...any) (err error) {
+	owed := string(t) + ".owed"
+	if was, absent := os.ReadFile(owed); absent == nil {
+		if err = t.addHalt(cmp.Or(string(was), "its reason was not stored")); err == nil {
+			err = os.Remove(owed)
+		}
+	}
+	if err == nil {
+		err = t.addHalt(reason, members...)
+	}
+	if err != nil && reason != "" {
+		_ = os.WriteFile(owed, []byte(reason), 0o644) // On a full disk it stays empty, which is enough.
+		_ = disk.Disk(nil).SyncDir(filepath.Dir(owed))
+	}
+	return err
+}
+
+func (t Trail) addHalt(reason string, members ...any) error {
 	switch last, err := t.Last(Halt, Resume); {
 	case err != nil || last.Reason == reason:
 		return err
