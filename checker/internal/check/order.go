@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -110,9 +111,10 @@ func (c *checker) hasExpiredIn(first, open uint64) bool {
 	if b == nil {
 		return false
 	}
-	signed := b.seen
-	for _, at := range b.signedAt {
-		signed = later(signed, at)
+	// The last f signatures put nothing off: they may be liars', or those of operators that were away.
+	signed, times := b.seen, slices.SortedFunc(maps.Values(b.signedAt), time.Time.Compare)
+	if honest := len(times) - 1 - (c.policy.Quorum-1)/2; honest >= 0 {
+		signed = later(signed, times[honest])
 	}
 	return open > max(max(first+lifetime+1, c.policy.OpenBatch(signed.Add(skew)))+lifetime, first+uint64(leastOrderLife/c.policy.Period))
 }

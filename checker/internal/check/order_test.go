@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,6 +167,7 @@ func TestAnOrdersLateEntries(t *testing.T) {
 		batches  []uint64
 		replayed bool
 	}{
+		"one after that, if two sign late":  {true, 0, []uint64{0, last + 1}, true},
 		"one in its last batch":             {true, 0, []uint64{0, last}, false},
 		"one after that":                    {true, 0, []uint64{0, last + 1}, true},
 		"one a lifetime after an outage":    {true, outage, []uint64{0, last + 2*lifetime + 1}, false},
@@ -178,6 +180,10 @@ func TestAnOrdersLateEntries(t *testing.T) {
 			s := &site{method: map[bool]string{true: "acme"}[c.acme], id: p.RequestID(0, format.Hash{}, format.Hash{})}
 			for n := range slices.Max(c.batches) + 1 {
 				judge.batches[n] = &batch{window: &window{seen: p.Close(n).Add(c.outage + p.Period/4)}}
+			}
+			if strings.Contains(name, "sign late") {
+				late := p.Close(3 * last)
+				judge.batches[lifetime].signedAt = map[int]time.Time{1: late, 2: late, 3: p.Close(lifetime)}
 			}
 			for i, n := range c.batches {
 				s.logged.add(placement{batch: n, index: uint64(i)})

@@ -134,7 +134,7 @@ func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	}
 	// A liar may withhold its no, and a fault may keep one from the door.
 	unsure := c.policy.MembersAt(c.policy.OpenBatch(l.Time)) &^ c.faultless(s.sent, l.Time)
-	if g.blames&^c.liars == 0 || (g.blames|unsure).Len() <= c.spare(s.sent, l.Time) {
+	if g.blames&^c.liars == 0 || !c.deniesQuorum(g.blames|unsure, s.sent, l.Time) {
 		s.lapsedAt |= format.SetOf(l.Operator)
 		if !s.mayHaveLapsed(l.Time, c.policy.Close(s.id.FirstBatch()+1)) {
 			c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
@@ -145,13 +145,17 @@ func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	}
 }
 
-// spare returns the fewest members that a quorum could do without between two times. An empty seat makes that one less.
-func (c *checker) spare(from, to time.Time) int {
-	members := len(c.policy.Operators)
-	for batch := c.policy.OpenBatch(from); batch <= c.policy.OpenBatch(to); batch++ {
-		members = min(members, c.policy.MembersAt(batch).Len())
+// deniesQuorum reports whether the other members were short of a quorum, in some batch that was open between two times.
+func (c *checker) deniesQuorum(out format.Set, from, to time.Time) bool {
+	for batch := c.policy.OpenBatch(to); ; batch-- {
+		if (c.policy.MembersAt(batch) &^ out).Len() < c.policy.Quorum {
+			return true
+		}
+		// The batch before stayed open until its window came.
+		if b := c.batches[batch-1]; batch <= c.policy.OpenBatch(from) && (b == nil || b.seen.Add(skew).Before(from)) {
+			return false
+		}
 	}
-	return members - c.policy.Quorum
 }
 
 // checkOutcome tests P4, and that what the owner was told is what the log has.

@@ -10,14 +10,15 @@ import (
 // No record has an empty seat, so the policy gains one, and a larger quorum. As with six of seven, one member is then spare.
 func TestTwoNoesRejectOnlyWithASeatEmpty(t *testing.T) {
 	for _, empty := range []bool{false, true} {
-		for _, noes := range []format.Set{format.SetOf(1), format.SetOf(1, 2), format.SetOf(1, 2, 3)} {
+		for _, noes := range []format.Set{format.SetOf(1), format.SetOf(1, 2), format.SetOf(1, 2, 3), format.SetOf(1, 9), format.SetOf(1, 2, 9)} {
 			p := newDoctor().policy
 			if empty {
 				p.Operators, p.Quorum = append(p.Operators, format.Operator{}), p.Quorum+1
 			}
 			c, s := &checker{Report: newReport(""), policy: p}, &site{names: []string{"a.test"}, sent: p.Start}
 			c.checkRejection(s, &record.Line{Operator: 1, Time: p.Start}, grounds{no: noes, blames: noes})
-			if enough := noes.Len() == 3 || empty && noes.Len() == 2; enough != (c.Violations["P4/no-reason"] == nil) {
+			members := (noes & p.MembersAt(0)).Len() // Operator 9 is none, like one that has left.
+			if enough := members == 3 || empty && members == 2; enough != (c.Violations["P4/no-reason"] == nil) {
 				t.Errorf("with a seat empty (%t), the noes of %v are enough: %t", empty, noes, !enough)
 			}
 		}
