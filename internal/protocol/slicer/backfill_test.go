@@ -142,6 +142,22 @@ func TestPagesAreAskedOfSeveralPeersAtOnce(t *testing.T) {
 	}
 }
 
+func TestFewerPagesAreAskedForAtOnceWhileTheyComeLate(t *testing.T) {
+	c := withLongGap(t)
+	answered := map[message.Recall]bool{}
+	c.lose = func(_, _ int, m *message.Message) (first bool) {
+		if r, ok := m.Body.(*message.Records); ok {
+			first, answered[r.Asked] = !answered[r.Asked], true
+		}
+		return first
+	}
+	var b *backfill
+	c.op(7).event(func(core *Core) { b, core.backfill.ahead = core.backfill, 5 })
+	if c.wait(10 * time.Second); !c.op(7).gap.IsEmpty() || b.ahead > 1 {
+		t.Errorf("it lacks %+v, and would ask for %d more pages at once", c.op(7).gap, b.ahead)
+	}
+}
+
 func TestFalsePagesForLaterDoNotKeepOutTheTrueOnes(t *testing.T) {
 	c := withLongGap(t)
 	c.lose = func(from, _ int, m *message.Message) bool {

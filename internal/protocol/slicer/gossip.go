@@ -10,8 +10,9 @@ import (
 
 // What a peer is served in a round of pulses.
 const (
-	maxRecalls = 8       // pages of the past
-	maxCopied  = 8 << 20 // bytes from memory, each of which the core's own step copies
+	maxRecalls  = 8                              // pages of the past
+	maxRecalled = maxRecalls * pageOfRecordsSize // bytes of those: one change can make a page several times that size
+	maxCopied   = 8 << 20                        // bytes from memory, each of which the core's own step copies
 )
 
 // gossip sends each peer a pulse a few times a second, with the votes that it seems to have
@@ -151,7 +152,7 @@ func (g *gossip) named(name mtc.Hash) []byte {
 }
 
 func (g *gossip) serveRecall(p *remote, r *message.Recall) {
-	if !p.recalling && p.recalls < maxRecalls {
+	if !p.recalling && p.recalls < maxRecalls && p.recalled < maxRecalled {
 		p.recalling = true
 		p.recalls++
 		g.start(&Recall{policy: g.newest, peer: p.number, asked: *r})
@@ -161,6 +162,7 @@ func (g *gossip) serveRecall(p *remote, r *message.Recall) {
 func (g *gossip) recalled(t *Recall) {
 	if p := g.peers.find(t.peer); p != nil {
 		if p.recalling = false; t.answer != nil {
+			p.recalled += len(t.answer)
 			g.mention(only(t.peer), t.answer)
 		}
 	}

@@ -165,6 +165,26 @@ func TestOneWantCannotHaveAParcelCopiedHundredsOfTimes(t *testing.T) {
 	}
 }
 
+func TestAPeersRecallsInOneRoundAreBoundedInBytes(t *testing.T) {
+	for size, want := range map[int]int{pageOfRecordsSize: maxRecalls, 15 << 20: 3} {
+		c := newCast(t, hourly, 4)
+		c.op(1).stalls = is[*Recall]
+		c.op(1).event(func(core *Core) {
+			p, served := core.peers.find(4), 0
+			for range 2 * maxRecalls {
+				if core.gossip.serveRecall(p, &message.Recall{Kind: message.SliceChanges, From: 1, To: 1}); p.recalling {
+					core.gossip.recalled(&Recall{peer: 4, answer: make([]byte, size)})
+					served++
+				}
+			}
+			if served != want {
+				t.Errorf("a peer gets %d pages of %d MiB in a round, want %d", served, size>>20, want)
+			}
+			core.ready = Ready{} // The pages are not messages.
+		})
+	}
+}
+
 // The host gives the core all that has come before each step, so a close need never be the last slice in one.
 func TestAnAmendmentIsProvenThoughItsCloseIsPassedWithinAStep(t *testing.T) {
 	c := newCast(t, instant, 7)

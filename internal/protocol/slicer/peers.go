@@ -64,8 +64,8 @@ type remote struct {
 
 // An allowance is the work that a peer has caused in one round of pulses.
 type allowance struct {
-	names, recalls, copied   int
-	greeted, taught, offered bool
+	names, recalls, recalled, copied int
+	greeted, taught, offered         bool
 }
 
 // seat makes the given operators the peers, and keeps what it knows of those who stay.
