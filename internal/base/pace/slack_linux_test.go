@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 )
 
 const showSlack = "PACE_SHOW_SLACK"
@@ -27,7 +29,7 @@ func TestProgramStartsAgainWithSlackUnlessOneWasChosen(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test, and its slack with it.
 	for given, want := range map[time.Duration]time.Duration{defaultSlack: timerSlack, time.Microsecond: time.Microsecond} {
 		if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(given), 0, 0, 0); err != nil {
-			t.Skip(err)
+			machine.Lacks(t, "to set a timer's slack: %v", err)
 		}
 		child := exec.Command(os.Args[0])
 		child.Env = append(os.Environ(), showSlack+"=1")

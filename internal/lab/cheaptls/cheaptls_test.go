@@ -10,6 +10,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/machine"
 )
 
 func must[T any](v T, err error) T {
@@ -67,7 +69,7 @@ func TestTheServerGetsTheHandshakeAndTheWritesOfTheStandardClient(t *testing.T) 
 	want := <-seen
 	server := Learn("ca.test", want, func([]byte) error { return nil })
 	if server == nil {
-		t.Skip("without AES in hardware, Go prefers another cipher")
+		machine.Lacks(t, "AES in hardware, without which Go prefers another cipher")
 	}
 	for range 20 {
 		cheap := dial()
