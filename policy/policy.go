@@ -66,7 +66,7 @@ type Policy struct {
 	Capacity uint64
 	// TestSuffixes are non-public suffixes, such as "test", that may be certified.
 	TestSuffixes []string
-	// TallyVersion fixes the rule that turns verdicts into a batch. The default is 1.
+	// TallyVersion fixes the rule that turns verdicts into a batch. The default is 1. See [SlicesOnly].
 	TallyVersion int
 	// CAAIdentities are the domain names by which CAA records allow this CA. If there
 	// are none, each operator's configuration gives them.

@@ -58,6 +58,15 @@ func (p *Policy) SliceTemplate(batch uint64) *mtc.Template {
 // NeedsSlices reports whether p asks for what only format 3 has.
 func (p *Policy) NeedsSlices() bool { return needsSlices(p.Instant, p.MTCDraft) }
 
+// SlicesOnly is the TallyVersion with which a new consortium that does not need slices says that it begins in
+// format 3 all the same. Its rules are those of version 1, and no release of format 1 or 2 runs under it.
+const SlicesOnly = 2
+
+// BeganInSlices reports whether the founding policy shows that the log has never had another format than 3.
+func (p *Policy) BeganInSlices() bool {
+	return p.Founding().NeedsSlices() || p.Founding().TallyVersion == SlicesOnly
+}
+
 func needsSlices(instant bool, draft mtc.Draft) bool { return instant || draft != mtc.Draft5 }
 
 // Tick returns the least time between two slices with entries: a second, or a sixteenth

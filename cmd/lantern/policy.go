@@ -45,6 +45,9 @@ operator should check its own keys in the file, and compare the hash that
 				}
 				draft.Operators = append(draft.Operators, o)
 			}
+			if !draft.Instant {
+				draft.TallyVersion = policy.SlicesOnly
+			}
 			p, err := policy.New(draft)
 			if err != nil {
 				return err

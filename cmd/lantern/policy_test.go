@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +20,28 @@ func TestPolicyRefusesAZeroThatItWouldTakeForADefault(t *testing.T) {
 		cmd.SetArgs([]string{"policy", "--ca-id=32473.1", "--start=2027-01-01T00:00:00Z", flag, "operator.toml"})
 		if err := cmd.Execute(); err == nil || !strings.Contains(err.Error(), "cannot be zero") {
 			t.Errorf("%s: %v", flag, err)
+		}
+	}
+}
+
+func TestEveryNewPolicyBeginsInSlices(t *testing.T) {
+	t.Chdir(t.TempDir())
+	founders, _ := policytest.New(policy.Policy{}, 4)
+	command := "policy --ca-id=32473.1 --start=" + time.Now().UTC().Format(time.RFC3339)
+	for _, o := range founders.Operators {
+		name := fmt.Sprint(o.Number, ".toml")
+		saveFiles(t, map[string][]byte{name: o.Marshal()})
+		command += " " + name
+	}
+	for _, flags := range []string{"", "--instant=false", "--instant=false --draft=5", "--instant=false --draft=9"} {
+		var file bytes.Buffer
+		cmd := newRootCommand()
+		cmd.SetOut(&file)
+		cmd.SetErr(t.Output())
+		cmd.SetArgs(strings.Fields(command + " " + flags))
+		logtest.Must(t, cmd.Execute())
+		if p, err := policy.Parse(file.Bytes()); err != nil || !p.BeganInSlices() {
+			t.Errorf("with %q, its operators would first agree where slices begin: %v", flags, err)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (o *Operator) issue(ctx context.Context) error {
 // firstSlice returns slice 0, which is nil if the log began in format 3. Only a policy that formats 1
 // and 2 could run under leaves that for the operators to agree on.
 func (o *Operator) firstSlice(ctx context.Context) (*apply.State, error) {
-	if o.policy.Founding().NeedsSlices() {
+	if o.policy.BeganInSlices() {
 		return nil, o.dir.Upgrade()
 	}
 	return o.upgrade.Start(ctx)

@@ -38,6 +38,18 @@ func TestTheDeskOutlivesTheCore(t *testing.T) {
 	}
 }
 
+func TestANewConsortiumAsksNobodyWhereSlicesBegin(t *testing.T) {
+	for _, template := range []policy.Policy{{Instant: true}, {TallyVersion: policy.SlicesOnly}} {
+		p, _ := policytest.New(template, 4)
+		o := open(t, configure(t, p))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		if start, err := o.firstSlice(ctx); start != nil || err != nil || o.upgrade.Waiting() != "" {
+			t.Errorf("with instant = %t, it is %s: %v", p.Instant, o.upgrade.Waiting(), err)
+		}
+		cancel()
+	}
+}
+
 func TestACallIsHeldThroughTheStart(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o, answer, answered := open(t, configure(t, p)), httptest.NewRecorder(), make(chan struct{})

@@ -48,6 +48,8 @@ type Options struct {
 	// Lantern and Lab are the two binaries. By default they are those beside
 	// the running program, or else are built.
 	Lantern, Lab string
+	// EarlierRelease says that Lantern is at first an earlier release, which must be able to run the policy.
+	EarlierRelease bool
 	// TLS gives every operator a second URL, with HTTPS from a test root, for ACME.
 	TLS bool
 	// Name, if it is set, is the host of the policy's shared URL, and each door has a listener for it. The

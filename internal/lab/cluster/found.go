@@ -147,7 +147,9 @@ func (c *Cluster) writePolicy() (err error) {
 		return err
 	}
 	if table.History == 0 || len(table.HistoryKeys) > 0 {
-		c.chooseForms(&template)
+		if c.chooseForms(&template); !template.NeedsSlices() && !o.EarlierRelease {
+			template.TallyVersion = policy.SlicesOnly
+		}
 	}
 	for i := range c.places {
 		c.Keys = append(c.Keys, c.keysOf(i+1, ""))

@@ -121,7 +121,7 @@ func (b builds) found(t *testing.T, text string) consortium {
 	bin := filepath.Join(dir, "bin")
 	check(t, os.Symlink(b.release, bin))
 	r, err := rig.Start(t.Context(), s, rig.Options{Options: cluster.Options{
-		Dir: dir, Hooks: true, Lantern: filepath.Join(bin, "lantern"), Lab: filepath.Join(bin, "lantern-lab"),
+		Dir: dir, Hooks: true, EarlierRelease: true, Lantern: filepath.Join(bin, "lantern"), Lab: filepath.Join(bin, "lantern-lab"),
 	}})
 	check(t, err)
 	t.Cleanup(func() {

@@ -42,8 +42,8 @@ func beginningOf(p *policy.Policy, at pledge.Point, w *word) (b *beginning, err 
 
 // Start returns slice 0, which is nil if the log began in format 3. The first time, that takes a
 // quorum of operators. It tries until ctx ends, unless it fails with [wal.ErrDamaged]. Nothing
-// else may use the write-ahead log until it has returned. A log whose founding policy needs slices
-// has never had another format, and needs no Start.
+// else may use the write-ahead log until it has returned. A log whose policy says that it began
+// in slices needs no Start.
 func (u *Upgrade) Start(ctx context.Context) (*apply.State, error) {
 	for u.begun.Load() == nil {
 		switch err := u.start(ctx); {

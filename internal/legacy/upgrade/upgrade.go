@@ -107,7 +107,7 @@ type Upgrade struct {
 func Open(o Options) (u *Upgrade, err error) {
 	u = &Upgrade{Options: o, history: history{lastPunctual: map[uint64]uint64{}}}
 	u.yeses = yeses{earlier: max(u.published(), o.Log.Policy().OpenBatch(time.Now())), of: map[request.ID]stance{}}
-	if o.Log.Policy().Founding().NeedsSlices() {
+	if o.Log.Policy().BeganInSlices() {
 		u.begun.Store(new(beginning))
 	}
 	u.wait("reading the write-ahead log")
