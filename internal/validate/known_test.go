@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -37,6 +38,17 @@ func TestKnownBugASlowSiteWaitsWhileSilentOnesKeepComing(t *testing.T) {
 		var failure error
 		if waiting := slices.DeleteFunc(slow, func(v verdicts) bool { return len(v) > 0 }); len(waiting) > 0 {
 			failure = fmt.Errorf("%d have waited for over half a minute", len(waiting))
+		}
+		knownbug.Shows(w, failure)
+	})
+}
+
+func TestKnownBugOne404CostsAnOrderOfOneNameThatOperator(t *testing.T) {
+	fleet := &faultyFleet{failure: challenge.Failure{Problem: request.Unauthorized}, fails: func(_ string, earlier int) bool { return earlier == 0 }}
+	withChecker(t, fleet, func(w *world, v *Validator) {
+		var failure error
+		if no := <-w.submitOrder(v, 1, true)[0]; !no.Yes() {
+			failure = fmt.Errorf("a second visit would have passed, and it gets %+v", no)
 		}
 		knownbug.Shows(w, failure)
 	})
