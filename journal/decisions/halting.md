@@ -26,6 +26,15 @@ Each pass has a date already, so an operator now compares it with its last resum
 It costs the ACME orders that were under way at the third halt, whose stock clients have exited by then. After one or two halts the others' passes carry an order, unless another operator is out too.
 A resume that is dated over a minute ahead is ignored, or one wrong clock would stop the operator. A lost disk loses the halt, and the time of the resume.
 
+**Two checks still outlived a halt.** Both were first only written down.
+
+| Gap | Cure | Rejected |
+|---|---|---|
+| Passes are dated in whole seconds, so one from earlier in the second of a resume counted | The halt lasts until the next whole second. `lantern resume` takes up to a second longer | To round the resume up and not wait would refuse an order that was checked just after it. Finer dates would change stored passes and the workers' reports |
+| A halt that the trail could not take, and whose file was then deleted by hand, left no resume for the next start | It leaves `audit.jsonl.owed`, which needs no block, until its line is added | Memory alone misses a file that is deleted while the operator is stopped |
+
+If neither the trail nor that empty file can be written, only `lantern resume` ends a halt safely.
+
 **Under load,** once, on two busy cores: 60 owners a second, three fifths by ACME. With two halted the rate stayed. The third halt took 0.33 s, 6 entries came after it, and then none in 24 s. A decision was enacted meanwhile.
 All 3,600 owners got their certificates, and none of 2,169 orders became invalid. The command's time does not depend on the log's size.
 

@@ -19,6 +19,7 @@ The third is sound, since each witness signs one history: two certificates that 
 - **Each operator pushes once a minute, in turns by number.** That is two calls each nine seconds for a witness: the first learns its size. Remembering the size would save nothing, since another operator has always pushed since.
 - **Mirrors do not serve cosignatures.** 300 of them pushing would be too many, and copying them is a second sync protocol. Readers ask the operators.
 - **A witness on a fork fails no certificate by itself.** One operator can put it there. It only stops counting, and `verify` says why.
+- **Before the first window, `audit` holds a source to its checkpoint.** It first demanded nothing then, and passed. A source with no checkpoint either is `unwitnessed`.
 - **The policy file is Sigsum's,** parsed by transparency-dev/formats. That accepts `quorum none`, and a witness that is listed twice. Both are refused here.
 
 A proof from tiles took one request for each node. `logclient.Client.Nodes` now reads each tile once, which also shortens the making of a standalone certificate.

@@ -28,7 +28,7 @@ The short upgrade drills passed, and so did seeds 731400001 to 731400200 with am
 
 - A link has no deadline for writes. A stolen worker that sends keep-alives and reads nothing can make a core hold 512 writes of 256 KiB or more on each of its links. HTTP/2's flow control allowed the same.
 - A malformed report of 2 MiB can make a core allocate about 40 MB for a moment. Its link then ends.
-- A halt that has no line, and whose file is then deleted by hand, still leaves no line for its resume.
+- A halt that has no line, and whose file is then deleted by hand, left no line for its resume. That has [since been fixed](../decisions/halting.md).
 
 ## Tests and the lab
 
