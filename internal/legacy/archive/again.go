@@ -11,22 +11,15 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// Reentered reads an archive's folder, which may be in use, for the requests that have
-// several entries in a window, the last of them in batch from or later. It returns the
-// indexes of each, and the batches whose lists it could not read.
-func Reentered(dir string, log *logstore.Store, w *window.Window, from uint64) (groups [][]uint64, unread []uint64, _ error) {
-	a := &Archive{
-		Options: Options{Policy: log.Policy(), Log: log, Dir: dir, Logger: slog.New(slog.DiscardHandler)},
-		gaps:    map[uint64]*gap{}, next: w.Number + 1, dated: true,
-	}
-	r := a.NewReader()
-	defer r.Close()
-	return r.Reentered(w, from)
+// ReaderOf returns a Reader of an archive's folder, which may be in use, as of a window. It mends no damage.
+func ReaderOf(dir string, log *logstore.Store, w *window.Window) *Reader {
+	o := Options{Policy: log.Policy(), Log: log, Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+	return (&Archive{Options: o, gaps: map[uint64]*gap{}, next: w.Number + 1, dated: true}).NewReader()
 }
 
-// Reentered is the function of that name for an open archive, which then mends the damage that it meets.
-func (r *Reader) Reentered(w *window.Window, from uint64) (groups [][]uint64, unread []uint64, _ error) {
-	for n := from; n < end(w); n++ {
+// Reentered returns the indexes of each request that has several entries in a window, and the batches whose lists it could not read.
+func (r *Reader) Reentered(w *window.Window) (groups [][]uint64, unread []uint64, _ error) {
+	for n := w.First(); n < End(w); n++ {
 		ids, err := r.enteredLate(n)
 		if errors.Is(err, ErrDamaged) {
 			r.Close()

@@ -152,9 +152,12 @@ func batchesIn(dir string) (batches []uint64, _ error) {
 	return batches, err
 }
 
-// end returns the first batch that has no list, as far as a window shows.
-func end(w *window.Window) uint64 {
-	if w.Format == window.Format3 {
+// End returns the first batch of format 3, which has no list. The one after a window always is. w may be nil.
+func End(w *window.Window) uint64 {
+	switch {
+	case w == nil:
+		return 0
+	case w.Format == window.Format3:
 		return w.Boundary3
 	}
 	return w.Number + 1
@@ -165,7 +168,7 @@ func (a *Archive) Copied() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	latest := a.Log.Latest()
-	return latest == nil || a.next >= end(latest.Window)
+	return latest == nil || a.next >= End(latest.Window)
 }
 
 // Header returns that of list n, unchecked, if it is on the disk. It needs no Run.

@@ -70,7 +70,7 @@ func (r *Reader) end() uint64 {
 	if latest == nil {
 		return 0
 	}
-	return end(latest.Window)
+	return End(latest.Window)
 }
 
 // isThin reports whether list n is held, and may leave out requests that wait or have lapsed.

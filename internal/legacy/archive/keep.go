@@ -37,7 +37,7 @@ func (a *Archive) follow(ctx context.Context) {
 		changed, again := a.Log.Changed(), (<-chan time.Time)(nil)
 		if latest := a.Log.Latest(); latest != nil {
 			a.expire(latest.Number)
-			if a.copyUpTo(ctx, end(latest.Window)) != nil {
+			if a.copyUpTo(ctx, End(latest.Window)) != nil {
 				again = time.After(retryPause)
 			}
 		}

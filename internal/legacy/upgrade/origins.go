@@ -84,7 +84,7 @@ func (o *origins) Parted(list *revocation.List) []uint64 {
 func (u *Upgrade) reentered() (groups [][]uint64, unsure uint64) {
 	w, reader := u.begun.Load().window, u.archive.NewReader()
 	defer reader.Close()
-	groups, unread, err := reader.Reentered(w, w.First())
+	groups, unread, err := reader.Reentered(w)
 	if err != nil {
 		return nil, w.Size
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/legacy/archive"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -129,12 +130,7 @@ func (u *Upgrade) addRevocations(earlier []*revocation.List, batch uint64) (list
 func (u *Upgrade) lastLane() uint64 { return u.begun.Load().Batch + 1 }
 
 // published returns how many windows the log serves.
-func (u *Upgrade) published() uint64 {
-	if latest := u.Log.Latest(); latest != nil {
-		return latest.Number + 1
-	}
-	return 0
-}
+func (u *Upgrade) published() uint64 { return order.NextBatch(u.Log) }
 
 func closedOnTime(p *policy.Policy, w *window.Window) bool {
 	return time.UnixMilli(w.Closing.Time).Sub(p.Close(w.Number)) < min(time.Minute, p.Period/4)

@@ -143,10 +143,7 @@ func (u *Upgrade) begin(ctx context.Context, old *earlier) (*word, error) {
 
 func (u *Upgrade) awaitLog(ctx context.Context, windows uint64) bool {
 	u.wait("copying the first %d batches of the log", windows)
-	return windows == 0 || pace.Poll(ctx, askPause, func() bool {
-		latest := u.Log.Latest()
-		return latest != nil && latest.Number+1 >= windows
-	})
+	return windows == 0 || pace.Poll(ctx, askPause, func() bool { return u.published() >= windows })
 }
 
 // gather returns a statement with the window and the header of its point, or nil if nobody gives them.

@@ -37,8 +37,8 @@ func (j *Judge) isNegation(spki []byte) bool {
 // seekNegations keeps j.negations up to date until ctx ends. It searches again only if its log was behind.
 func (j *Judge) seekNegations(ctx context.Context) {
 	for searched := uint64(0); pace.For(ctx, j.pause()); {
-		if latest := j.Log.Latest(); latest != nil && hasArchived(latest.Window) && firstSliced(latest.Window) != searched {
-			searched = firstSliced(latest.Window)
+		if latest := j.Log.Latest(); latest != nil && hasArchived(latest.Window) && archive.End(latest.Window) != searched {
+			searched = archive.End(latest.Window)
 			j.negations.Store(new(j.entriesOf(ctx, latest.Window, j.unlistedPoints(ctx, latest.Window))))
 		}
 	}
@@ -46,7 +46,7 @@ func (j *Judge) seekNegations(ctx context.Context) {
 
 // eachArchived reads each of a window's batches of formats 1 and 2, and waits for those that are being fetched.
 func (j *Judge) eachArchived(ctx context.Context, w *window.Window, read func(batch uint64) error) {
-	for n := w.First(); n < firstSliced(w) && ctx.Err() == nil; {
+	for n := w.First(); n < archive.End(w) && ctx.Err() == nil; {
 		if err := read(n); err == nil || errors.Is(err, archive.ErrGone) || j.Log.Expired(n) {
 			n++
 		} else {

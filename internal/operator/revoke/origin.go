@@ -116,7 +116,7 @@ func (q *inquiry) twins(index uint64) (indexes []uint64, _ error) {
 	}
 	batch, _ := q.closedBatch(index)
 	for _, n := range []uint64{batch - 1, batch + 1} {
-		if n >= firstSliced(q.window) { // Its entries have records, so one there is a renewal.
+		if n >= archive.End(q.window) { // Its entries have records, so one there is a renewal.
 			continue
 		}
 		_ = q.search(n, own.Names[0], func(at uint64, e *mtc.Entry) bool { // To wait for one would keep this entry valid too.

@@ -54,19 +54,8 @@ func (t *tracer) close() {
 	}
 }
 
-// firstSliced returns the first batch of format 3, which the one after a window always is.
-func firstSliced(w *window.Window) uint64 {
-	switch {
-	case w == nil:
-		return 0
-	case w.Format == window.Format3:
-		return w.Boundary3
-	}
-	return w.Number + 1
-}
-
 // hasArchived reports whether a live batch is of an earlier format.
-func hasArchived(w *window.Window) bool { return w != nil && w.First() < firstSliced(w) }
+func hasArchived(w *window.Window) bool { return w != nil && w.First() < archive.End(w) }
 
 // live returns the first index that has not expired, and the first that no window has.
 func (t *tracer) live() (first, open uint64) {
@@ -78,21 +67,18 @@ func (t *tracer) live() (first, open uint64) {
 
 // closedBatch returns the window's batch that has an entry.
 func (t *tracer) closedBatch(index uint64) (uint64, bool) {
-	if t.window != nil {
-		for i, b := range t.window.Batches {
-			if b.Start <= index && index < b.End {
-				return t.window.First() + uint64(i), true
-			}
-		}
+	if t.window == nil {
+		return 0, false
 	}
-	return 0, false
+	batch, _, ok := t.window.SubtreeOf(index)
+	return batch, ok
 }
 
 // issuanceOf takes an entry that is live or in the open batch. It returns nil for one of format 1,
 // and fails with archive.ErrGone for one of format 2 whose request is not kept.
 func (t *tracer) issuanceOf(index uint64) (*issuance, error) {
 	batch, closed := t.closedBatch(index)
-	if !closed || batch >= firstSliced(t.window) {
+	if !closed || batch >= archive.End(t.window) {
 		record, err := t.slices.RequestOf(index)
 		if errors.Is(err, origins.ErrGap) || errors.Is(err, origins.ErrNotFound) { // The log is ahead of the core.
 			return nil, fmt.Errorf("%w: %w", logstore.ErrNotYet, err)
@@ -132,7 +118,7 @@ func (t *tracer) addArchived(of *issuance) error {
 	if of.Request != nil { // An entry of format 3 names all those before it.
 		return nil
 	}
-	r, results, err := t.archive.FindThrough(of.id, firstSliced(t.window)-1)
+	r, results, err := t.archive.FindThrough(of.id, archive.End(t.window)-1)
 	if err != nil {
 		return err
 	} else if r == nil {
@@ -157,7 +143,7 @@ func (t *tracer) byID(id request.ID) (*issuance, error) {
 		}
 		return t.gather(&issuance{Request: record.Request, id: id, indexes: []uint64{found.Entries[0].Index}})
 	}
-	if err != nil || t.archive == nil || id.Batch() >= firstSliced(t.window) {
+	if err != nil || t.archive == nil || id.Batch() >= archive.End(t.window) {
 		return nil, err
 	}
 	of := &issuance{id: id}
@@ -171,29 +157,22 @@ func (t *tracer) byID(id request.ID) (*issuance, error) {
 // expired, and the batches for which it cannot tell. A request may come twice, once with all.
 func (t *tracer) repeated() (groups [][]uint64, unread []uint64, err error) {
 	if t.archive != nil {
-		if groups, unread, err = t.archive.Reentered(t.window, t.window.First()); err != nil {
+		if groups, unread, err = t.archive.Reentered(t.window); err != nil {
 			return nil, nil, err
 		}
 	}
-	return append(groups, t.slices.Repeated()...), withGap(t.window, t.slices, unread), nil
-}
-
-// withGap takes the batches that the archive could not read, and has those of format 3 judged by the origins.
-func withGap(w *window.Window, o *origins.Origins, unread []uint64) []uint64 {
-	unread = slices.DeleteFunc(unread, func(n uint64) bool { return n >= firstSliced(w) })
-	for gap := o.Gap(); !gap.IsEmpty(); gap.From++ {
+	for gap := t.slices.Gap(); !gap.IsEmpty(); gap.From++ {
 		unread = append(unread, gap.From)
 	}
-	return unread
+	return append(groups, t.slices.Repeated()...), unread, nil
 }
 
-// Repeated returns the indexes of each request that has several entries, and the batches for which
-// it cannot tell. The archive's folder may be in use. w is the log's newest window, or nil.
+// Repeated is [tracer.repeated] for a reader outside the operator. The archive's folder may be in use. w is the log's newest window, or nil.
 func Repeated(log *logstore.Store, w *window.Window, archived string, o *origins.Origins) (groups [][]uint64, unread []uint64, err error) {
+	t := &tracer{window: w, slices: o}
 	if hasArchived(w) {
-		if groups, unread, err = archive.Reentered(archived, log, w, w.First()); err != nil {
-			return nil, nil, err
-		}
+		t.archive = archive.ReaderOf(archived, log, w)
 	}
-	return append(groups, o.Repeated()...), withGap(w, o, unread), nil
+	defer t.close()
+	return t.repeated()
 }

@@ -119,7 +119,7 @@ func Open(c Config) (*Host, error) {
 	if err := h.openStores(); err != nil {
 		return nil, h.discardEndingsIfDamaged(errors.Join(err, h.close()))
 	}
-	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: index{h}, Endings: h.endings, Sign: c.Keys.SignSlice, Read: h.wal.Read, Prune: world{h}.Prune, Keep: c.Keep, TakeCore: h.takeCore}
+	h.tools = slicedriver.Tools{Log: publicLog{h}, Origins: h.index(), Endings: h.endings, Sign: c.Keys.SignSlice, Read: h.wal.Read, Prune: world{h}.Prune, Keep: c.Keep, TakeCore: h.takeCore}
 	if c.Equip != nil {
 		c.Equip(&h.tools)
 	}

@@ -7,16 +7,21 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
-	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// index is the [slicedriver.Origins].
-type index struct{ *Host }
+// index is the [slicedriver.Origins]. Its methods are those in which that differs from the store.
+type index struct {
+	*Host
+	*originStore
+}
+
+type originStore = origins.Origins
+
+func (h *Host) index() index { return index{h, h.origins} }
 
 func (x index) Append(steps []slicer.Step, horizon uint64) error {
 	decided := make([]origins.Slice, len(steps))
@@ -32,26 +37,10 @@ func (x index) Follow(w *window.Signed, opening []byte) error {
 	return x.origins.Skip(w.Window, opening)
 }
 
-func (x index) Gap() apply.Gap { return x.origins.Gap() }
-
-func (x index) Fill(was, left apply.Gap, page *apply.Page) error {
-	return x.origins.Fill(was, left, page)
-}
-
-func (x index) Tile(number uint64) (mtc.Hash, []apply.Record, error) { return x.origins.Tile(number) }
-
-func (x index) Grants(batch, page uint64) (apply.GrantRun, error) {
-	return x.origins.Grants(batch, page)
-}
-
-func (x index) Repeats(id request.ID) (*revocation.List, error) { return x.origins.Repeats(id) }
-
 func (x index) Last() uint64 {
 	last, _ := x.origins.Last()
 	return last
 }
-
-func (x index) Whole() uint64 { return x.origins.Whole() }
 
 func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
 	return converted(x.origins.Find(id))
@@ -75,8 +64,6 @@ func (x index) FindOld(id request.ID) ([]slicer.Entry, error) {
 	whole := x.origins.Whole() // before the window, which must reach it
 	return slicedriver.WithOldRevocations(entries, whole, x.store.Latest())
 }
-
-func (x index) Parted(list *revocation.List) []uint64 { return x.origins.Parted(list) }
 
 func (x index) RequestOf(index uint64) (request.ID, bool, error) {
 	record, err := x.origins.RequestOf(index)
@@ -112,6 +99,3 @@ func (x index) Head(slice uint64) (*window.Slice, error) {
 	}
 	return window.ParseSlice(x.policy(), encoded)
 }
-
-func (x index) Change(slice uint64) ([]byte, error)   { return x.origins.Change(slice) }
-func (x index) Opening(closed uint64) ([]byte, error) { return x.origins.Opening(closed) }

@@ -65,7 +65,7 @@ func TestAYesToAnOrderPastItsLifetime(t *testing.T) {
 		it.Stamp = open
 		parcel := seal.Pack(s.Policy, 1, open, 0, []seal.Item{it}, sealtest.Unsigned)
 		task := &slicer.Examine{Policy: s.Policy, Parcels: []*seal.Parcel{parcel}, Verdicts: [][]request.Verdict{{{}}}}
-		tools := slicedriver.Tools{Origins: index{&Host{origins: s.Slices, store: s.Store}}, Desk: willingDesk{}, OldestOrder: func() uint64 { return c.oldest }}
+		tools := slicedriver.Tools{Origins: (&Host{origins: s.Slices, store: s.Store}).index(), Desk: willingDesk{}, OldestOrder: func() uint64 { return c.oldest }}
 		if err := tools.Perform(task); err != nil || task.Verdicts[0][0].Problem != c.want {
 			t.Errorf("%s: %+v, %v", name, task.Verdicts[0][0], err)
 		}

@@ -57,7 +57,7 @@ func moveAside(folder string) error {
 // mend makes the last slice's batch again from the origins, if the log has lost it.
 func (h *Host) mend() error {
 	last, _ := h.origins.Last()
-	head, err := index{h}.Head(last)
+	head, err := h.index().Head(last)
 	if head == nil {
 		return err
 	}

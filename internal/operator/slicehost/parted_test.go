@@ -34,7 +34,7 @@ func endorses(t *testing.T, s *originstest.Script, named revocation.Range, added
 	}
 	parcel := seal.Pack(s.Policy, 1, it.Stamp, 0, []seal.Item{it}, sealtest.Unsigned)
 	task := &slicer.Examine{Policy: s.Policy, Parcels: []*seal.Parcel{parcel}, Verdicts: [][]request.Verdict{{{}}}}
-	if err := (slicedriver.Tools{Origins: index{&Host{origins: s.Slices}}, Desk: willingDesk{}}).Perform(task); err != nil {
+	if err := (slicedriver.Tools{Origins: (&Host{origins: s.Slices}).index(), Desk: willingDesk{}}).Perform(task); err != nil {
 		t.Fatal(err)
 	}
 	return task.Verdicts[0][0].Yes()
