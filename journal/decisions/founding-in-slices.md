@@ -19,7 +19,7 @@ The lab does likewise, except where an earlier release founds the consortium, or
 
 Nothing. The pledges for batch 0 stay, since an earlier release may have founded a log and left it before its first close, and an operator of it may come back with an empty disk.
 
-The legacy packages, the slicer and the operator's `revoke`, `desk`, `slicehost`, `slicedriver`, `keys` and `peer` were searched for code that exists twice or serves only old programs. The aim was 1,500 lines, and 48 went.
+The legacy packages, the slicer and the operator's `revoke`, `desk`, `slicehost`, `slicedriver`, `keys` and `peer` were searched for code that exists twice or serves only old programs. The aim was 1,500 lines, and 49 went.
 A search for repeated text covered all of them and `native`. About two thirds were also read.
 
 | Candidate | Outcome |
@@ -27,7 +27,7 @@ A search for repeated text covered all of them and `native`. About two thirds we
 | Two ways to find the first batch of slices, an entry's batch, the number of windows, and a request's repeats | Merged |
 | Nine methods of the host's index that only passed a call on | Gone |
 | One function for the three HTTP calls to peers | Built, and dropped: about ten lines fewer, and a cycle in the tests' imports |
-| The archive tells its own 404 from the first release's | Stays. Calls between peers carry no version, and to take that 404 for "nobody has it" would give a list up |
+| The archive told its own 404 from the first release's | Gone, with its test. A peer's certificate has its protocol's version, so no such peer is ever called |
 | The wait before the data directory is marked | Stays. If three had voted on a close, only the earlier release can finish it |
 | The slicer's three copiers: changes, records and endings | Stay. They share the fetcher already, and each checks its pages against something else |
 | The writers of lanes and outcome lists, about 100 lines | Only tests and the lab call them. To move them would make nothing simpler |

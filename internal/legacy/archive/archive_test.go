@@ -375,22 +375,6 @@ func TestLostDiskBelievesNoLiar(t *testing.T) {
 
 var hasNothing = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) })
 
-func TestAListIsAwaitedFromPeersOnTheFirstRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, time.Hour)
-		w.fill(3)
-		for peer := 3; peer <= 7; peer++ {
-			w.setPeer(peer, http.NotFoundHandler())
-		}
-		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
-		settle()
-		w.expect(a, ErrNotYet)
-		w.start(Options{Self: 7, Read: w.read})
-		settle()
-		w.expect(a, nil)
-	})
-}
-
 func TestListThatNobodyKeptIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, time.Hour)

@@ -67,7 +67,7 @@ func (a *Archive) storeMarks(n uint64, of layout, marks []uint64) error {
 }
 
 // fetchMarks takes a thin list's marks from f+1 peers, unless it has sound ones. It fails only if
-// the disk does: peers of an earlier release have none, and the list must not wait for them.
+// the disk does: peers that archived it under an earlier release have none, and the list must not wait for them.
 func (a *Archive) fetchMarks(ctx context.Context, n uint64, of layout) error {
 	if err := checkPath(droppedPath(a.Dir, n), n); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -191,8 +191,7 @@ func (a *Archive) call(ctx context.Context, peer int, n uint64, part string) (io
 		return resp.Body, nil
 	}
 	_ = resp.Body.Close() // It has nothing to say.
-	// An archive's own has no text. The first release has no such path, and can make the list once it upgrades.
-	if resp.StatusCode == http.StatusNotFound && resp.Header.Get("Content-Type") == "" {
+	if resp.StatusCode == http.StatusNotFound {
 		return nil, errNotHeld
 	}
 	return nil, errors.New(resp.Status)

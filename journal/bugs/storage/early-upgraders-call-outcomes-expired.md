@@ -10,4 +10,4 @@
 
 **Not taken.** To answer `tryLater` whenever a lost list is asked for again would never give a slow client a final answer.
 
-**Test.** `TestAListIsAwaitedFromPeersOnTheFirstRelease`. **Cost.** Outcomes that the first release had dropped are `tryLater`, and not `expired`, until five operators have switched.
+**Test.** None any more: operators no longer call peers of another release, so the fix and its test are gone. **Cost.** Outcomes that the first release had dropped are `tryLater`, and not `expired`, until five operators have switched.
