@@ -147,7 +147,7 @@ func (c *commit) add(s Slice) error {
 	}
 	c.put(&c.requests, kindOpening, kindOpening.at(c.batch), s.Opening)
 	c.sealLoose()
-	return cmp.Or(c.closeGrants(), c.endTile(s.Head.Size, nil))
+	return cmp.Or(c.closeGrants(), c.endTile(s.Head.Size, nil, nil))
 }
 
 // addRepeat notes an entry that is not its request's first. Its record names all the earlier ones,
@@ -184,21 +184,25 @@ func (c *commit) addRuns(records []apply.Record) error {
 		if len(some) < room {
 			c.runs[first] = run
 			c.put(&c.recent, kindRun, kindRun.at(first), run)
-		} else if err := c.endTile(first, run); err != nil {
+		} else if err := c.endTile(first, run, some); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// endTile stores a tile for good: the runs before index end, and then the last, if any.
-func (c *commit) endTile(end uint64, last []byte) error {
+// endTile stores a tile for good: the runs before index end, and then the last, if any, with its records.
+func (c *commit) endTile(end uint64, last []byte, records []apply.Record) error {
 	runs, err := c.o.runsBefore(end, c.runs)
 	if err != nil {
 		return err
 	}
+	earlier, err := c.o.parseRuns(runs[min(len(runs), mtc.HashSize):])
+	if err != nil {
+		return err
+	}
 	if runs = append(runs, last...); len(runs) > 0 {
-		c.putTile(end/bundle.Width, runs)
+		c.putTile(end/bundle.Width, runs, append(earlier, records...))
 		c.tiles = append(c.tiles, runs[mtc.HashSize:])
 	}
 	return nil

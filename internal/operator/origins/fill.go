@@ -70,7 +70,8 @@ func (o *Origins) storePage(gap apply.Gap, page *apply.Page) error {
 			return err
 		}
 		later := slices.DeleteFunc(slices.Clone(held), func(r apply.Record) bool { return r.Index <= rest[count-1].Index })
-		c.putTile(number, slices.Concat(chain[:], marshalRun(slices.Concat(rest[:count], later))))
+		records := slices.Concat(rest[:count], later)
+		c.putTile(number, slices.Concat(chain[:], marshalRun(records)), records)
 		chain, rest = apply.ChainEntries(o.policy, chain, rest[:count]...), rest[count:]
 	}
 	if err := o.requests.Commit(c.requests); err != nil {

@@ -5,7 +5,7 @@
 //
 //	recent    for a request's lifetime: each slice's head, its change less the entries' records, the revocations,
 //	          and the records of an unfinished tile
-//	requests  for a certificate's, or [Retention]: the records of each entry tile, each batch's opening,
+//	requests  for a certificate's, or [Retention]: the records of each entry tile and their keys' fingerprints, each batch's opening,
 //	          the indexes of each request that has several entries, the grants, and the hash tables of IDs
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
@@ -77,6 +77,7 @@ const (
 	kindCopied                         // a mark, by each batch that Fill has brought
 	kindCompressedTile                 // by entry tile; it takes the place of any kindTile, which earlier releases wrote
 	kindBriefChange                    // by slice, in the place of a kindChange
+	kindFingerprints                   // by entry tile; earlier releases wrote none
 )
 
 func (k kind) key(name []byte) mtc.Hash {

@@ -40,7 +40,8 @@ func newCodec() (c codec) { // Only a bad option makes either fail.
 	return c
 }
 
-func (c *commit) putTile(number uint64, value []byte) {
+func (c *commit) putTile(number uint64, value []byte, records []apply.Record) {
+	c.putFingerprints(number, records)
 	c.put(&c.requests, kindCompressedTile, kindCompressedTile.at(number), c.o.compressor.EncodeAll(value, make([]byte, 0, len(value))))
 }
 
