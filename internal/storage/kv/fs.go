@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -60,11 +61,15 @@ func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	return g.memory.Create(g.PathBase(name), category)
 }
 
-// ReuseForWrite starts afresh, so that a log has nothing after its last write.
-func (g *guard) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	g.change(func() error { return g.remove(old) })
-	return g.Create(name, category)
+// A remover deletes what Pebble no longer needs. It passes for an archiver, so that Pebble keeps no spent log to write
+// over: a log must have nothing after its last write, and an opening compares each with its twin.
+type remover struct {
+	pebble.DeleteCleaner
+	archiver
 }
+
+// An archiver is one level down, and so gives only the method by which Pebble knows it.
+type archiver struct{ pebble.ArchiveCleaner }
 
 func (g *guard) OpenDir(name string) (vfs.File, error) {
 	f := &file{guard: g}

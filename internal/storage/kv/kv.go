@@ -123,7 +123,7 @@ func (db *DB) open(failure error) {
 		ErrorIfNotExists:        slices.ContainsFunc(names, holdsKeys),
 		DisableConsistencyCheck: db.salvaging, DisableTableStats: db.salvaging,
 
-		FS: db.fs, Logger: logger{}, FormatMajorVersion: formatVersion,
+		FS: db.fs, Cleaner: remover{}, Logger: logger{}, FormatMajorVersion: formatVersion,
 		CacheSize: memory, MemTableSize: uint64(memory / 6), MaxOpenFiles: maxOpenFiles,
 		// A write would wait for ever if damage stopped the compactions.
 		L0StopWritesThreshold: math.MaxInt32,

@@ -54,3 +54,19 @@ func TestATablesTwinIsSynced(t *testing.T) {
 		t.Error("a power cut can lose it")
 	}
 }
+
+// An opening reads each log that it finds, and its twin.
+func TestNoSpentLogIsKept(t *testing.T) {
+	dir := t.TempDir()
+	db, err := kv.OpenSized(nil, dir, 6<<20, nil)
+	must(t, err)
+	for i := range 100 {
+		var b kv.Batch
+		b.Set(key(i), make([]byte, 64<<10))
+		must(t, db.Commit(&b))
+	}
+	must(t, db.Close())
+	if logs, _ := filepath.Glob(filepath.Join(dir, "*log")); len(logs) > 4 {
+		t.Errorf("it has %q, where only one log and one that is being flushed need be, with their twins", logs)
+	}
+}

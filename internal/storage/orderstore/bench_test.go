@@ -3,7 +3,9 @@ package orderstore
 import (
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -41,17 +43,17 @@ func versionsOf(serial int, own bool) (versions []*order.Order) {
 	return versions
 }
 
-// BenchmarkOrders is an operator that is the front door of three orders in ten, all in one batch.
-// Run it with -benchtime 5400000x for an hour at 1,500 a second.
-func BenchmarkOrders(b *testing.B) {
-	const together, unsent, unshrunk = 200, 900, 7500
+const together = 200
+
+// feeder returns a function that takes some more orders through a store, as at the front door of three in ten.
+func feeder(b *testing.B, s *Store) func() {
+	const unsent, unshrunk = 900, 7500
 	var last []*order.Order // versions, which come with the entry
-	before := bytesWritten()
-	s, _ := open(b, b.TempDir())
 	s.HasEntry = func(uint64, mtc.Hash, mtc.Hash) bool { return true }
-	for first := 0; first < b.N; first += together {
+	n := 0
+	return func() {
 		var steps [6][]*order.Order
-		for n := first; n < first+together; n++ {
+		for end := n + together; n < end; n++ {
 			versions := versionsOf(n, n%10 < 3)
 			if end := len(versions) - 1; versions[end].IsOwn() {
 				versions, last = versions[:end], append(last, versions[end])
@@ -72,6 +74,46 @@ func BenchmarkOrders(b *testing.B) {
 		for _, orders := range steps {
 			must(b, s.Commit(orders, nil))
 		}
+	}
+}
+
+// BenchmarkRestart opens a roomy store after b.N orders: try -benchtime 300000x.
+// The crash comes at the worst moment: when the map's memory is full, and has yet to be written to a table.
+func BenchmarkRestart(b *testing.B) {
+	small, _ := open(b, b.TempDir())
+	small.Close()
+	options := small.Options
+	options.Roomy = true
+	s, _, err := Open(options)
+	must(b, err)
+	feed := feeder(b, s)
+	for range b.N / together {
+		feed()
+	}
+	newestLog := func() string {
+		logs, _ := filepath.Glob(filepath.Join(s.Dir, "*.log"))
+		return slices.Max(logs)
+	}
+	for before := newestLog(); newestLog() == before; {
+		feed()
+	}
+	s.db.Load().Freeze()
+	s.Close()
+	b.ReportMetric(float64(sizeOf(b, s.Dir)>>20), "MiB-on-disk")
+	began := time.Now()
+	s, _, err = Open(options)
+	must(b, err)
+	b.ReportMetric(time.Since(began).Seconds(), "s/start")
+	s.Close()
+}
+
+// BenchmarkOrders has them all in one batch. Run it with -benchtime 5400000x for an hour at 1,500 a second.
+func BenchmarkOrders(b *testing.B) {
+	before := bytesWritten()
+	s, _ := open(b, b.TempDir())
+	feed := feeder(b, s)
+	for first := 0; first < b.N; first += together {
+		feed()
 	}
 	b.StopTimer()
 	b.ReportMetric(float64(bytesWritten()-before)/float64(b.N), "written-B/op")
