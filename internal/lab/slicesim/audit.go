@@ -125,7 +125,8 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 	for _, e := range entries {
 		switch _, body, _ := message.Split(e.Data); message.Kind(e.Tag) {
 		case message.SliceDecided:
-			noted = max(noted, e.Batch)
+			slice, _ := message.SkimOutcome(e.Data)
+			noted = max(noted, slice)
 			if m, err := message.ParseSliced(r.newest, e.Data); err == nil {
 				outcome := m.Body.(*message.Outcome)
 				if l.changes[outcome.Change.Number] = outcome.Change; synced || !slices.ContainsFunc(outcome.Proof, isNew) {

@@ -17,7 +17,7 @@ const (
 	parcelCost = 24 << 10
 	// maxHeads is the most heads that a core may keep, however many slices there have been.
 	maxHeads = 128
-	// maxUnpruned is how many slices the write-ahead log may have beyond those in which an endorsement lasts.
+	// maxUnpruned is for how many slices the write-ahead log may keep what nothing needs.
 	maxUnpruned = 50
 )
 
@@ -57,7 +57,7 @@ func (r *run) leftovers() string {
 		}) {
 			return fmt.Sprintf("operator %d keeps the requests of orders that have ended", p.number)
 		}
-		if p.logged > p.pruned+r.policy.Lapse()+maxUnpruned {
+		if p.logged > p.pruned+maxUnpruned {
 			return fmt.Sprintf("operator %d has slices %d to %d in its write-ahead log", p.number, p.pruned, p.logged)
 		}
 	}

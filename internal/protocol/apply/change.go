@@ -116,8 +116,7 @@ func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
 	if len(body) > MaxChangeSize {
 		r.Fail("%d bytes is over the limit of %d", len(body), MaxChangeSize)
 	}
-	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
-	c.Rules, c.Number = seal.ReadSlice(r)
+	c := ReadChangeHeader(r)
 	if c.Records = readRecords(p, r); r.More() {
 		if c.Endings = ending.ReadRecords(r); len(c.Endings) == 0 {
 			r.Fail("an empty list of endings is never written")
@@ -127,6 +126,13 @@ func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	return c, nil
+}
+
+// ReadChangeHeader reads what a change has before its records.
+func ReadChangeHeader(r *wire.Reader) *Change {
+	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
+	c.Rules, c.Number = seal.ReadSlice(r)
+	return c
 }
 
 // ParseRecords undoes [MarshalRecords], and keeps body.

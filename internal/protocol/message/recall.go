@@ -185,6 +185,19 @@ func (o *Outcome) Marshal() []byte {
 	return w
 }
 
+// SkimOutcome returns the slice of a stored [SliceDecided], and the parcels that it settled. It passes over the records.
+// The slice is zero if the bytes are anything else.
+func SkimOutcome(raw []byte) (slice uint64, settled []mtc.Hash) {
+	kind, body, _ := Split(raw)
+	if kind != SliceDecided {
+		return 0, nil
+	}
+	r := wire.NewReader(body)
+	slice = apply.ReadChangeHeader(wire.NewReader(r.Bytes())).Number
+	r.Hash()
+	return slice, r.Hashes(r.Len())
+}
+
 func parseOutcome(p *policy.Policy, body []byte) (*Outcome, error) {
 	r := wire.NewReader(body)
 	change, err := apply.ParseChange(p, r.Bytes())

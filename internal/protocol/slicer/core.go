@@ -180,7 +180,8 @@ func (c *Core) conclude() bool {
 func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 	c.amender.prove() // The last slice may be a close that was signed within this step.
 	if !c.restoring {
-		c.write(state.Number(), mtc.Hash{}, frame(message.SliceDecided, outcome))
+		// It says which parcels are settled, for as long as their endorsements may last.
+		c.write(state.Number()+c.newest.Lapse(), mtc.Hash{}, frame(message.SliceDecided, outcome))
 		c.needsSync = true // It is then on disk by the time that the entries are.
 	}
 	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})

@@ -130,7 +130,8 @@ func TestARevocationIsNotGrantedByAnEarlierHead(t *testing.T) {
 	c.op(1).crash()
 	c.op(1).wal = slices.DeleteFunc(c.op(1).wal, func(w Write) bool {
 		m, err := message.ParseSliced(c.founding, w.Raw)
-		return err == nil && w.Until == 2 && (m.Kind == message.SliceDecided || isPrecommit(m) && m.Body.(agree.Votes)[0].Operator != 1)
+		decided, _ := message.SkimOutcome(w.Raw)
+		return err == nil && (decided == 2 || w.Until == 2 && isPrecommit(m) && m.Body.(agree.Votes)[0].Operator != 1)
 	})
 	c.lose, c.op(1).stalls = hold(0), nil
 	c.op(1).boot()

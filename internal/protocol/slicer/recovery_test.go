@@ -75,12 +75,12 @@ func TestAnOperatorIsForgetfulUntilItHasSignedTwoNewSlices(t *testing.T) {
 func TestNothingGrowsWithTheNumberOfSlices(t *testing.T) {
 	c := newCast(t, instant, 4)
 	old := c.op(4).backup()
-	var sizes []int
-	for range 3 {
+	var sizes [3]int // the greatest of each, since the log shrinks with every snapshot
+	for i := range sizes {
 		for range 2 * snapshotEvery {
 			c.op(1).issue()
+			sizes[i] = max(sizes[i], len(c.op(2).wal))
 		}
-		sizes = append(sizes, len(c.op(2).wal))
 	}
 	if held := c.op(2).summary().Held; sizes[2] > sizes[1]*11/10 || held.Heads > lateSlices+2 || held.Settled > int(c.founding.Lapse()) {
 		t.Errorf("the write-ahead log had %v writes, and the core holds %+v", sizes, held)
@@ -94,6 +94,25 @@ func TestNothingGrowsWithTheNumberOfSlices(t *testing.T) {
 		if got := c.op(4).issue().Entry.Validators; got != c.founding.Members() {
 			t.Errorf("after a restart, validated by %v", got)
 		}
+	}
+}
+
+// A start reads the whole write-ahead log, which is mostly parcels.
+func TestASnapshotLeavesNoLapsedParcelAndEverySettledOnesName(t *testing.T) {
+	c := newCast(t, policy.Policy{Instant: true, Period: time.Hour}, 4)
+	for range 4*snapshotEvery + 2 {
+		c.op(1).issue()
+	}
+	a := c.op(2)
+	for _, w := range a.wal {
+		if kind, _, _ := message.Split(w.Raw); kind == message.SliceParcel && w.Until < a.core.snapshot {
+			t.Fatalf("it has a parcel that lapsed with slice %d, and a snapshot of slice %d", w.Until, a.core.snapshot)
+		}
+	}
+	settled := a.summary().Held.Settled
+	a.crash()
+	if a.boot(); a.summary().Held.Settled != settled || settled != int(c.founding.Lapse()) {
+		t.Errorf("it knew of %d settled parcels, and now of %d", settled, a.summary().Held.Settled)
 	}
 }
 

@@ -26,8 +26,7 @@ func (c *Core) saveIfDue() {
 	}
 }
 
-// save writes the state that the stores have, and anew all else that outlives a slice. It keeps the
-// slices in which an endorsement lasts, since their decisions say which parcels are settled.
+// save writes the state that the stores have, and anew all else that outlives a slice.
 func (c *Core) save() {
 	state := c.storer.stored
 	c.snapshot = state.Number()
@@ -40,7 +39,7 @@ func (c *Core) save() {
 		}
 	}
 	c.mender.list(c.mender.parcels...)
-	c.prunable, c.needsSync = back(c.snapshot, c.newest.Lapse()), true
+	c.prunable, c.needsSync = c.snapshot, true
 }
 
 // prune spares the parcels that kept orders need.
@@ -99,8 +98,8 @@ func FirstMissing(p *policy.Policy, writes []Write) uint64 {
 	for _, w := range writes {
 		if kind, body, _ := message.Split(w.Raw); kind == message.SliceSnapshot {
 			snapshot = body
-		} else if kind == message.SliceDecided {
-			decided = append(decided, w.Until)
+		} else if slice, _ := message.SkimOutcome(w.Raw); slice > 0 {
+			decided = append(decided, slice)
 		}
 	}
 	next := uint64(1)
@@ -141,6 +140,14 @@ func (c *Core) restore(writes []Write) error {
 		if _, settled := c.pool.settled[w.Name]; settled && w.Until != c.next() {
 			continue // as restoreParcel would, but unread
 		}
+		if slice, settled := message.SkimOutcome(w.Raw); 0 < slice && slice < c.next() {
+			for _, name := range settled {
+				c.pool.settled[name] = slice
+			}
+			if slice < c.state.Number() {
+				continue // The snapshot has the rest.
+			}
+		}
 		m, err := message.ParseSliced(c.newest, w.Raw)
 		if err != nil {
 			return err
@@ -173,13 +180,8 @@ func isOfOneSlice(kind message.Kind) bool {
 }
 
 func (c *Core) restoreOutcome(o *message.Outcome) error {
-	if number := o.Change.Number; number < c.next() {
-		for _, name := range o.Settled {
-			c.pool.settled[name] = number
-		}
-		if number == c.state.Number() {
-			c.voter.last = o.Proof
-		}
+	if o.Change.Number == c.state.Number() {
+		c.voter.last = o.Proof
 		return nil
 	}
 	state, err := c.state.Next(o.Change)
