@@ -133,14 +133,14 @@ func (h *Host) openStores() (err error) {
 	if h.open, err = h.store.OpenLog(); err != nil {
 		return err
 	}
-	if err = h.openOrigins(); err != nil {
-		return h.discardIfDamaged(err)
-	}
 	if err = h.openEndings(); err != nil {
 		return err
 	}
+	indexed := make(chan error, 1) // After a minute at full load, the origins and the core each take about a second.
+	go func() { indexed <- h.discardIfDamaged(h.openOrigins()) }()
 	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Owing: c.Owing, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
-	if h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now()); err != nil {
+	h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now())
+	if err = cmp.Or(<-indexed, err); err != nil {
 		return err
 	}
 	h.wal.LeastSegment = 1 << 20 // Each segment costs three syncs, and there may be ten slices a second.
