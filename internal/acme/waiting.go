@@ -144,9 +144,9 @@ func ended() context.Context {
 func (s *Server) releasePolls(ctx context.Context) {
 	var emptying sync.WaitGroup
 	defer emptying.Wait()
-	emptying.Go(func() { s.afterChanges(ctx, func() { s.sliceRoom.empty(ctx, s.Rate) }) })
+	emptying.Go(func() { pace.Follow(ctx, s.Issuer.Changed, func() { s.sliceRoom.empty(ctx, s.Rate) }) })
 	woken := s.published()
-	s.afterChanges(ctx, func() {
+	pace.Follow(ctx, s.Issuer.Changed, func() {
 		if next := s.published(); next != woken && pace.For(ctx, s.headStart()) {
 			woken = next
 			s.Orders.WakePolls()
@@ -155,19 +155,6 @@ func (s *Server) releasePolls(ctx context.Context) {
 			s.room.empty(ctx, s.Rate)
 		}
 	})
-}
-
-// afterChanges calls f, and again whenever the issuer has changed since the last call began, until ctx ends.
-func (s *Server) afterChanges(ctx context.Context, f func()) {
-	for {
-		changed := s.Issuer.Changed()
-		f()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -51,18 +52,12 @@ func (o *Operator) join(id *config.Identity) error {
 }
 
 // followPolicy passes each amendment on to the operator's parts, until ctx ends.
-func (o *Operator) followPolicy(ctx context.Context) error {
-	for {
-		changed := o.amended.wait()
-		if err := o.applyPolicy(); err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
+func (o *Operator) followPolicy(ctx context.Context) (err error) {
+	pace.When(ctx, o.amended.wait, func() bool {
+		err = o.applyPolicy()
+		return err != nil
+	})
+	return err
 }
 
 func (o *Operator) applyPolicy() error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 )
@@ -43,26 +44,14 @@ func (o *Operator) confirm(ctx context.Context, withSignatures bool) error {
 		return slicehost.ErrCatchingUp()
 	}
 	// A core that is opened again confirms no barrier of its last life.
-	if until(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier || o.host.Load() != h }); h.View().Confirmed < barrier {
+	if pace.When(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier || o.host.Load() != h }); h.View().Confirmed < barrier {
 		return &api.RetryError{Reason: "too few operators are reachable to tell whether this one has missed anything", After: time.Second}
 	}
-	if stored := h.View().Stored; withSignatures && !until(ctx, o.confirmed.wait, func() bool { return o.view().Signed() >= stored }) {
+	if stored := h.View().Stored; withSignatures && !pace.When(ctx, o.confirmed.wait, func() bool { return o.view().Signed() >= stored }) {
 		return slicehost.ErrCatchingUp()
 	}
-	if windows := h.View().Windows; !until(ctx, o.store.Changed, func() bool { return o.store.Count() >= windows }) {
+	if windows := h.View().Windows; !pace.When(ctx, o.store.Changed, func() bool { return o.store.Count() >= windows }) {
 		return slicehost.ErrCatchingUp()
 	}
 	return nil
-}
-
-// until reports whether a condition came to hold before ctx ended. It looks again after each change.
-func until(ctx context.Context, changed func() <-chan struct{}, holds func() bool) bool {
-	for next := changed(); !holds(); next = changed() {
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
 }

@@ -94,14 +94,7 @@ func (o *Operator) awaitACME(ctx context.Context) error {
 	}
 }
 
-func (o *Operator) hasStarted() bool {
-	select {
-	case <-o.started:
-		return true
-	default:
-		return false
-	}
-}
+func (o *Operator) hasStarted() bool { return pace.IsClosed(o.started) }
 
 // onceStarted drops the packets that come before slice 0 is known.
 func (o *Operator) onceStarted(receive func(from int, packet []byte)) func(int, []byte) {

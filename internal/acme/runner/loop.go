@@ -116,14 +116,7 @@ func (p *promise) settle(err error) {
 	close(p.done)
 }
 
-func (p *promise) isSettled() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
-}
+func (p *promise) isSettled() bool { return pace.IsClosed(p.done) }
 
 func (p *promise) wait(ctx context.Context) error {
 	select {
