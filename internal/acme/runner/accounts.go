@@ -43,7 +43,7 @@ type Accounts struct {
 	ownImport  atomic.Bool               // it is done, and every lease has the outcome
 	importedAt atomic.Pointer[time.Time] // when a quorum had said the same
 	// posted has the look-ups of callers that must not wait for the disk.
-	posted queue
+	posted queue[func()]
 	out    packer // belongs to the loop
 
 	mu      sync.Mutex
@@ -58,7 +58,7 @@ type Accounts struct {
 func newAccounts(o *Options) *Accounts {
 	return &Accounts{
 		Options: o, Table: o.Endings, loop: loop{wake: make(chan struct{}, 1)}, out: packer{kind: forAccounts, send: o.Send},
-		tickets: map[account.Ticket]func(error){},
+		tickets: map[account.Ticket]func(error){}, posted: queue[func()]{handle: callEach},
 	}
 }
 
@@ -345,9 +345,7 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 		a.out.add(m.To, m.Message)
 	}
 	a.out.flush()
-	for _, call := range a.settle(&ready, scrubbed) {
-		call()
-	}
+	callEach(a.settle(&ready, scrubbed))
 	return ready
 }
 

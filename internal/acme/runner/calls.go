@@ -2,7 +2,6 @@ package runner
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
@@ -12,10 +11,7 @@ import (
 // So those that have had to wait are called in turns, by one goroutine. It is safe for concurrent use.
 type calls struct {
 	enter func(func(*order.Machine)) // takes the machine
-
-	mu      sync.Mutex
-	busy    bool // a caller has the machine, or the goroutine lives
-	waiting []*call
+	queue[*call]
 }
 
 type call struct {
@@ -23,12 +19,23 @@ type call struct {
 	panicked chan any // gets nil if it has not
 }
 
+func newCalls(enter func(func(*order.Machine))) *calls {
+	q := &calls{enter: enter}
+	q.handle = func(waiting []*call) {
+		for part := range slices.Chunk(waiting, turn) {
+			enter(func(m *order.Machine) {
+				for _, c := range part {
+					c.run(m)
+				}
+			})
+		}
+	}
+	return q
+}
+
 // do returns once f has been called, after those that came before it.
 func (q *calls) do(f func(*order.Machine)) {
-	q.mu.Lock()
-	if !q.busy {
-		q.busy = true
-		q.mu.Unlock()
+	if q.claim() {
 		defer func() {
 			if waiting := q.take(); waiting != nil {
 				go q.run(waiting)
@@ -38,31 +45,9 @@ func (q *calls) do(f func(*order.Machine)) {
 		return
 	}
 	c := &call{f, make(chan any, 1)}
-	q.waiting = append(q.waiting, c)
-	q.mu.Unlock()
+	q.add(c)
 	if cause := <-c.panicked; cause != nil {
 		panic(cause) // for the listener to report, as if f had been called here
-	}
-}
-
-// take returns those that wait. If there are none, the next caller need not.
-func (q *calls) take() (waiting []*call) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	waiting, q.waiting = q.waiting, nil
-	q.busy = waiting != nil
-	return waiting
-}
-
-func (q *calls) run(waiting []*call) {
-	for ; waiting != nil; waiting = q.take() {
-		for part := range slices.Chunk(waiting, turn) {
-			q.enter(func(m *order.Machine) {
-				for _, c := range part {
-					c.run(m)
-				}
-			})
-		}
 	}
 }
 

@@ -15,7 +15,7 @@ func TestCallsThatWaitTakeTheMachineInTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var entered, panics int
 		var called []int
-		q, free := &calls{enter: func(f func(*order.Machine)) { entered++; f(nil) }}, make(chan struct{})
+		q, free := newCalls(func(f func(*order.Machine)) { entered++; f(nil) }), make(chan struct{})
 		go q.do(func(*order.Machine) { <-free })
 		for i := range 2 * turn {
 			synctest.Wait()
@@ -46,11 +46,11 @@ func TestCallsThatWaitTakeTheMachineInTurns(t *testing.T) {
 func BenchmarkCallsOnABusyMachine(b *testing.B) {
 	var mu sync.Mutex
 	var others sync.WaitGroup
-	q := &calls{enter: func(f func(*order.Machine)) {
+	q := newCalls(func(f func(*order.Machine)) {
 		mu.Lock()
 		defer mu.Unlock()
 		f(nil)
-	}}
+	})
 	work := func(bytes int) { sha256.Sum256(make([]byte, bytes)) }
 	stop := make(chan struct{})
 	for range 16 * runtime.GOMAXPROCS(0) {

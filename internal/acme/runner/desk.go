@@ -85,29 +85,13 @@ func (d *Desk) FactsOfAll(items []seal.Item) []verdict.Facts {
 		return slices.Repeat([]verdict.Facts{{Account: verdict.Of(notYet(ErrFailing))}}, len(items))
 	}
 	cases, facts := make([]*order.Case, len(items)), make([]verdict.Facts, len(items))
-	d.inTurns(len(items), func(i int) {
+	d.orders.inTurns(len(items), func(i int) {
 		it := items[i]
 		cases[i] = d.caseOf(it.Request)
 		cases[i].Entered = it.Related.Count() > 0 && d.orders.HasEntry(it.ID)
 		d.orders.accounts.warm(cases[i].Thumbprint)
 	}, func(m *order.Machine, i int) { facts[i] = m.Facts(cases[i], items[i].Stamp) })
 	return facts
-}
-
-// inTurns calls prepare, and then use with the machine, for each number below count. It takes the machine once
-// for many, since on a busy machine each taking costs a trip through the run queue.
-func (d *Desk) inTurns(count int, prepare func(int), use func(*order.Machine, int)) {
-	for first := 0; first < count; first += turn {
-		end := min(first+turn, count)
-		for i := first; i < end; i++ {
-			prepare(i)
-		}
-		d.orders.ahead(func(m *order.Machine) {
-			for i := first; i < end; i++ {
-				use(m, i)
-			}
-		})
-	}
 }
 
 // Grant binds the order to the item's key and stamp, and keeps the evidence that ties the request to its challenges.
@@ -119,7 +103,7 @@ func (d *Desk) Grant(parcel seal.Ref, it seal.Item, _ verdict.Order) request.Ver
 func (d *Desk) GrantAll(candidates []verdict.Candidate) []request.Verdict {
 	count := len(candidates)
 	cases, grounds, verdicts := make([]*order.Case, count), make([]order.Grounds, count), make([]request.Verdict, count)
-	d.inTurns(count, func(i int) {
+	d.orders.inTurns(count, func(i int) {
 		it := candidates[i].Item
 		if cases[i] = d.caseOf(it.Request); candidates[i].KeysPassed { // The memory of tests may have lost them since.
 			return

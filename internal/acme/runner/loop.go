@@ -64,43 +64,53 @@ func (l *loop) persist(ctx context.Context, write func() bool) bool {
 	return true
 }
 
-// A queue calls functions in order, on a goroutine that lives while there are any.
-type queue struct {
-	drained func() // if set, it follows each run of functions
+// A queue hands what is added to handle, in order and as much at once as has gathered, on a goroutine
+// that lives while there is any. It is safe for concurrent use.
+type queue[T any] struct {
+	handle func([]T)
 
 	mu      sync.Mutex
-	waiting []func()
-	running bool
+	waiting []T
+	busy    bool // the goroutine lives, or a caller has taken its place
 }
 
-// add never waits for an earlier function.
-func (q *queue) add(f func()) {
+// add never waits for earlier work.
+func (q *queue[T]) add(work T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, f)
-	if !q.running {
-		q.running = true
-		go q.run()
+	if q.waiting = append(q.waiting, work); !q.busy {
+		q.busy = true
+		go func() { q.run(q.take()) }()
 	}
 }
 
-func (q *queue) run() {
-	for calls := q.take(); calls != nil; calls = q.take() {
-		for _, f := range calls {
-			f()
-		}
-		if q.drained != nil {
-			q.drained()
-		}
+// claim reports whether the queue was idle. Its caller has then taken the goroutine's place, and must run what take returns.
+func (q *queue[T]) claim() (wasIdle bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	wasIdle, q.busy = !q.busy, true
+	return wasIdle
+}
+
+func (q *queue[T]) run(work []T) {
+	for ; work != nil; work = q.take() {
+		q.handle(work)
 	}
 }
 
-func (q *queue) take() (calls []func()) {
+// take returns what waits. If there is nothing, the queue is idle.
+func (q *queue[T]) take() (work []T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	calls, q.waiting = q.waiting, nil
-	q.running = calls != nil
-	return calls
+	work, q.waiting = q.waiting, nil
+	q.busy = work != nil
+	return work
+}
+
+func callEach(functions []func()) {
+	for _, f := range functions {
+		f()
+	}
 }
 
 // A promise is the end of something that several goroutines wait for.

@@ -33,8 +33,7 @@ type Orders struct {
 
 	accounts   *Accounts
 	stopped    *promise
-	posted     queue
-	gathered   []func(*order.Machine) // belongs to posted
+	posted     queue[posting]
 	complaints rate.Sometimes
 	retention  retention
 	pruned     uint64 // belongs to the loop
@@ -48,7 +47,7 @@ type Orders struct {
 	earlierWindow atomic.Pointer[window.Signed]
 
 	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
-	clients calls
+	clients *calls
 
 	mu      sync.Mutex
 	machine *order.Machine
@@ -90,7 +89,7 @@ func openOrders(o *Options, accounts *Accounts) (s *Orders, err error) {
 		return nil, err
 	}
 	s.machine.Storage, s.thisRun = s.Store, s.machine.Run()
-	s.posted.drained, s.clients.enter = s.flush, s.enter
+	s.posted.handle, s.clients = s.deliver, newCalls(s.enter)
 	return s, nil
 }
 
@@ -140,26 +139,31 @@ func (s *Orders) enter(f func(*order.Machine)) {
 
 // post is ahead for callers that must never wait, such as the validator and the line.
 // The order that f needs is read before the machine is taken.
-func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) {
-	s.posted.add(func() { s.gather(id, f) })
+func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) { s.posted.add(posting{id, f}) }
+
+type posting struct {
+	order mtc.Hash
+	f     func(*order.Machine)
 }
 
-// gather and flush run on the queue of what is posted, which so takes the machine once for many.
-func (s *Orders) gather(id mtc.Hash, f func(*order.Machine)) {
-	s.warm(id)
-	if s.gathered = append(s.gathered, f); len(s.gathered) == turn {
-		s.flush()
-	}
+func (s *Orders) deliver(posted []posting) {
+	s.inTurns(len(posted), func(i int) { s.warm(posted[i].order) }, func(m *order.Machine, i int) { posted[i].f(m) })
 }
 
-func (s *Orders) flush() {
-	s.ahead(func(m *order.Machine) {
-		for _, f := range s.gathered {
-			f(m)
+// inTurns calls prepare, and then use with the machine, for each number below count. It takes the machine once
+// for many, since on a busy machine each taking costs a trip through the run queue.
+func (s *Orders) inTurns(count int, prepare func(int), use func(*order.Machine, int)) {
+	for first := 0; first < count; first += turn {
+		end := min(first+turn, count)
+		for i := first; i < end; i++ {
+			prepare(i)
 		}
-	})
-	clear(s.gathered)
-	s.gathered = s.gathered[:0]
+		s.ahead(func(m *order.Machine) {
+			for i := first; i < end; i++ {
+				use(m, i)
+			}
+		})
+	}
 }
 
 // Do calls f with the machine, and returns once what it did to an order is on disk.
@@ -430,7 +434,7 @@ func (s *Orders) check(c order.Check) {
 			}
 			done(v)
 		}
-		s.posted.add(func() { s.try(look, c.Former) }) // The validator holds a lock here.
+		go s.try(look, c.Former) // The validator holds a lock here.
 	}
 	s.try(challenge, c.Former)
 }
@@ -445,7 +449,7 @@ func (s *Orders) try(c validate.Challenge, former []string) {
 				return
 			}
 			again.Thumbprint, again.Deadline = former[0], time.Now().Add(order.ChallengeTime(s.Validator.Timeout()))
-			s.posted.add(func() { s.try(again, former[1:]) }) // as in check
+			go s.try(again, former[1:]) // as in check
 		}
 	}
 	s.Validator.SubmitChallenge(c)

@@ -26,7 +26,7 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 		Options: &Options{Policy: p, Now: time.Now}, Store: store,
 		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Doubted: func() policy.Set { return 0 }, Busy: func() bool { return false }}),
 	}
-	s.posted.drained = s.flush
+	s.posted.handle, s.clients = s.deliver, newCalls(s.enter)
 	s.clients.busy = true // so that every client waits
 
 	sent := make(chan int, 1)

@@ -117,7 +117,7 @@ func Open(o Options) (*Runner, error) {
 func newRunner(accounts *Accounts, orders *Orders) *Runner {
 	r := &Runner{Accounts: accounts, Orders: orders, Desk: &Desk{orders: orders}}
 	for i := range r.inboxes {
-		r.inboxes[i].room = semaphore.NewWeighted(int64(limit.OrderInbox.Most))
+		r.inboxes[i].handle, r.inboxes[i].room = callEach, semaphore.NewWeighted(int64(limit.OrderInbox.Most))
 	}
 	return r
 }
@@ -163,7 +163,7 @@ const turn = 64
 
 // An inbox has one peer's packets for the orders, so that those for the accounts need not wait behind them.
 type inbox struct {
-	queue
+	queue[func()]
 	room *semaphore.Weighted
 }
 
