@@ -17,25 +17,8 @@ import (
 // explain returns the problem of a challenge that too few operators passed. It
 // all goes in the detail, which is the one part that every client prints.
 func explain(p *policy.Policy, name string, results []order.OperatorResult) *problem {
-	return explainVerdicts(p, name, blameForLoss(p, verdictsOf(results, nil)))
-}
-
-// blameForLoss turns the noes for a lost answer into noes about the site, if they are that.
-func blameForLoss(p *policy.Policy, verdicts []api.Verdict) []api.Verdict {
-	var passed, failed int
-	for _, v := range verdicts {
-		if v.Yes {
-			passed++
-		} else if v.Problem != typeServerInternal || v.Detail == verdict.LostAnswer {
-			failed++
-		}
-	}
-	for i, v := range verdicts {
-		if v.Detail == verdict.LostAnswer && verdict.IsSitesLoss(p, passed, failed) {
-			verdicts[i].Problem, verdicts[i].Detail = request.DNS.String(), verdict.LostEverywhere
-		}
-	}
-	return verdicts
+	results, _ = verdict.BlameForLoss(p, results)
+	return explainVerdicts(p, name, verdictsOf(results, nil))
 }
 
 func verdictsOf(results []order.OperatorResult, names []string) (verdicts []api.Verdict) {
@@ -55,15 +38,16 @@ func failureOf(p *policy.Policy, o *order.Order, name int) any {
 	case len(authz.Problem) > 0:
 		return json.RawMessage(authz.Problem)
 	case authz.IsRecalled():
-		var verdicts []api.Verdict // of all names, since their noes may fail the order only together
+		var noes []order.OperatorResult // of all names, since they may fail the order only together
 		for i := range o.Authzs {
-			for _, v := range verdictsOf(o.Authzs[i].Results, nil) {
-				if v.Name = o.Names[i]; o.Authzs[i].IsRecalled() {
-					verdicts = append(verdicts, v)
+			for _, no := range o.Authzs[i].Results {
+				if no.Name = uint8(i); o.Authzs[i].IsRecalled() {
+					noes = append(noes, no)
 				}
 			}
 		}
-		findings, _, _ := findingsOf(blameForLoss(p, verdicts))
+		noes, _ = verdict.BlameForLoss(p, noes)
+		findings, _, _ := findingsOf(verdictsOf(noes, o.Names))
 		kind, _ := diagnose(p, findings, 0)
 		detail := "the order has failed, and this operator has since lost all of its outcome but these noes"
 		for _, f := range findings {

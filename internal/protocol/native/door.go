@@ -116,8 +116,10 @@ func (m *Machine) hear(from int, a Answer) {
 	if a.Verdict.Yes() && in.Request.Method.IsChallenge() {
 		m.notePass(in, from)
 	}
-	if !a.Verdict.Yes() {
-		m.blameForLoss(in)
+	if blamed, changed := verdict.BlameForLoss(m.Policy, in.noes); changed && in.count.Passed == 0 {
+		for _, no := range blamed {
+			in.note(no.Operator, no.Verdict)
+		}
 	}
 	if m.decide(in) {
 		m.schedule(in)
@@ -125,35 +127,8 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 }
 
-// blameForLoss takes the noes for a lost answer as noes about the site, once they are that.
-func (m *Machine) blameForLoss(in *inquiry) {
-	var lost []slicer.Reason
-	for _, no := range in.noes {
-		if no.Problem == request.ServerInternal && no.Detail == verdict.LostAnswer {
-			lost = append(lost, no)
-		}
-	}
-	if !verdict.IsSitesLoss(m.Policy, in.count.Passed.Len(), len(lost)+in.blaming().Len()) {
-		return
-	}
-	for _, no := range lost {
-		no.Problem, no.Detail = request.DNS, verdict.LostEverywhere
-		in.note(no.Operator, no.Verdict)
-	}
-}
-
 // answered returns the operators that have given their last verdict.
 func (in *inquiry) answered() policy.Set { return in.count.Passed | in.count.Failed }
-
-// blaming returns the operators whose no is about the site or its owner.
-func (in *inquiry) blaming() (operators policy.Set) {
-	for _, no := range in.noes {
-		if no.Problem != request.ServerInternal {
-			operators = operators.With(no.Operator)
-		}
-	}
-	return operators
-}
 
 func (in *inquiry) note(operator int, v request.Verdict) {
 	in.noes = slices.DeleteFunc(in.noes, func(no slicer.Reason) bool { return no.Operator == operator })
@@ -172,7 +147,7 @@ func (m *Machine) decide(in *inquiry) bool {
 	if in.stage != checking {
 		return true
 	}
-	awaited := m.members() & m.Able &^ in.blaming() &^ in.answered()
+	awaited := m.members() & m.Able &^ verdict.Blaming(in.noes) &^ in.answered()
 	in.count.Haste = max(passes.Grace-time.Duration(m.Policy.At(m.Batch).Lifetime-2)*m.Policy.Period, 0) // Its last batch is for finishing.
 	switch in.count.Outcome(m.now, m.Policy.Quorum, m.members(), awaited) {
 	case passes.Lost:
@@ -202,7 +177,7 @@ func (m *Machine) decide(in *inquiry) bool {
 
 // isBlamed reports whether more operators have said no than may be lying.
 func (m *Machine) isBlamed(in *inquiry) bool {
-	return (in.blaming() & m.members()).Len() > m.Policy.Faults()
+	return (verdict.Blaming(in.noes) & m.members()).Len() > m.Policy.Faults()
 }
 
 func (m *Machine) unlist(in *inquiry) {
@@ -226,7 +201,7 @@ func (m *Machine) review(in *inquiry) {
 		return
 	}
 	overdue := in.lagsAt != 0 && m.now >= in.lagsAt
-	if overdue && in.laggedIn == 0 && (in.stage == issuing || (in.answered()|in.blaming()).Len() < m.Policy.Quorum) {
+	if overdue && in.laggedIn == 0 && (in.stage == issuing || (in.answered()|verdict.Blaming(in.noes)).Len() < m.Policy.Quorum) {
 		in.laggedIn, m.lag = m.spell, m.lag+len(in.Request.Names)
 	}
 	var whom policy.Set

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/limit"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -77,7 +78,7 @@ func (m *Machine) reject(in *inquiry) {
 	s, members := m.describe(in), m.members()
 	s.Rejected = true
 	s.Detail = fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no.",
-		(in.count.Passed & members).Len(), members.Len(), m.Policy.Quorum, (in.blaming() & members).Len())
+		(in.count.Passed & members).Len(), members.Len(), m.Policy.Quorum, (verdict.Blaming(in.noes) & members).Len())
 	r := &rejection{s, m.now + keepTime}
 	m.rejected[in.ID], m.oldestFirst, m.rejectedBytes = r, append(m.oldestFirst, r), m.rejectedBytes+s.size()
 	m.forgetRejections()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -31,7 +32,7 @@ func (m *Machine) follow(in *inquiry) {
 		return
 	}
 	scouts := m.peers() &^ in.spared
-	if unsure := len(in.noes) > in.blaming().Len(); in.count.Passed != 0 || unsure || scouts&^(m.members()&m.Able) != 0 || m.now >= in.followAt {
+	if unsure := len(in.noes) > verdict.Blaming(in.noes).Len(); in.count.Passed != 0 || unsure || scouts&^(m.members()&m.Able) != 0 || m.now >= in.followAt {
 		others := in.spared
 		in.spared = 0
 		m.send(others, in.Ask)

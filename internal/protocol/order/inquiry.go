@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/passes"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -161,16 +162,6 @@ func (d *door) find(id AuthzID) *inquiry {
 }
 
 func (in *inquiry) heard() policy.Set { return in.Passed | in.Failed }
-
-// blaming returns the operators whose no is about the site or its owner.
-func (in *inquiry) blaming() (operators policy.Set) {
-	for _, no := range in.noes {
-		if no.Verdict.Problem != request.ServerInternal {
-			operators = operators.With(no.Operator)
-		}
-	}
-	return operators
-}
 
 // decided reports whether no further answer can change the outcome, if only the
 // passes of some operators count.
@@ -430,8 +421,8 @@ func (m *Machine) conclude(in *inquiry) {
 	if (in.Passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
 		in.missedBefore |= m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)
-		o.Failed |= in.blaming()
-		in.missed = m.members &^ (in.Passed | in.blaming())
+		o.Failed |= verdict.Blaming(in.noes)
+		in.missed = m.members &^ (in.Passed | verdict.Blaming(in.noes))
 		o.Missed |= in.missed | in.missedBefore
 		m.pace.idle |= m.resultless(in)
 	} else {
