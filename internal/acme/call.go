@@ -48,7 +48,7 @@ type call struct {
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
 func (s *Server) read(r *http.Request) (*call, error) {
-	if !isJOSE(r.Header.Get("Content-Type")) {
+	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/jose+json" {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
 	limit := MaxBody(r.URL.Path)
@@ -81,14 +81,6 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	return c, nil
 }
 
-func isJOSE(contentType string) bool {
-	const jose = "application/jose+json"
-	if contentType != jose {
-		contentType, _, _ = mime.ParseMediaType(contentType)
-	}
-	return contentType == jose
-}
-
 // MaxBody returns the size of the longest call to a path.
 func MaxBody(path string) int {
 	if path == pathRevoke {
@@ -109,9 +101,6 @@ func (c *call) pause() bool {
 // decode reads the payload, which must be a JSON object. Unknown fields are
 // ignored, as RFC 8555 requires.
 func (c *call) decode(into any) error {
-	if string(c.payload) == "{}" { // as in every call that starts a challenge
-		return nil
-	}
 	if !bytes.HasPrefix(bytes.TrimSpace(c.payload), []byte("{")) {
 		return malformed("the payload must be a JSON object")
 	}

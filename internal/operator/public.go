@@ -40,8 +40,7 @@ func (o *Operator) publicHandler() http.Handler {
 	}
 	o.earlyServer = acme.NewEarlyServer(acme.Options{Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Log: o.store, Now: o.parts.Now})
 	mux.HandleFunc("GET "+acme.PathHealth, o.serveNamesHealth)
-	orders := o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) })
-	mux.Handle(acme.Prefix, orders)
+	mux.Handle(acme.Prefix, o.whenStarted(func(w http.ResponseWriter, r *http.Request) { o.acmeServer.ServeHTTP(w, r) }))
 	page := statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, Current: o.Current, KeyOf: o.keyOf, HTTP: logclient.NewHTTPClient(), Now: o.parts.Now,
 		Revoking: func(index uint64) (bool, error) {
@@ -61,13 +60,7 @@ func (o *Operator) publicHandler() http.Handler {
 	reads.ServeWitnessed(o.witnesses.Cosigned)
 	o.metrics.MustRegister(reads)
 	mux.Handle("/", o.whenCaughtUp(reads))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost && strings.HasPrefix(r.RequestURI, acme.Prefix) { // Most calls are, and ACME has its own routes.
-			orders.ServeHTTP(w, r)
-		} else {
-			mux.ServeHTTP(w, r)
-		}
-	})
+	return mux
 }
 
 // whenCaughtUp keeps an old copy of the log from its readers.

@@ -2,7 +2,6 @@ package frontdoor
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,31 +54,9 @@ func decodeBulk[T any](body []byte, v any, list *[]T, field string) error {
 
 // readSubmission returns the encoded requests in an [api.Submission].
 func readSubmission(body []byte) ([][]byte, error) {
-	if requests := readCompact(body); requests != nil {
-		return requests, nil
-	}
 	var in api.Submission
 	err := decodeBulk(body, &in, &in.Requests, "requests")
 	return in.Requests, err
-}
-
-// readCompact reads a good submission that has no spaces or escapes, as the client writes it,
-// without the cost of a general decoder. It returns nil for any other body.
-func readCompact(body []byte) (requests [][]byte) {
-	list, opened := bytes.CutPrefix(body, []byte(`{"requests":["`))
-	list, closed := bytes.CutSuffix(bytes.TrimSuffix(list, []byte("\n")), []byte(`"]}`))
-	breaksLine := bytes.Contains(list, []byte("\n")) || bytes.Contains(list, []byte("\r")) // which base64 allows, and JSON does not
-	if !opened || !closed || breaksLine || countElements(list) > api.MaxBulk {
-		return nil
-	}
-	for text := range bytes.SplitSeq(list, []byte(`","`)) {
-		encoded, err := base64.StdEncoding.AppendDecode(nil, text)
-		if err != nil {
-			return nil
-		}
-		requests = append(requests, encoded)
-	}
-	return requests
 }
 
 // countElements relies on neither hex nor base64 having a comma.

@@ -9,11 +9,13 @@ import (
 	"github.com/lantern-trust/lantern/api"
 )
 
-// FuzzCompactSubmission demands that encoding/json agree with whatever readCompact reads.
-func FuzzCompactSubmission(f *testing.F) {
+// FuzzSubmission demands that the door read a submission as encoding/json does, and take none that is empty or too long.
+func FuzzSubmission(f *testing.F) {
 	body, _ := json.Marshal(api.Submission{Requests: [][]byte{{1}, {}, {0xff, 0xfe, 0xfd}}})
-	if len(readCompact(body)) != 3 || len(readCompact(append(body, '\n'))) != 3 {
-		f.Errorf("%s is not read", body)
+	for _, body := range [][]byte{body, append(body, '\n')} {
+		if got, err := readSubmission(body); len(got) != 3 || err != nil {
+			f.Errorf("%s is not read: %v", body, err)
+		}
 	}
 	for i := range len(body) + 1 {
 		f.Add(body[:i])
@@ -24,7 +26,8 @@ func FuzzCompactSubmission(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var want api.Submission
-		if got, err := readCompact(body), json.Unmarshal(body, &want); got != nil && (err != nil || !slices.EqualFunc(got, want.Requests, bytes.Equal)) {
+		got, refusal := readSubmission(body)
+		if err := json.Unmarshal(body, &want); refusal == nil && (err != nil || len(got) == 0 || len(got) > api.MaxBulk || !slices.EqualFunc(got, want.Requests, bytes.Equal)) {
 			t.Errorf("got %x, want %x, %v", got, want.Requests, err)
 		}
 	})
@@ -32,13 +35,9 @@ func FuzzCompactSubmission(f *testing.F) {
 
 func BenchmarkReadSubmission(b *testing.B) {
 	body, _ := json.Marshal(api.Submission{Requests: slices.Repeat([][]byte{make([]byte, 900)}, api.MaxBulk)})
-	for name, body := range map[string][]byte{"compact": body, "spaced": append([]byte(" "), body...)} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if _, err := readSubmission(body); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
+	for b.Loop() {
+		if _, err := readSubmission(body); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

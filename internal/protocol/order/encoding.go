@@ -2,7 +2,6 @@ package order
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/request"
@@ -26,21 +25,13 @@ func (t *Terms) write(w *wire.Writer) {
 }
 
 // readTerms decodes terms that are within the limits of a request. They do not
-// keep their packet in memory. The names share one string.
+// keep their packet in memory.
 func readTerms(r *wire.Reader) Terms {
-	field := func(r *wire.Reader, limit int) []byte { return r.Raw(r.Count(limit)) }
-	t := Terms{Batch: r.Batch(), Account: slices.Clone(field(r, request.MaxKeySize)), Salt: slices.Clone(field(r, request.MaxSaltSize))}
+	field := func(limit int) []byte { return r.Raw(r.Count(limit)) }
+	t := Terms{Batch: r.Batch(), Account: slices.Clone(field(request.MaxKeySize)), Salt: slices.Clone(field(request.MaxSaltSize))}
 	t.Names = make([]string, r.Count(request.MaxNames))
-	ahead, size := *r, 0
-	for range t.Names {
-		size += len(field(&ahead, request.MaxNameSize))
-	}
-	var all strings.Builder
-	all.Grow(size)
 	for i := range t.Names {
-		start := all.Len()
-		all.Write(field(r, request.MaxNameSize))
-		t.Names[i] = all.String()[start:]
+		t.Names[i] = string(field(request.MaxNameSize))
 	}
 	return t
 }
