@@ -46,6 +46,8 @@ func (s *Server) propose(c *call, change func(*account.Machine) (account.Ticket,
 	switch err := s.Accounts.Confirm(ctx, change); {
 	case errors.Is(err, account.ErrFull), errors.Is(err, account.ErrClockAhead):
 		return tryLater(s.pause(), err.Error())
+	case errors.Is(err, account.ErrDatedAhead) && s.nonceTime().Sub(s.Now()) > time.Minute:
+		return tryLater(s.pause(), "this operator's clock is behind the others', so it can store no contacts; use another operator")
 	case errors.Is(err, account.ErrDatedAhead):
 		return badNonce()
 	case errors.Is(err, context.DeadlineExceeded):

@@ -63,7 +63,7 @@ func (s *Server) tooOld(c *call, winner account.Contacts) error {
 
 // outlast waits, if the client can, until this door's nonces are dated after some contacts.
 func (s *Server) outlast(c *call, contacts account.Contacts) {
-	pace.For(c.Context(), min(time.Unix(contacts.Date+1, 0).Sub(s.Now()), time.Until(c.deadline)))
+	pace.For(c.Context(), min(time.Unix(contacts.Date+1, 0).Sub(s.nonceTime()), time.Until(c.deadline)))
 }
 
 // signedContacts returns a call's contacts as the other operators will read them.

@@ -83,3 +83,17 @@ func TestADoorWhoseClockIsAheadStoresNoContacts(t *testing.T) {
 		w.wantContacts(a, "mailto:confirmed@a.test")
 	})
 }
+
+func TestADoorWhoseClockHasJumpedSharesNoncesWithTheOthers(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+			w.skew.Store(int64(jump))
+			jumped, sound := w.operator(1).server, w.operator(2).server
+			if !jumped.isFresh(sound.issueNonce()) || !sound.isFresh(jumped.issueNonce()) {
+				t.Errorf("after a jump of %v, one door refuses another's nonce", jump)
+			}
+		}
+		w.refused(w.setContacts(a, "mailto:a@a.test"), http.StatusServiceUnavailable, typeServerInternal, "clock is behind")
+	})
+}

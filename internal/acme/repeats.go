@@ -19,15 +19,24 @@ import (
 // nonceLife is how far from a door's clock a nonce may be dated, either way.
 const nonceLife = 10 * time.Minute
 
+// nonceTime dates and judges nonces. A door whose clock has jumped would otherwise refuse the others', and issue ones that they refuse.
+func (s *Server) nonceTime() time.Time {
+	now := s.Now()
+	if s.ClockError == nil {
+		return now
+	}
+	return now.Add(s.ClockError(now))
+}
+
 func (s *Server) issueNonce() string {
 	var random [16]byte
 	rand.Read(random[:])
-	return jws.LabelNonce(base64.RawURLEncoding.EncodeToString(random[:]), s.Self, s.Now())
+	return jws.LabelNonce(base64.RawURLEncoding.EncodeToString(random[:]), s.Self, s.nonceTime())
 }
 
 func (s *Server) isFresh(nonce string) bool {
 	_, _, issued := jws.SplitNonce(nonce)
-	return s.Now().Sub(issued).Abs() <= nonceLife
+	return s.nonceTime().Sub(issued).Abs() <= nonceLife
 }
 
 // badNonce begins with the words that acme.sh must find, to try again.

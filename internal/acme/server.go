@@ -95,6 +95,8 @@ type Options struct {
 	Proven func(*request.Request)
 	// Halted, which may be nil, returns why no new certificate can be had, if halts have a part in that. It does not block.
 	Halted func() *api.RetryError
+	// ClockError, which may be nil, returns what to add to a reading of Now that the peers show to be far off, or zero. It does not block.
+	ClockError func(time.Time) time.Duration
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders

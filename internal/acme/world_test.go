@@ -202,6 +202,7 @@ func (w *world) start(n int) {
 		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
 		Accounts: run.Accounts, Orders: run.Orders, Issuing: issuer.attached(), Issuer: issuer,
 		Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
+		ClockError: func(own time.Time) time.Duration { return -time.Until(own).Round(time.Hour) }, // as if by the peers
 	}))
 	w.mu.Lock()
 	defer w.mu.Unlock()

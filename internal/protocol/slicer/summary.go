@@ -71,6 +71,7 @@ type Peer struct {
 	Published      uint64 // its last slice with a quorum's signatures
 	Windows        uint64
 	ClockOffset    time.Duration // its clock less ours
+	Clock          time.Time     // in its last pulse
 	// Load is what it last told this front door, and Arrived is [Load.Arrived] when that came.
 	Load    message.Load
 	Arrived int
@@ -123,7 +124,7 @@ func (ps *peers) describe(number int) Peer {
 	}
 	peer := Peer{
 		Operator: number, Up: ps.isInTouch(p), Recovering: p.pulse.Recovering, Published: p.pulse.Published, Windows: p.pulse.Windows,
-		Load: p.pulse.Load, Arrived: p.arrived, Score: p.score,
+		Clock: p.pulse.Clock, Load: p.pulse.Load, Arrived: p.arrived, Score: p.score,
 	}
 	if p.pulse.Echo.Boot == ps.Boot {
 		peer.ClockOffset = (p.lag - p.pulse.Lag) / 2 // The two trips cancel.
