@@ -222,7 +222,7 @@ func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Re
 func (l *life) settle(s *site, a slicer.Answer) {
 	var refusals []order.OperatorResult
 	for _, no := range a.Reasons {
-		refusals = append(refusals, order.OperatorResult{Operator: no.Operator, Verdict: no.Verdict})
+		refusals = append(refusals, order.OperatorResult(no))
 	}
 	l.atOrders(func() { l.orderer.Settle(s.placed.ID, refusals) })
 }

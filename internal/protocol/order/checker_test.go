@@ -244,7 +244,7 @@ func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
 	}
 	second := door.orders[o.ID].Authzs[1]
 	blames := func(r order.OperatorResult) bool {
-		return !r.Verdict.Yes() && r.Verdict.Problem != request.ServerInternal
+		return !r.Yes() && r.Problem != request.ServerInternal
 	}
 	if second.State != order.Invalid || slices.ContainsFunc(second.Results, blames) {
 		t.Errorf("the second name is %+v", second)

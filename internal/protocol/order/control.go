@@ -37,7 +37,7 @@ func (o *Order) ControlShownTo(name int) (operators policy.Set) {
 		return ^(o.Failed | o.Missed)
 	case a.isForbidden():
 		for _, result := range a.Results {
-			if result.Verdict.Yes() || forbidsOnly(result.Verdict) {
+			if result.Yes() || forbidsOnly(result.Verdict) {
 				operators = operators.With(result.Operator)
 			}
 		}

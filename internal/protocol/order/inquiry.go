@@ -453,7 +453,7 @@ func (o *Order) whyLost(operator int) request.Verdict {
 	for name, authz := range o.Authzs {
 		for _, no := range authz.Results {
 			if no.Operator == operator && authz.State == Valid {
-				return request.Refusal(no.Verdict.Problem, 0, "for "+o.Names[name]+", another name of this order: "+no.Verdict.Detail)
+				return request.Refusal(no.Problem, 0, "for "+o.Names[name]+", another name of this order: "+no.Detail)
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (m *Machine) followUnlessSettling(in *inquiry) {
 		return
 	}
 	differs := func(no OperatorResult) bool {
-		return no.Verdict.Problem == request.ServerInternal || no.Verdict.Problem != in.noes[0].Verdict.Problem
+		return no.Problem == request.ServerInternal || no.Problem != in.noes[0].Problem
 	}
 	if in.Passed != 0 || in.forbidden != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
 		others := in.spared
