@@ -101,8 +101,7 @@ const MaxSlices = 64
 // MarshalSlices encodes a list: each after its length, in four bytes.
 func MarshalSlices(list []*SignedSlice) (b []byte) {
 	for _, s := range list {
-		encoded := s.Marshal()
-		b = append(binary.BigEndian.AppendUint32(b, uint32(len(encoded))), encoded...)
+		b = appendBlock(b, s.Marshal())
 	}
 	return b
 }
@@ -110,9 +109,8 @@ func MarshalSlices(list []*SignedSlice) (b []byte) {
 // ParseSlices is [ParseSignedSlice] for a list.
 func ParseSlices(p *policy.Policy, b []byte) (list []*SignedSlice, _ error) {
 	for rest := cryptobyte.String(b); !rest.Empty(); {
-		var size uint32
 		var encoded []byte
-		if len(list) == MaxSlices || !rest.ReadUint32(&size) || !rest.ReadBytes(&encoded, int(size)) {
+		if len(list) == MaxSlices || !readBlock(&rest, &encoded) {
 			return nil, errors.New("list of slices is cut short, or too long")
 		}
 		s, err := ParseSignedSlice(p, encoded)

@@ -44,6 +44,14 @@ func NewView(windows ...*Signed) View {
 	return view
 }
 
+// Published returns how many batches v shows to be published, which is the number of the first that it lacks.
+func (v View) Published() uint64 {
+	if len(v) == 0 {
+		return 0
+	}
+	return v[0].Number + 1
+}
+
 // Signers returns the operators that have signed a window of v which lists the
 // same head for the batch as the newest window does.
 func (v View) Signers(batch uint64) policy.Set {
