@@ -21,23 +21,17 @@ import (
 // AccountID returns the end of the URL of the ACME account that has a key, or "" if none has.
 // That is the thumbprint of its first key. It believes only more operators than may be lying.
 func (c *Client) AccountID(ctx context.Context, key crypto.Signer) (string, error) {
-	type answer struct {
-		id  string
-		err error
-	}
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	ask := func(ctx context.Context, d *door) (a answer) {
-		base := cmp.Or(c.Policy().Latest(d.number).ACMEURL, d.api.url)
-		a.id, a.err = findAccount(ctx, d.api.http, strings.TrimRight(base, "/"), key)
-		return a
+	ask := func(ctx context.Context, d *door) (string, error) {
+		return findAccount(ctx, d.api.http, strings.TrimRight(cmp.Or(c.Policy().Latest(d.number).ACMEURL, d.api.url), "/"), key)
 	}
 	saying, failure := make(map[string]int), errors.New("they do not agree")
-	for d, a := range pace.Hedge(ctx, c.doors(), updateHeadStart, ask) {
-		if a.err != nil {
-			failure = fmt.Errorf("operator %d: %w", d.number, a.err)
-		} else if saying[a.id]++; saying[a.id] > c.policy.Faults() {
-			return a.id, nil
+	for d, a := range pace.Ask(ctx, c.doors(), updateHeadStart, ask) {
+		if a.Err != nil {
+			failure = fmt.Errorf("operator %d: %w", d.number, a.Err)
+		} else if saying[a.Value]++; saying[a.Value] > c.policy.Faults() {
+			return a.Value, nil
 		}
 	}
 	return "", fmt.Errorf("too few operators say which account has the key: %w", failure)

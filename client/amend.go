@@ -11,7 +11,7 @@ import (
 // Amend hands the operator a fully signed amendment. That it takes it is no promise:
 // the amendment is made only when a signed window records it.
 func (o *Operator) Amend(ctx context.Context, amendment *policy.Amendment) error {
-	a, err := o.do(ctx, api.PathAmendments, binaryBody(amendment.Marshal()), 0)
+	a, err := o.do(ctx, api.PathAmendments, amendment.Marshal(), 0)
 	if err != nil {
 		return err
 	}
@@ -20,6 +20,3 @@ func (o *Operator) Amend(ctx context.Context, amendment *policy.Amendment) error
 	}
 	return nil
 }
-
-// A binaryBody is posted as it is, and not as JSON.
-type binaryBody []byte

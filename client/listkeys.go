@@ -5,9 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -67,19 +66,13 @@ func (c *Client) signListings(ctx context.Context, all []*keyListing) {
 	alone := func(_ context.Context, index uint64) (*api.Origin, error) {
 		return &api.Origin{Indexes: []uint64{index}}, nil
 	}
-	var signing errgroup.Group
-	signing.SetLimit(parallelCallbacks)
-	for _, l := range all {
-		signing.Go(func() error {
-			origin := alone
-			if l.letDowns > 0 {
-				origin = c.origin
-			}
-			l.request, l.err = c.newRevocation(ctx, l.Revocation, origin)
-			return nil
-		})
-	}
-	_ = signing.Wait()
+	pace.Each(all, parallelCallbacks, func(_ int, l *keyListing) {
+		origin := alone
+		if l.letDowns > 0 {
+			origin = c.origin
+		}
+		l.request, l.err = c.newRevocation(ctx, l.Revocation, origin)
+	})
 }
 
 // listAgain reports whether another request could fare better. One that grew too old

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,30 +49,26 @@ func (p *noticePoll) enough() bool {
 
 // askRest asks the operators that it has not, and reports whether that has settled the matter.
 func (p *noticePoll) askRest(ctx context.Context) bool {
-	type answer struct {
-		api.Notice
-		err error
-	}
 	var path atomic.Value // names the newest notice so far, which need not be sent again
 	path.Store(api.NoticePath(p.heard.Newest))
-	ask := func(ctx context.Context, d *door) (a answer) {
+	ask := func(ctx context.Context, d *door) (n api.Notice, err error) {
 		ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 		defer cancel()
-		if a.err = d.api.call(ctx, path.Load().(string), nil, &a.Notice, 0); a.err == nil && a.Decision != nil {
+		if err = d.api.call(ctx, path.Load().(string), nil, &n, 0); err == nil && n.Decision != nil {
 			p.askAmendments(ctx, d)
 		}
-		return a
+		return n, err
 	}
 	for doors := p.unasked(); len(doors) > 0; doors = p.unasked() { // An answer may have brought amendments.
-		for d, a := range pace.Hedge(ctx, doors, hedgeDelay, ask) {
-			if p.asked = p.asked.With(d.number); a.err == nil {
-				a.err = p.heard.Hear(p.inForce(), d.number, &a.Notice)
+		for d, a := range pace.Ask(ctx, doors, hedgeDelay, ask) {
+			if p.asked = p.asked.With(d.number); a.Err == nil {
+				a.Err = p.heard.Hear(p.inForce(), d.number, &a.Value)
 			}
-			if path.Store(api.NoticePath(p.heard.Newest)); a.err == nil && a.Unsure {
-				a.err = ErrUnsure
+			if path.Store(api.NoticePath(p.heard.Newest)); a.Err == nil && a.Value.Unsure {
+				a.Err = ErrUnsure
 			}
-			if a.err != nil {
-				p.lastErr = fmt.Errorf("operator %d: %w", d.number, a.err)
+			if a.Err != nil {
+				p.lastErr = fmt.Errorf("operator %d: %w", d.number, a.Err)
 				continue
 			}
 			if p.answered = p.answered.With(d.number); p.enough() && !p.heard.InDoubt() {
@@ -102,25 +97,18 @@ func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took p
 	if _, err := body.Verify(c.inForce()); err != nil {
 		return 0, err
 	}
-	doors := c.doors()
-	answers, errs := make([]api.Notice, len(doors)), make([]error, len(doors))
-	var calls sync.WaitGroup
-	for i, d := range doors {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, submitTimeout)
-			defer cancel()
-			if err := d.api.call(ctx, api.PathNotice, body, &answers[i], 0); err != nil {
-				errs[i] = fmt.Errorf("operator %d: %w", d.number, err)
-			}
-		})
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	announce := func(ctx context.Context, d *door) (n api.Notice, err error) {
+		err = d.api.call(ctx, api.PathNotice, body, &n, 0)
+		return n, err
 	}
-	calls.Wait()
 	var sure policy.Set
-	for i, d := range doors {
-		if errs[i] != nil {
-			continue
-		}
-		if took = took.With(d.number); !answers[i].Unsure {
+	errs := make([]error, policy.MaxOperator+1) // by operator
+	for d, a := range pace.Ask(ctx, c.doors(), 0, announce) {
+		if a.Err != nil {
+			errs[d.number] = fmt.Errorf("operator %d: %w", d.number, a.Err)
+		} else if took = took.With(d.number); !a.Value.Unsure {
 			sure = sure.With(d.number)
 		}
 	}
@@ -136,9 +124,5 @@ func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took p
 // LearnAmendments asks every operator for the amendments that the client lacks. It needs
 // calling only so that [Client.Policy], or the choice of a first operator, knows of them at once.
 func (c *Client) LearnAmendments(ctx context.Context) {
-	var calls sync.WaitGroup
-	for _, d := range c.doors() {
-		calls.Go(func() { c.askAmendments(ctx, d) })
-	}
-	calls.Wait()
+	pace.Each(c.doors(), -1, func(_ int, d *door) { c.askAmendments(ctx, d) })
 }

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -268,12 +267,7 @@ func pick[T any](all []T, indices []int) []T {
 }
 
 func inParallel(group []*attempt, f func(int, *attempt)) {
-	var calls errgroup.Group
 	if len(group) > 0 {
-		calls.SetLimit(parallelCallbacks + group[0].lane().beside)
+		pace.Each(group, parallelCallbacks+group[0].lane().beside, f)
 	}
-	for i, a := range group {
-		calls.Go(func() error { f(i, a); return nil })
-	}
-	_ = calls.Wait()
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -35,11 +36,8 @@ type Operator struct {
 // NewOperator returns the operator at url. A nil httpClient means
 // [http.DefaultClient].
 func NewOperator(url string, httpClient *http.Client) *Operator {
-	if httpClient == nil {
-		httpClient = http.DefaultClient
-	}
 	// An operator must not be able to steer calls at the caller's own network.
-	direct := *httpClient
+	direct := *cmp.Or(httpClient, http.DefaultClient)
 	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Operator{url: strings.TrimRight(url, "/"), http: &direct}
 }
@@ -90,8 +88,7 @@ func (o *Operator) bulk(ctx context.Context, path string, in any, count int) ([]
 	for i, result := range out.Results {
 		switch {
 		case result.Problem != nil:
-			cleanProblem(result.Problem)
-			errs[i] = result.Problem.Err()
+			errs[i] = errorOf(result.Problem)
 		case result.Status != nil:
 			cleanStatus(result.Status)
 			statuses[i] = result.Status
@@ -112,9 +109,7 @@ func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
 	if json.Unmarshal(a.body, &health) != nil || health.Operator == 0 {
 		return nil, a.failure()
 	}
-	clean(&health.Failing)
-	clean(&health.Release)
-	clean(&health.Halted)
+	clean(&health.Failing, &health.Release, &health.Halted)
 	for i := range health.Peers {
 		clean(&health.Peers[i].Halted)
 	}
@@ -198,13 +193,18 @@ func (o *Operator) do(ctx context.Context, path string, in any, count int) (*ans
 	return &answer{code: resp.StatusCode, retryAfter: resp.Header.Get("Retry-After"), body: body}, nil
 }
 
-func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
+// newRequest gets if in is nil. It posts bytes as they are, and all else as JSON.
+func (o *Operator) newRequest(ctx context.Context, path string, in any) (_ *http.Request, err error) {
 	if in == nil {
 		return http.NewRequestWithContext(ctx, http.MethodGet, o.url+path, nil)
 	}
-	body, contentType, err := encodeBody(in)
-	if err != nil {
-		return nil, err
+	body, isBinary := in.([]byte)
+	contentType := "application/octet-stream"
+	if !isBinary {
+		contentType = "application/json"
+		if body, err = json.Marshal(in); err != nil {
+			return nil, err
+		}
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, o.url+path, bytes.NewReader(body))
 	if err != nil {
@@ -217,20 +217,11 @@ func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.R
 	return req, nil
 }
 
-func encodeBody(in any) (body []byte, contentType string, err error) {
-	if body, ok := in.(binaryBody); ok {
-		return body, "application/octet-stream", nil
-	}
-	body, err = json.Marshal(in)
-	return body, "application/json", err
-}
-
 // failure returns the error that a failed call stands for.
 func (a *answer) failure() error {
 	var problem api.Problem
 	if json.Unmarshal(a.body, &problem) == nil && problem.Type != "" {
-		cleanProblem(&problem)
-		return problem.Err()
+		return errorOf(&problem)
 	}
 	// A proxy in front of the operator knows only the header.
 	if seconds, err := strconv.ParseUint(a.retryAfter, 10, 31); err == nil {
@@ -239,10 +230,9 @@ func (a *answer) failure() error {
 	return fmt.Errorf("HTTP status %d, and not an answer of this API", a.code)
 }
 
-func cleanProblem(p *api.Problem) {
-	if p != nil {
-		clean(&p.Type, &p.Name, &p.Detail)
-	}
+func errorOf(p *api.Problem) error {
+	clean(&p.Type, &p.Name, &p.Detail)
+	return p.Err()
 }
 
 func cleanStatus(s *api.Status) {

@@ -180,47 +180,32 @@ func (c *Client) newRevocation(ctx context.Context, v Revocation, originOf func(
 // origin returns what more operators than may be lying say of an entry. It asks all
 // at once, and again until that many agree.
 func (c *Client) origin(ctx context.Context, index uint64) (*api.Origin, error) {
-	type answer struct {
-		operator int
-		origin   *api.Origin
-		err      error
+	ask := func(ctx context.Context, d *door) (*api.Origin, error) {
+		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+		defer cancel()
+		c.askAmendments(ctx, d)
+		return d.api.Origin(ctx, index)
 	}
 	var setback error
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	for ; ctx.Err() == nil; pace.For(ctx, minRest) {
-		round, cancel := context.WithTimeout(ctx, viewTimeout)
-		doors := c.doors()
-		answers := make(chan answer, len(doors))
-		for _, d := range doors {
-			calls.Go(func() {
-				c.askAmendments(round, d)
-				origin, err := d.api.Origin(round, index)
-				answers <- answer{d.number, origin, err}
-			})
-		}
 		agreeing, refusal := map[string]int{}, &RefusedError{Problems: map[int]*api.Problem{}}
-		for range doors {
-			a := <-answers
-			problem, refused := errors.AsType[*api.Problem](a.err)
+		for d, a := range pace.Ask(ctx, c.doors(), 0, ask) {
+			problem, refused := errors.AsType[*api.Problem](a.Err)
 			switch {
-			case c.inForce().Operator(a.operator) == nil:
-			case a.err == nil:
-				said := fmt.Sprint(*a.origin)
+			case c.inForce().Operator(d.number) == nil:
+			case a.Err == nil:
+				said := fmt.Sprint(*a.Value)
 				if agreeing[said]++; agreeing[said] > c.policy.Faults() {
-					cancel()
-					return a.origin, nil
+					return a.Value, nil
 				}
 			case refused && problem.Type == request.Malformed.String():
-				if refusal.Problems[a.operator] = problem; len(refusal.Problems) > c.policy.Faults() {
-					cancel()
+				if refusal.Problems[d.number] = problem; len(refusal.Problems) > c.policy.Faults() {
 					return nil, refusal
 				}
 			default:
-				setback = fmt.Errorf("operator %d: %w", a.operator, a.err)
+				setback = fmt.Errorf("operator %d: %w", d.number, a.Err)
 			}
 		}
-		cancel()
 	}
 	return nil, explain(pace.Why(ctx), "agreed account of the certificate", setback)
 }

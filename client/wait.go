@@ -220,7 +220,7 @@ func (v *vigil) take(ctx context.Context, source *viewSource, w *watch, status *
 	if errors.Is(w.outcome.Err, api.ErrUnknown) && w.id.CountsIn(v.Policy(), v.openBatch()) && (w.pendingAt != 0 && v.mayFinish(&w.hearsay) || p.Members()&^v.asked != 0) {
 		w.outcome.Err = nil
 	}
-	return news || isRetry(err), err
+	return news || errors.As(err, new(*api.RetryError)), err
 }
 
 // hasExpired reports whether the certificates of a batch have.
@@ -266,9 +266,4 @@ func (v *vigil) finish(d *door, x Exchange) {
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
 		v.lastErr = fmt.Errorf("operator %d: %w", d.number, errs[i])
 	}
-}
-
-func isRetry(err error) bool {
-	_, ok := errors.AsType[*api.RetryError](err)
-	return ok
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
@@ -30,9 +32,9 @@ type Builder struct {
 	sources *sourceList
 
 	mu      sync.Mutex // held across calls to sources
-	batches map[uint64]*gathered
-	leaves  map[uint64][]mtc.Hash // by the bundle's number in the log
-	view    window.View           // as last fetched
+	batches *lru.Cache[uint64, *gathered]
+	leaves  *lru.Cache[uint64, []mtc.Hash] // by the bundle's number in the log
+	view    window.View                    // as last fetched
 	viewed  time.Time
 	slices  []*window.SignedSlice // likewise
 	sliced  time.Time
@@ -55,7 +57,10 @@ func NewBuilder(p *policy.Policy, options Options) (*Builder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Builder{policy: p, sources: sources, batches: make(map[uint64]*gathered), leaves: make(map[uint64][]mtc.Hash)}, nil
+	b := &Builder{policy: p, sources: sources}
+	b.batches, _ = lru.New[uint64, *gathered](p.WindowLength) // The sizes are positive.
+	b.leaves, _ = lru.New[uint64, []mtc.Hash](maxBundles)
+	return b, nil
 }
 
 // Standalone returns the standalone form of a DER certificate whose batch has closed. The
@@ -207,7 +212,8 @@ func (g *gathered) subtreeOf(c *mtc.Certificate) (mtc.Subtree, error) {
 
 // window returns a batch with its window. It asks the sources until that will do, or all have answered. It needs mu.
 func (b *Builder) window(ctx context.Context, batch uint64, willDo func(*window.Signed) bool) (*gathered, error) {
-	g := b.gatheredOf(batch)
+	b.batches.ContainsOrAdd(batch, new(gathered))
+	g, _ := b.batches.Get(batch)
 	short := func() bool { return g.signed == nil || !willDo(g.signed) }
 	if short() && time.Since(g.failed) >= askAgainAfter {
 		b.gather(ctx, batch, g, short)
@@ -216,17 +222,6 @@ func (b *Builder) window(ctx context.Context, batch uint64, willDo func(*window.
 		return nil, fmt.Errorf("%w window %d:\n%w", ErrNoSource, batch, errors.Join(g.failures...))
 	}
 	return g, nil
-}
-
-// gatheredOf keeps no more than a window's worth of batches. It needs mu.
-func (b *Builder) gatheredOf(batch uint64) *gathered {
-	if b.batches[batch] == nil {
-		if len(b.batches) >= b.policy.WindowLength {
-			clear(b.batches)
-		}
-		b.batches[batch] = new(gathered)
-	}
-	return b.batches[batch]
 }
 
 // gather asks one source after another for window n, while g is short.
@@ -252,23 +247,20 @@ func (b *Builder) gather(ctx context.Context, n uint64, g *gathered, short func(
 
 // fromEach yields the answers of one source after another.
 func fromEach[T any](ctx context.Context, sources *sourceList, read func(context.Context, *logclient.Client) (T, error)) iter.Seq2[T, error] {
-	type answer struct {
-		value T
-		err   error
-	}
-	ask := func(ctx context.Context, source *logclient.Client) (a answer) {
+	ask := func(ctx context.Context, source *logclient.Client) (T, error) {
 		ctx, cancel := context.WithTimeout(ctx, patientHeadStart)
 		defer cancel()
 		sources.note(source, false) // which stands if it stays silent
-		if a.value, a.err = read(ctx, source); a.err != nil {
-			a.err = fmt.Errorf("%s: %w", source.URL(), a.err)
+		value, err := read(ctx, source)
+		if err != nil {
+			err = fmt.Errorf("%s: %w", source.URL(), err)
 		}
-		return a
+		return value, err
 	}
 	return func(yield func(T, error) bool) {
 		order := sources.order(nil)
-		for source, a := range pace.Hedge(ctx, order[:min(len(order), maxAsked)], headStart, ask) {
-			if sources.note(source, a.err == nil); !yield(a.value, a.err) {
+		for source, a := range pace.Ask(ctx, order[:min(len(order), maxAsked)], headStart, ask) {
+			if sources.note(source, a.Err == nil); !yield(a.Value, a.Err) {
 				return
 			}
 		}

@@ -118,15 +118,12 @@ func (w *watcher) visit(paths []string) []visit {
 		}
 		visits[i].folder = w.folders[path]
 	}
-	var all sync.WaitGroup
-	for share := range slices.Chunk(visits, 1+len(visits)/runtime.GOMAXPROCS(0)) {
-		all.Go(func() {
-			for i, v := range share {
-				share[i].below, share[i].err = v.update()
-			}
-		})
-	}
-	all.Wait()
+	shares := slices.Collect(slices.Chunk(visits, 1+len(visits)/runtime.GOMAXPROCS(0)))
+	pace.Each(shares, -1, func(_ int, share []visit) {
+		for i, v := range share {
+			share[i].below, share[i].err = v.update()
+		}
+	})
 	return visits
 }
 

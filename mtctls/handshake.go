@@ -59,10 +59,7 @@ func (u *Updater) verifyAt(ctx context.Context, der []byte, name string, now tim
 func (u *Updater) Stale() bool { return u.checkAge(u.options.Now()) != nil }
 
 func (u *Updater) checkAge(now time.Time) error {
-	var lacked uint64
-	if view := u.verifier.View(); len(view) > 0 {
-		lacked = view[0].Number + 1
-	}
+	lacked := u.verifier.View().Published()
 	if age := now.Sub(u.policy.Close(lacked)); u.options.MaxAge > 0 && age > u.options.MaxAge {
 		return fmt.Errorf("%w: the view lacks batch %d, which closed %v ago, and MaxAge is %v",
 			verify.ErrWindowTooOld, lacked, age.Round(time.Second), u.options.MaxAge)

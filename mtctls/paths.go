@@ -43,7 +43,7 @@ func (b *Builder) path(ctx context.Context, g *gathered, index uint64, to mtc.Su
 
 // leavesAt returns those of the bundle that has an entry of a batch.
 func (b *Builder) leavesAt(ctx context.Context, batch *logclient.Batch, index uint64) ([]mtc.Hash, error) {
-	if leaves, ok := b.leaves[index/bundle.Width]; ok {
+	if leaves, ok := b.leaves.Get(index / bundle.Width); ok {
 		return leaves, nil
 	}
 	i := int(index-batch.Head.Start) / bundle.Width
@@ -55,10 +55,7 @@ func (b *Builder) leavesAt(ctx context.Context, batch *logclient.Batch, index ui
 		return leaves, err
 	})
 	if err == nil {
-		if len(b.leaves) >= maxBundles {
-			clear(b.leaves)
-		}
-		b.leaves[index/bundle.Width] = leaves
+		b.leaves.Add(index/bundle.Width, leaves)
 	}
 	return leaves, err
 }

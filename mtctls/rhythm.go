@@ -37,7 +37,7 @@ func (u *Updater) Run(ctx context.Context, report func(error)) {
 			}
 			calls, late = 0, late+1
 		case hinted:
-			calls, r.wants = 0, published(view)+1
+			calls, r.wants = 0, view.Published()+1
 		default:
 			r.most = max(callsPerPeriod-calls, 1)
 		}
@@ -54,7 +54,7 @@ func (u *Updater) Run(ctx context.Context, report func(error)) {
 		if !u.overdue(view) {
 			late = 0
 		}
-		if wait, hinted = u.hints.hasten(wait, u.policy.Close(published(view)), u.step()); !u.sleep(ctx, wait+rand.N(u.step())) {
+		if wait, hinted = u.hints.hasten(wait, u.policy.Close(view.Published()), u.step()); !u.sleep(ctx, wait+rand.N(u.step())) {
 			return
 		}
 	}
@@ -73,14 +73,6 @@ func (u *Updater) sleep(ctx context.Context, d time.Duration) bool {
 
 // step is how long a window has after its close. As much jitter keeps relying parties from arriving together.
 func (u *Updater) step() time.Duration { return max(u.policy.Period/240, 100*time.Millisecond) }
-
-// published returns how many batches a view shows to be published.
-func published(view window.View) uint64 {
-	if len(view) == 0 {
-		return 0
-	}
-	return view[0].Number + 1
-}
 
 // pause returns the time until Run's next round, by the local clock.
 func (u *Updater) pause(callsLeft bool) time.Duration {
@@ -108,7 +100,7 @@ func (u *Updater) now() time.Time {
 
 // overdue reports whether a view lacks the batch that closed last.
 func (u *Updater) overdue(view window.View) bool {
-	return published(view) < u.policy.OpenBatch(u.now())
+	return view.Published() < u.policy.OpenBatch(u.now())
 }
 
 // awaitsSigner reports whether an operator has signed the last window but one,

@@ -176,7 +176,7 @@ func (u *Updater) take(a answer) error {
 // endsWith reports whether the round is over after an answer with this error.
 func (r round) endsWith(err error, held window.View) bool {
 	if r.enough == nil {
-		return err == nil && published(held) >= r.wants
+		return err == nil && held.Published() >= r.wants
 	}
 	// An older view may bring the signature that was missing.
 	return (err == nil || errors.Is(err, verify.ErrRollback)) && r.enough()

@@ -74,10 +74,7 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 		return nil, fmt.Errorf("MaxAge is negative: %v", options.MaxAge)
 	}
 	client := *cmp.Or(options.HTTP, logclient.NewHTTPClient())
-	hints := &clockHints{next: client.Transport, now: options.Now, ahead: make(map[string]time.Duration)}
-	if hints.next == nil {
-		hints.next = http.DefaultTransport
-	}
+	hints := &clockHints{next: cmp.Or(client.Transport, http.DefaultTransport), now: options.Now, ahead: make(map[string]time.Duration)}
 	client.Transport, options.HTTP = hints, &client
 	sources, err := newSourceList(p, options)
 	if err != nil {

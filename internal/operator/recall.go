@@ -30,10 +30,7 @@ func (o *Operator) recallAmendments(ctx context.Context) error {
 	const patience = 5 * time.Second
 	hc := logclient.NewHTTPClient()
 	defer hc.CloseIdleConnections()
-	sources, err := logclient.NewSources(nil, o.Newest(), hc)
-	if err != nil {
-		return err
-	}
+	sources := logclient.Operators(o.Newest(), hc)
 	for pace.For(ctx, min(o.policy.Period/2, patience)) {
 		if health := o.Health(); !health.Recovering && health.Active().Len() >= o.policy.Quorum {
 			continue

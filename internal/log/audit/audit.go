@@ -97,10 +97,7 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 	if o.Sample < 0 || o.Grace < 0 || o.Timeout < 0 {
 		return nil, errors.New("the sample, the grace and the timeout cannot be negative")
 	}
-	inForce, err := o.policyInForce(ctx)
-	if err != nil {
-		return nil, err
-	}
+	inForce := o.policyInForce(ctx)
 	sources, err := logclient.NewAll(o.Sources, inForce, o.HTTP)
 	if err != nil {
 		return nil, err
@@ -144,18 +141,14 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 }
 
 // policyInForce says whom to examine or to refer to, where the options leave that open.
-func (o *Options) policyInForce(ctx context.Context) (*policy.Policy, error) {
+func (o *Options) policyInForce(ctx context.Context) *policy.Policy {
 	if len(o.Sources) > 0 && len(o.References) > 0 {
-		return o.Policy, nil
+		return o.Policy
 	}
-	operators, err := logclient.NewSources(nil, o.Policy, o.HTTP)
-	if err != nil {
-		return nil, err
-	}
+	operators := logclient.Operators(o.Policy, o.HTTP)
 	newest, _ := operators.Newest(ctx, o.Timeout/5) // silence is for the exams to judge
-	published, err := operators.Published(ctx, o.Timeout/5, newest.First())
-	if err != nil {
-		return newest, nil //nolint:nilerr // That too is for the exams.
+	if published, err := operators.Published(ctx, o.Timeout/5, newest.First()); err == nil {
+		return newest.At(published)
 	}
-	return newest.At(published), nil
+	return newest
 }

@@ -18,11 +18,7 @@ func (e *exam) checkEdge(ctx context.Context, w *window.Signed, b *logclient.Bat
 		return nil
 	}
 	answers := map[string][]byte{api.OutlinePath(b.Number): b.Outline.Marshal()}
-	var edge mtc.Edge
-	err := e.ask(ctx, func(ctx context.Context) (err error) {
-		edge, err = e.client.Edge(ctx, w.Window, b.Outline)
-		return err
-	})
+	edge, err := obtain(ctx, e, func(ctx context.Context) (mtc.Edge, error) { return e.client.Edge(ctx, w.Window, b.Outline) })
 	if err != nil || w.Number == 0 {
 		return e.accuse(err, answers, w)
 	}

@@ -153,6 +153,15 @@ func (e *exam) ask(ctx context.Context, call func(context.Context) error) error 
 	}
 }
 
+// obtain is ask for a call that returns a value.
+func obtain[T any](ctx context.Context, e *exam, call func(context.Context) (T, error)) (value T, err error) {
+	err = e.ask(ctx, func(ctx context.Context) (err error) {
+		value, err = call(ctx)
+		return err
+	})
+	return value, err
+}
+
 func (e *exam) faultless() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -188,14 +197,12 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	} else if e.top == nil {
 		return e.checkFirstBatch(ctx)
 	}
-	if err := e.note(e.ask(ctx, e.checkAmendments)); err != nil {
-		return err
-	}
-	if err := e.note(e.ask(ctx, e.checkUpdates)); err != nil {
-		return err
-	}
+	checks := []func(context.Context) error{e.checkAmendments, e.checkUpdates}
 	if e.top.Format != window.Format1 { // the first release serves no landmarks
-		if err := e.note(e.ask(ctx, e.checkLandmarks)); err != nil {
+		checks = append(checks, e.checkLandmarks)
+	}
+	for _, check := range checks {
+		if err := e.note(e.ask(ctx, check)); err != nil {
 			return err
 		}
 	}

@@ -82,12 +82,8 @@ func (e *exam) checkLog(ctx context.Context) error {
 	return checks.Wait()
 }
 
-func (e *exam) fetchWindow(ctx context.Context, n uint64) (w *window.Signed, err error) {
-	err = e.ask(ctx, func(ctx context.Context) (err error) {
-		w, err = e.client.Window(ctx, n)
-		return err
-	})
-	return w, err
+func (e *exam) fetchWindow(ctx context.Context, n uint64) (*window.Signed, error) {
+	return obtain(ctx, e, func(ctx context.Context) (*window.Signed, error) { return e.client.Window(ctx, n) })
 }
 
 func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) (*window.Signed, error) {
@@ -259,12 +255,8 @@ func (e *exam) expired(ctx context.Context, n uint64) bool {
 	return err == nil && n < view[0].First()
 }
 
-func (e *exam) checkOutline(ctx context.Context, w *window.Signed) (b *logclient.Batch, err error) {
-	head, _ := w.Batch(w.Number)
-	err = e.ask(ctx, func(ctx context.Context) (err error) {
-		b, err = e.client.Batch(ctx, w.Number, head)
-		return err
-	})
+func (e *exam) checkOutline(ctx context.Context, w *window.Signed) (*logclient.Batch, error) {
+	b, err := obtain(ctx, e, func(ctx context.Context) (*logclient.Batch, error) { return e.client.Batch(ctx, w.Number, w.Head()) })
 	return b, e.accuse(err, nil, w)
 }
 

@@ -59,10 +59,7 @@ func (e *exam) checkOpenBatch(ctx context.Context, note []byte, log mtc.Subtree,
 
 // checkSlice verifies the slice that follows the source's newest window, if it has one. By now the batch may have closed.
 func (e *exam) checkSlice(ctx context.Context, newest ...*window.Signed) error {
-	batch, p := uint64(0), window.View(newest).Newest(e.Policy)
-	if len(newest) > 0 {
-		batch = newest[0].Number + 1
-	}
+	batch, p := window.View(newest).Published(), window.View(newest).Newest(e.Policy)
 	return e.accuse(e.ask(ctx, func(ctx context.Context) error {
 		if _, err := e.client.Slice(ctx, p, batch, 0); !logclient.IsAbsent(err) {
 			return err

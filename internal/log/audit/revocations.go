@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -24,9 +25,6 @@ func (e *exam) checkList(ctx context.Context, w *window.Signed, n uint64) error 
 	if hash == (mtc.Hash{}) {
 		return nil
 	}
-	err := e.ask(ctx, func(ctx context.Context) error {
-		_, err := e.client.Revocations(ctx, n, hash)
-		return err
-	})
+	_, err := obtain(ctx, e, func(ctx context.Context) (*revocation.List, error) { return e.client.Revocations(ctx, n, hash) })
 	return e.accuse(err, nil, w)
 }

@@ -8,9 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -47,22 +46,16 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	defer cut()
 	var heard atomic.Int64
 	enough := int64(max(len(references)-o.Policy.Faults(), min(len(references), o.Policy.Faults()+1)))
-	var calls errgroup.Group
-	calls.SetLimit(parallelSources)
-	for i, c := range clients {
+	pace.Each(clients, parallelSources, func(i int, c *logclient.Client) {
 		seen[i] = respondent{client: c, reference: i < len(references)}
 		ctx, patience := ctx, *o
 		if !includes(sources, c) {
 			ctx, patience.Grace = hurry, 0
 		}
-		calls.Go(func() error {
-			if errs[i] = seen[i].hear(ctx, &patience); errs[i] == nil && seen[i].reference && heard.Add(1) == enough {
-				time.AfterFunc(3*o.Timeout, cut)
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait() // The errors are in errs.
+		if errs[i] = seen[i].hear(ctx, &patience); errs[i] == nil && seen[i].reference && heard.Add(1) == enough {
+			time.AfterFunc(3*o.Timeout, cut)
+		}
+	})
 	k.rivals = seen[:len(references)]
 	for i, c := range clients {
 		if seen[i].reference {
@@ -163,10 +156,7 @@ func findFork(p *policy.Policy, source string, w *window.Signed, others []*windo
 
 // lag returns what a source's view lacks of the log as it was known, if anything.
 func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error {
-	var published uint64
-	if len(view) > 0 {
-		published = view[0].Number + 1
-	}
+	published := view.Published()
 	// With no reference to go by, there is still the schedule. Other sources
 	// will not do: they may all have stopped together.
 	alone := len(k.references(source)) == 0

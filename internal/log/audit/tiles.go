@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -42,19 +44,13 @@ func (t *tree) tile(level int, index uint64) api.Tile {
 // partial returns the last tile of a level. Its width may be zero.
 func (t *tree) partial(level int) api.Tile { return t.tile(level, t.log.End>>(8*level)/bundle.Width) }
 
-func hashesOf(tile []byte) []mtc.Hash {
-	var hashes []mtc.Hash
-	for h := range slices.Chunk(tile, mtc.HashSize) {
-		hashes = append(hashes, mtc.Hash(h))
-	}
+func hashesOf(tile cryptobyte.String) (hashes []mtc.Hash) {
+	mtc.ReadHashes(&tile, &hashes, len(tile)/mtc.HashSize)
 	return hashes
 }
 
-func (t *tree) fetch(ctx context.Context, tile api.Tile, limit int, check func([]byte) error) (data []byte, err error) {
-	err = t.exam.ask(ctx, func(ctx context.Context) (err error) {
-		data, err = t.exam.client.Raw(ctx, tile.Path(), limit, check)
-		return err
-	})
+func (t *tree) fetch(ctx context.Context, tile api.Tile, limit int, check func([]byte) error) ([]byte, error) {
+	data, err := obtain(ctx, t.exam, func(ctx context.Context) ([]byte, error) { return t.exam.client.Raw(ctx, tile.Path(), limit, check) })
 	if err == nil {
 		t.exam.tiles.Add(1)
 	}

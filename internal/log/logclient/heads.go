@@ -186,3 +186,9 @@ func checkCheckpoint(newest *policy.Policy, note []byte, windows []*window.Signe
 func (c *Client) Raw(ctx context.Context, path string, limit int, check func([]byte) error) ([]byte, error) {
 	return fetch(ctx, c, path, limit, func(data []byte) ([]byte, error) { return data, check(data) })
 }
+
+// JSON decodes the document at path, of at most limit bytes. Nothing vouches for it.
+func (c *Client) JSON(ctx context.Context, path string, limit int, into any) error {
+	_, err := c.Raw(ctx, path, limit, func(data []byte) error { return json.Unmarshal(data, into) })
+	return err
+}

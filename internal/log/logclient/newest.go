@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -33,27 +34,16 @@ func (s *Sources) Newest(ctx context.Context, patience time.Duration) (*policy.P
 func (s *Sources) extend(ctx context.Context, chain *window.Chain, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	clients := s.For(nil)
-	answers := make(chan error, len(clients))
-	for _, c := range clients {
-		go func() {
-			_, err := c.Extend(ctx, chain)
-			if err != nil {
-				err = fmt.Errorf("%s: %w", c.url, err)
-			}
-			answers <- err
-		}()
-	}
 	var failures []error
 	denials := 0
-	for range clients {
-		switch err := <-answers; {
+	for c, a := range pace.Ask(ctx, s.For(nil), 0, func(ctx context.Context, c *Client) (*window.Chain, error) { return c.Extend(ctx, chain) }) {
+		switch err := a.Err; {
 		case err == nil:
 			return nil
 		case errors.Is(err, errNotFound): // One that is catching up answers 503, which denies nothing.
 			denials++
 		default:
-			failures = append(failures, err)
+			failures = append(failures, fmt.Errorf("%s: %w", c.url, err))
 		}
 		if denials >= s.policy.Quorum {
 			break
@@ -75,24 +65,13 @@ func (s *Sources) Published(ctx context.Context, patience time.Duration, enough 
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	type answer struct {
-		view window.View
-		err  error
-	}
-	clients := s.For(nil)
-	answers := make(chan answer, len(clients))
-	for _, c := range clients {
-		go func() {
-			view, err := c.OrNewest(ctx, c.Windows)
-			answers <- answer{view, err}
-		}()
-	}
 	var failures []error
-	for shown := 0; count < enough && shown < s.policy.Quorum && shown+len(failures) < len(clients); {
-		if a := <-answers; a.err != nil {
-			failures = append(failures, a.err)
-		} else {
-			count, shown = max(count, a.view[0].Number+1), shown+1
+	shown := 0
+	for _, a := range pace.Ask(ctx, s.For(nil), 0, func(ctx context.Context, c *Client) (window.View, error) { return c.OrNewest(ctx, c.Windows) }) {
+		if a.Err != nil {
+			failures = append(failures, a.Err)
+		} else if count, shown = max(count, a.Value.Published()), shown+1; count >= enough || shown == s.policy.Quorum {
+			break
 		}
 	}
 	if count == 0 {

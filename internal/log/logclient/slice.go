@@ -46,35 +46,30 @@ type SliceQuery struct {
 // Newest returns a verified slice with a larger log, and the source that has it, or nil. It asks in order, and takes
 // the newest that more sources show than may lie or lag. With an error there may be a newer one.
 func (q SliceQuery) Newest(ctx context.Context, sources []*Client) (newest *window.SignedSlice, at *Client, closed error) {
-	type answer struct {
-		*window.SignedSlice
-		err error
-	}
 	var known atomic.Uint64
 	known.Store(q.Size)
-	ask := func(ctx context.Context, c *Client) (a answer) {
+	ask := func(ctx context.Context, c *Client) (*window.SignedSlice, error) {
 		ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
 		defer cancel()
-		a.SignedSlice, a.err = c.Slice(ctx, q.Policy, q.Batch, known.Load())
-		return a
+		return c.Slice(ctx, q.Policy, q.Batch, known.Load())
 	}
 	var failures []error
 	heard, enough := 0, q.Policy.Faults()+q.Lagging+1
-	for source, a := range pace.Hedge(ctx, sources, sliceHeadStart, ask) {
-		switch {
-		case errors.Is(a.err, errNotNow), errors.Is(a.err, errNotFound) && q.Operators:
-		case errors.Is(a.err, errNotFound), errors.Is(a.err, ErrForbidden) && !q.Operators:
+	for source, a := range pace.Ask(ctx, sources, sliceHeadStart, ask) {
+		switch s := a.Value; {
+		case errors.Is(a.Err, errNotNow), errors.Is(a.Err, errNotFound) && q.Operators:
+		case errors.Is(a.Err, errNotFound), errors.Is(a.Err, ErrForbidden) && !q.Operators:
 			continue // An export never has a slice, so its word is no news.
-		case a.err != nil:
-			if failures = append(failures, fmt.Errorf("%s: %w", source.url, a.err)); q.Failed != nil {
-				q.Failed(source, a.err)
+		case a.Err != nil:
+			if failures = append(failures, fmt.Errorf("%s: %w", source.url, a.Err)); q.Failed != nil {
+				q.Failed(source, a.Err)
 			}
 			continue
-		case a.Batch > q.Batch:
-			closed = ClosedError{Open: a.Batch}
-		case a.Batch == q.Batch && a.Size > known.Load() && !a.Closes():
-			newest, at = a.SignedSlice, source
-			known.Store(a.Size)
+		case s.Batch > q.Batch:
+			closed = ClosedError{Open: s.Batch}
+		case s.Batch == q.Batch && s.Size > known.Load() && !s.Closes():
+			newest, at = s, source
+			known.Store(s.Size)
 		}
 		if heard++; heard == enough {
 			return newest, at, closed

@@ -25,18 +25,22 @@ type Sources struct {
 
 // NewSources returns sources whose clients share hc, which may be nil.
 func NewSources(urls []string, p *policy.Policy, hc *http.Client) (*Sources, error) {
-	if hc == nil {
-		hc = NewHTTPClient()
-	}
 	for _, u := range urls {
 		if err := checkURL(u); err != nil {
 			return nil, err
 		}
 	}
-	return &Sources{
-		policy: p, urls: urls, http: hc, clients: make(map[string]*Client),
-		known: &knowledge{chain: window.NewChain(p)}, lists: newFetchedLists(),
-	}, nil
+	s := Operators(p, hc)
+	s.urls = urls
+	return s, nil
+}
+
+// Operators is NewSources with no URLs.
+func Operators(p *policy.Policy, hc *http.Client) *Sources {
+	if hc == nil {
+		hc = NewHTTPClient()
+	}
+	return &Sources{policy: p, http: hc, clients: make(map[string]*Client), known: &knowledge{chain: window.NewChain(p)}, lists: newFetchedLists()}
 }
 
 // NewAll returns the clients of NewSources, for a reader that has no window yet.

@@ -2,7 +2,6 @@ package logsearch
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,16 +40,12 @@ func (l *Log) Entry(ctx context.Context, index uint64) ([]byte, error) {
 func certificateAt(ctx context.Context, operator *logclient.Client, index uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, hintTimeout)
 	defer cancel()
-	get := func(path string, into any) error {
-		_, err := operator.Raw(ctx, path, api.MaxBodySize, func(data []byte) error { return json.Unmarshal(data, into) })
-		return err
-	}
 	var origin api.Origin
 	var status api.Status
-	if err := get(fmt.Sprintf("%s/%d", api.PathOrigins, index), &origin); err != nil {
+	if err := operator.JSON(ctx, fmt.Sprintf("%s/%d", api.PathOrigins, index), api.MaxBodySize, &origin); err != nil {
 		return nil, err
 	}
-	if err := get(api.PathRequests+"/"+origin.Request.String(), &status); err != nil {
+	if err := operator.JSON(ctx, api.PathRequests+"/"+origin.Request.String(), api.MaxBodySize, &status); err != nil {
 		return nil, err
 	}
 	switch c, err := mtc.ParseCertificate(status.Certificate); {

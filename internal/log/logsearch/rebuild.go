@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -70,7 +69,7 @@ func (l *Log) rebuildOpen(ctx context.Context, latest *window.Signed, q Query) (
 	if batch, _ := logclient.Before(latest); q.Batch != nil && *q.Batch != batch {
 		return nil, nil, nil
 	}
-	open, found, unread := scanOpen(ctx, l, latest, nil, 0, q.find)
+	open, found, unread := scanOpen(ctx, l, latest, nil, 0, keyFinder(q.Key))
 	for _, m := range slices.Backward(found) {
 		der, err := l.standalone(latest, open, m)
 		if err == nil {
@@ -124,9 +123,9 @@ func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query,
 		return nil
 	}
 	// A hint that is wrong costs only the time to find that out.
-	err = scan(ctx, l, latest, slices.Values(l.hint(ctx, q.Name, oldest, newest)), parallelBatches, q.find, report)
+	err = scan(ctx, l, latest, slices.Values(l.hint(ctx, q.Name, oldest, newest)), parallelBatches, keyFinder(q.Key), report)
 	if !errors.Is(err, errFound) {
-		err = scan(ctx, l, latest, between(newest, oldest), parallelBatches, q.find, report)
+		err = scan(ctx, l, latest, between(newest, oldest), parallelBatches, keyFinder(q.Key), report)
 	}
 	if errors.Is(err, errFound) {
 		return der, nil
@@ -137,41 +136,13 @@ func (l *Log) rebuildClosed(ctx context.Context, latest *window.Signed, q Query,
 // Newest returns for each of some different keys the certificate of its newest live entry, or nil if it has none.
 // They may not verify. It reads the log once, and fails if that may be out of date.
 func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
-	type keyed struct {
-		key int
-		match
-	}
-	wanted := make(map[mtc.Hash]int, len(keys))
-	for at, key := range keys {
-		wanted[sha256.Sum256(key)] = at
-	}
-	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []keyed, _ error) {
-		var leaves []mtc.Hash
-		var parser mtc.EntryParser
-		for j, data := range c.Entries {
-			e, err := parser.Parse(data)
-			if err != nil {
-				continue
-			}
-			if at, ok := wanted[e.KeyHash]; ok {
-				certificate, err := mtc.CertificateOf(bytes.Clone(data), keys[at], b.Head.Start+uint64(i*bundle.Width+j))
-				if err != nil {
-					return nil, err
-				}
-				if leaves == nil {
-					leaves = slices.Clone(c.Leaves)
-				}
-				matches = append(matches, keyed{at, match{certificate, b, leaves}})
-			}
-		}
-		return matches, nil
-	}
+	find := keyFinder(keys...)
 	newest, indexes := make([][]byte, len(keys)), make([]uint64, len(keys))
-	keep := func(matches []keyed, build func(match) ([]byte, error)) (err error) {
+	keep := func(matches []match, build func(match) ([]byte, error)) (err error) {
 		for _, m := range matches {
 			if m.Index >= indexes[m.key] && err == nil {
 				indexes[m.key] = m.Index
-				newest[m.key], err = build(m.match)
+				newest[m.key], err = build(m)
 			}
 		}
 		return err
@@ -183,7 +154,7 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	if latest == nil {
 		return newest, cmp.Or(unread, stale)
 	}
-	err := scan(ctx, l, latest, between(latest.First(), latest.Number), parallelBatches, find, func(_ uint64, matches []keyed) error {
+	err := scan(ctx, l, latest, between(latest.First(), latest.Number), parallelBatches, find, func(_ uint64, matches []match) error {
 		return keep(matches, func(m match) ([]byte, error) { return l.compact(ctx, latest, m) })
 	})
 	return newest, cmp.Or(err, unread, stale)
@@ -203,7 +174,7 @@ func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []ap
 			cancel()
 			continue
 		}
-		_, err := s.Raw(call, api.PathNames+"/"+url.PathEscape(name), api.MaxHintSize, func(data []byte) error { return json.Unmarshal(data, &hint) })
+		err := s.JSON(call, api.PathNames+"/"+url.PathEscape(name), api.MaxHintSize, &hint)
 		cancel()
 		if err == nil {
 			places := slices.DeleteFunc(hint.Places, func(p api.Stretch) bool { return p.Batch < oldest || p.Batch > newest })
@@ -219,25 +190,40 @@ type match struct {
 	*mtc.Certificate
 	batch  *logclient.Batch
 	leaves []mtc.Hash // of its bundle
+	key    int        // its place among those that were wanted
 }
 
-func (q *Query) find(b *logclient.Batch, i int, c *bundle.Contents) (found []match, _ error) {
-	hash := sha256.Sum256(q.Key)
-	if !bytes.Contains(c.Plain, hash[:]) {
-		return nil, nil
+// keyFinder finds the entries that have any of some keys.
+func keyFinder(keys ...[]byte) finder[match] {
+	wanted, last := make(map[mtc.Hash]int, len(keys)), mtc.Hash{}
+	for at, key := range keys {
+		last = sha256.Sum256(key)
+		wanted[last] = at
 	}
-	leaves := slices.Clone(c.Leaves)
-	for j, data := range c.Entries {
-		if e, err := mtc.ParseEntry(data); err != nil || e.KeyHash != hash {
-			continue
+	return func(b *logclient.Batch, i int, c *bundle.Contents) (matches []match, _ error) {
+		if len(keys) == 1 && !bytes.Contains(c.Plain, last[:]) { // which is far quicker than parsing
+			return nil, nil
 		}
-		certificate, err := mtc.CertificateOf(bytes.Clone(data), q.Key, b.Head.Start+uint64(i*bundle.Width+j))
-		if err != nil {
-			return nil, err
+		var leaves []mtc.Hash
+		var parser mtc.EntryParser
+		for j, data := range c.Entries {
+			e, err := parser.Parse(data)
+			if err != nil {
+				continue
+			}
+			if at, ok := wanted[e.KeyHash]; ok {
+				certificate, err := mtc.CertificateOf(bytes.Clone(data), keys[at], b.Head.Start+uint64(i*bundle.Width+j))
+				if err != nil {
+					return nil, err
+				}
+				if leaves == nil {
+					leaves = slices.Clone(c.Leaves)
+				}
+				matches = append(matches, match{certificate, b, leaves, at})
+			}
 		}
-		found = append(found, match{certificate, b, leaves})
+		return matches, nil
 	}
-	return found, nil
 }
 
 // compact returns the certificate of an entry that latest lists.

@@ -26,8 +26,8 @@ func Recall(ctx context.Context, dir string, p *policy.Policy, insist func(*poli
 	}
 	hc := logclient.NewHTTPClient()
 	defer hc.CloseIdleConnections()
-	sources, _ := logclient.NewSources(nil, held, hc) // It fails only on a bad URL among those given.
-	newest, _ := sources.Newest(ctx, recallPatience)  // What was proved before a failure may be enough.
+	sources := logclient.Operators(held, hc)
+	newest, _ := sources.Newest(ctx, recallPatience) // What was proved before a failure may be enough.
 	if insist(newest) != nil {
 		return p
 	}

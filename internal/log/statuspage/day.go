@@ -2,10 +2,8 @@ package statuspage
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/day"
@@ -51,29 +49,13 @@ func (r dayRow) Within(share float64) string {
 
 // askDay passes over the operators that have not just answered, since each would cost the viewer a timeout.
 func (s *Page) askDay(now *situation) map[int]day.Report {
-	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
-	defer cancel()
-	var (
-		mu      sync.Mutex
-		calls   sync.WaitGroup
-		reports = map[int]day.Report{}
-	)
-	for _, op := range now.policy.Operators {
-		source, err := logclient.New(op.URL, now.policy, s.HTTP)
-		if err != nil || !now.answered.Has(op.Number) {
-			continue
+	return askAll(now.answered&now.policy.Members(), func(ctx context.Context, number int) (report day.Report, _ error) {
+		source, err := logclient.New(now.policy.Operator(number).URL, now.policy, s.HTTP)
+		if err == nil {
+			err = source.JSON(ctx, day.Path, maxDaySize, &report)
 		}
-		calls.Go(func() {
-			var report day.Report
-			if _, err := source.Raw(ctx, day.Path, maxDaySize, func(data []byte) error { return json.Unmarshal(data, &report) }); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				reports[op.Number] = report
-			}
-		})
-	}
-	calls.Wait()
-	return reports
+		return report, err
+	})
 }
 
 func (s *Page) lastDay(now *situation, batches []summary, open *openRow) *lastDay {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -164,29 +165,16 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 	running := l.now.those(up, impaired)
 	first, rest := slices.Collect(running.All()), slices.Collect((l.now.policy.Members() &^ running).All())
 	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
-	queue := append(first, rest...)
-
-	accounts := make(chan account, len(queue))
+	ask := func(ctx context.Context, number int) account {
+		status, err := client.NewOperator(l.now.policy.Operator(number).URL, l.HTTP).Status(ctx, id, 0)
+		return account{number, status, err}
+	}
 	var denials []account
-	for waiting := 0; waiting+len(queue) > 0; {
-		var again <-chan time.Time
-		if len(queue) > 0 {
-			go func(number int) {
-				status, err := client.NewOperator(l.now.policy.Operator(number).URL, l.HTTP).Status(ctx, id, 0)
-				accounts <- account{number, status, err}
-			}(queue[0])
-			queue, waiting, again = queue[1:], waiting+1, time.After(askAgain)
-		}
-		select {
-		case <-again:
-		case a := <-accounts:
-			waiting--
-			if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
-				denials = append(denials, a)
-			}
-			if a.err == nil {
-				return a
-			}
+	for _, a := range pace.Hedge(ctx, append(first, rest...), askAgain, ask) {
+		if a.err == nil {
+			return a
+		} else if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
+			denials = append(denials, a)
 		}
 	}
 	if f := l.now.policy.Faults(); len(denials) > f {

@@ -7,11 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/day"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -86,7 +86,7 @@ func (s *Page) survey(since time.Time) *situation {
 	if now.own != nil {
 		reports[now.own.Operator] = now.own
 	}
-	now.held, now.time = s.held(), s.Now()
+	now.held, now.time = s.Store.View().Published(), s.Now()
 	// This server may have been paused since it asked.
 	recent := now.time.Sub(poll.asked) < 2*(healthTimeout+reportLife)
 	for number, h := range reports {
@@ -127,27 +127,25 @@ type poll struct {
 }
 
 func (s *Page) askHealth() poll {
-	asked := s.Now()
+	asked, p := s.Now(), s.inForce()
+	reports := askAll(p.Members(), func(ctx context.Context, number int) (*api.Health, error) {
+		return client.NewOperator(p.Operator(number).URL, s.HTTP).Health(ctx)
+	})
+	maps.DeleteFunc(reports, func(number int, h *api.Health) bool { return h.Operator != number || h.Policy != p.Hash() })
+	return poll{asked, reports}
+}
+
+// askAll returns, by operator, the answers that come within healthTimeout.
+func askAll[A any](operators policy.Set, ask func(context.Context, int) (A, error)) map[int]A {
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
-	var (
-		mu      sync.Mutex
-		calls   sync.WaitGroup
-		reports = map[int]*api.Health{}
-	)
-	p := s.inForce()
-	for _, op := range p.Operators {
-		calls.Go(func() {
-			h, err := client.NewOperator(op.URL, s.HTTP).Health(ctx)
-			if err == nil && h.Operator == op.Number && h.Policy == p.Hash() {
-				mu.Lock()
-				defer mu.Unlock()
-				reports[op.Number] = h
-			}
-		})
+	answers := map[int]A{}
+	for number, a := range pace.Ask(ctx, slices.Collect(operators.All()), 0, ask) {
+		if a.Err == nil {
+			answers[number] = a.Value
+		}
 	}
-	calls.Wait()
-	return poll{asked, reports}
+	return answers
 }
 
 // weigh believes an operator about itself, and most of them about anything else.

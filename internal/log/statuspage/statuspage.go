@@ -120,14 +120,6 @@ func (s *Page) inForce() *policy.Policy {
 	return p // The policy file is newer than the log here.
 }
 
-// held returns how many batches are published here.
-func (s *Page) held() uint64 {
-	if latest := s.Store.Latest(); latest != nil {
-		return latest.Number + 1
-	}
-	return 0
-}
-
 func hashSource(text string) string {
 	hash := sha256.Sum256([]byte(text))
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
@@ -217,7 +209,7 @@ func (s *Page) resultPage(ctx context.Context, q query) *document {
 	// A batch that has closed may be published at any moment, as may any slice, so only a new report can deny it.
 	var since time.Time
 	unconfirmed := s.Current != nil && q.mistake == "" && s.Current(ctx) != nil
-	if asked := s.Now(); unconfirmed || s.Store.Policy().OpenBatch(asked) > s.held() {
+	if asked := s.Now(); unconfirmed || s.Store.Policy().OpenBatch(asked) > s.Store.View().Published() {
 		since = asked
 	}
 	now := s.survey(since)

@@ -66,11 +66,7 @@ func (p *Pusher) Cosigned(path string) []byte {
 
 // Run pushes until ctx ends. Operators take turns by their numbers, so that a witness is only seconds behind the log.
 func (p *Pusher) Run(ctx context.Context, operator int) {
-	var all sync.WaitGroup
-	for _, w := range p.witnesses {
-		all.Go(func() { p.follow(ctx, w, operator) })
-	}
-	all.Wait()
+	pace.Each(p.witnesses, -1, func(_ int, w witness.Witness) { p.follow(ctx, w, operator) })
 	p.http.CloseIdleConnections()
 }
 
