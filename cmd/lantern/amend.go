@@ -33,16 +33,15 @@ mirrors and owners follow by themselves, from the policy file that they have.`,
 }
 
 // consortiumFlags gives cmd the flags --policy and --source.
-func consortiumFlags(cmd *cobra.Command) func() (*policy.Policy, *amend.Consortium, error) {
+func consortiumFlags(cmd *cobra.Command) func() (*amend.Consortium, error) {
 	load := policyFlag(cmd)
 	sources := cmd.Flags().StringSlice("source", nil, "the `URL` of a mirror or operator to ask about amendments; may be repeated (default: the operators)")
-	return func() (*policy.Policy, *amend.Consortium, error) {
+	return func() (*amend.Consortium, error) {
 		p, err := load()
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		c, err := amend.Reach(p, *sources)
-		return p, c, err
+		return amend.Reach(p, *sources)
 	}
 }
 
@@ -61,14 +60,12 @@ func newAmendDraftCommand() *cobra.Command {
   lantern amend draft --policy policy.toml --url 2=https://ca.example.net --capacity 2000000 --out move.amendment`,
 		Args: cobra.NoArgs,
 	}
-	reach := consortiumFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p, c, err := reach()
-		if err == nil && !offline {
-			p, err = c.Newest(cmd.Context())
-		}
-		if err != nil {
-			return err
+	runWith(cmd, consortiumFlags(cmd), func(c *amend.Consortium, _ []string) (err error) {
+		p := c.Policy
+		if !offline {
+			if p, err = c.Newest(cmd.Context()); err != nil {
+				return err
+			}
 		}
 		if expires < p.Period {
 			return fmt.Errorf("--expires %v leaves no batch to record it: the period is %v", expires, p.Period)
@@ -89,7 +86,7 @@ func newAmendDraftCommand() *cobra.Command {
 		}
 		cmd.Print(proposal.Explain(time.Now()))
 		return maybe.WriteFile(out, proposal.Marshal(), 0o644)
-	}
+	})
 	flags := cmd.Flags()
 	flags.IntSliceVar(&changes.Remove, "remove", nil, "empty the seat of the operator with this `number`")
 	flags.StringArrayVar(&changes.Add, "add", nil, "seat the newcomer whose public `file` this is")
@@ -107,7 +104,7 @@ func newAmendDraftCommand() *cobra.Command {
 	flags.DurationVar(&expires, "expires", 7*24*time.Hour, "how long the operators have to sign and submit it")
 	flags.BoolVar(&offline, "offline", false, "ask no one: the policy file has every amendment so far")
 	flags.StringVar(&out, "out", "", "the `file` to write")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	require(cmd, "out")
 	cmd.MarkFlagsMutuallyExclusive("offline", "source")
 	return cmd
 }
@@ -120,23 +117,13 @@ func newAmendShowCommand() *cobra.Command {
 		Example: "  lantern amend show --policy policy.toml replace.amendment",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	load := policyFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		proposal, err := loadProposal(load, paths)
+	return runWith(cmd, policyFlag(cmd), func(p *policy.Policy, paths []string) error {
+		proposal, err := amend.Load(p, paths...)
 		if err == nil {
 			cmd.Print(proposal.Explain(time.Now()))
 		}
 		return err
-	}
-	return cmd
-}
-
-func loadProposal(load policyLoader, paths []string) (*amend.Proposal, error) {
-	p, err := load()
-	if err != nil {
-		return nil, err
-	}
-	return amend.Load(p, paths...)
+	})
 }
 
 func newAmendSignCommand() *cobra.Command {
@@ -151,12 +138,11 @@ what "lantern amend show" says.`,
 		Example: "  lantern amend sign --policy policy.toml --key operator.key replace.amendment",
 		Args:    cobra.ExactArgs(1),
 	}
-	load := policyFlag(cmd)
 	keyPath := cmd.Flags().String("key", "", "the operator's key `file`")
 	record := trailFlag(cmd, keyPath)
-	cobra.CheckErr(cmd.MarkFlagRequired("key"))
-	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		proposal, err := loadProposal(load, paths)
+	require(cmd, "key")
+	return runWith(cmd, policyFlag(cmd), func(p *policy.Policy, paths []string) error {
+		proposal, err := amend.Load(p, paths...)
 		if err != nil {
 			return err
 		}
@@ -179,8 +165,7 @@ what "lantern amend show" says.`,
 			cmd.Println(line)
 		}
 		return nil
-	}
-	return cmd
+	})
 }
 
 func newAmendSubmitCommand() *cobra.Command {
@@ -193,13 +178,9 @@ the next close.`,
 		Example: "  lantern amend submit --policy policy.toml signed/*.amendment",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	reach := consortiumFlags(cmd)
 	noWait := cmd.Flags().Bool("no-wait", false, "stop once an operator says that it has taken the amendment; exit with 3 if none can tell")
-	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		p, c, err := reach()
-		if err != nil {
-			return err
-		}
+	return runWith(cmd, consortiumFlags(cmd), func(c *amend.Consortium, paths []string) error {
+		p := c.Policy
 		proposal, err := amend.Load(p, paths...)
 		if err != nil {
 			return err
@@ -220,8 +201,7 @@ the next close.`,
 		cmd.Printf("Window %d recorded it as amendment %d. It is in force from batch %d, which opens at %s.%s\n",
 			made.First()-policy.Delay, made.Revision(), made.First(), made.Opening(made.First()).Format(time.RFC3339), keepKeys(made))
 		return nil
-	}
-	return cmd
+	})
 }
 
 // keepKeys returns what to tell of the keys that p retires, if any.
@@ -244,14 +224,9 @@ also have the keys' signature on each live window that lists them.`,
 		Example: "  lantern amend retired --policy policy.toml --key operator.key && mv next.key operator.key",
 		Args:    cobra.NoArgs,
 	}
-	reach := consortiumFlags(cmd)
 	keyPath := cmd.Flags().String("key", "", "the old key `file`")
-	cobra.CheckErr(cmd.MarkFlagRequired("key"))
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		_, c, err := reach()
-		if err != nil {
-			return err
-		}
+	require(cmd, "key")
+	return runWith(cmd, consortiumFlags(cmd), func(c *amend.Consortium, _ []string) error {
 		k, err := keys.Load(*keyPath)
 		if err != nil {
 			return err
@@ -261,8 +236,7 @@ also have the keys' signature on each live window that lists them.`,
 			cmd.Printf("Amendment %d retired %s, and window %d is published. The file may be destroyed.\n", p.Revision(), *keyPath, p.First())
 		}
 		return err
-	}
-	return cmd
+	})
 }
 
 // unsureStatus is that of a command that has done what it can, and cannot tell the rest.
@@ -281,12 +255,7 @@ as after an outage. The file then has those that were proved.`,
 		Example: "  lantern amend fetch --policy policy.toml > current.toml",
 		Args:    cobra.NoArgs,
 	}
-	reach := consortiumFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		_, c, err := reach()
-		if err != nil {
-			return err
-		}
+	return runWith(cmd, consortiumFlags(cmd), func(c *amend.Consortium, _ []string) error {
 		p, unsure := c.Newest(cmd.Context())
 		if _, err := cmd.OutOrStdout().Write(p.Marshal()); err != nil {
 			return err
@@ -297,6 +266,5 @@ as after an outage. The file then has those that were proved.`,
 		}
 		cmd.PrintErrf("Amendments: %d. Revision hash: %s\n", p.Revision(), p.RevisionHash())
 		return nil
-	}
-	return cmd
+	})
 }

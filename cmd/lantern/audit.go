@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/witness"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -107,12 +105,8 @@ func (f *auditFlags) readFiles(urls []string) (err error) {
 		}
 		f.options.Sources = append(urls, listed...)
 	}
-	if f.certificate == "" {
-		return nil
-	}
-	der, err := userfile.Load(f.certificate, userfile.Certificate)
-	if err == nil {
-		f.options.Certificate, err = mtc.ParseCertificate(der)
+	if f.certificate != "" {
+		f.options.Certificate, err = userfile.Load(f.certificate, userfile.Lantern)
 	}
 	return err
 }
@@ -156,12 +150,7 @@ func (f *auditFlags) report(out io.Writer, r audit.Result) error {
 }
 
 func checkAuditEvidence(cmd *cobra.Command, p *policy.Policy, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, audit.MaxEvidenceSize+1))
+	data, err := userfile.ReadUpTo(path, audit.MaxEvidenceSize)
 	if err != nil {
 		return err
 	}

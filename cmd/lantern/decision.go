@@ -74,22 +74,14 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 	flags.Uint64Var(&draft.Rate, "rate", 0, "renewals to ask for in each batch (default: a quarter of the policy's capacity)")
 	flags.DurationVar(&delay, "start-in", 0, "time until the renewals start, in which to sign and submit (default: one period)")
 	flags.StringVar(&out, "out", "", "the `file` to write")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("out")))
+	require(cmd, "data", "out")
 	cmd.MarkFlagsOneRequired("batch", "index", "index-file", "key-file")
 	return cmd
 }
 
-// withDecision gives cmd the flag --policy, and runs it on the decision in its arguments.
-func withDecision(cmd *cobra.Command, run func(*policy.Policy, *request.Decision) error) *cobra.Command {
-	return withDecisionUnder(policyFlag(cmd), cmd, run)
-}
-
-func withDecisionUnder(load policyLoader, cmd *cobra.Command, run func(*policy.Policy, *request.Decision) error) *cobra.Command {
-	cmd.RunE = func(_ *cobra.Command, paths []string) error {
-		p, err := load()
-		if err != nil {
-			return err
-		}
+// withDecision has cmd run on the decision in its arguments.
+func withDecision(cmd *cobra.Command, load policyLoader, run func(*policy.Policy, *request.Decision) error) *cobra.Command {
+	return runWith(cmd, load, func(p *policy.Policy, paths []string) error {
 		// The operators judge a revocation's approvals by the batch that is open when it is sent.
 		p = p.At(p.OpenBatch(time.Now()))
 		d, err := decision.Load(p, paths...)
@@ -97,8 +89,7 @@ func withDecisionUnder(load policyLoader, cmd *cobra.Command, run func(*policy.P
 			return err
 		}
 		return run(p, d)
-	}
-	return cmd
+	})
 }
 
 func newDecisionShowCommand() *cobra.Command {
@@ -113,7 +104,7 @@ have renewed. That reads the log from the first of them on.`,
 	}
 	all := cmd.Flags().Bool("all", false, "list every range, key and certificate")
 	data := cmd.Flags().String("data", "", "an operator's data `directory`, which may be in use")
-	return withDecision(cmd, func(p *policy.Policy, d *request.Decision) error {
+	return withDecision(cmd, policyFlag(cmd), func(p *policy.Policy, d *request.Decision) error {
 		cmd.Print(decision.Explain(p, d, *all))
 		if *data == "" {
 			cmd.Println("Add --data to see whose certificates these are.")
@@ -137,8 +128,8 @@ decision. So first read what "lantern revoke show" says.`,
 	}
 	keyPath := cmd.Flags().String("key", "", "the operator's key `file`")
 	record := trailFlag(cmd, keyPath)
-	cobra.CheckErr(cmd.MarkFlagRequired("key"))
-	return withDecision(cmd, func(p *policy.Policy, d *request.Decision) error {
+	require(cmd, "key")
+	return withDecision(cmd, policyFlag(cmd), func(p *policy.Policy, d *request.Decision) error {
 		k, err := keys.Load(*keyPath)
 		if err != nil {
 			return err
@@ -180,7 +171,7 @@ After a failure, run the same command again.`,
 		c.LearnAmendments(cmd.Context())
 		return c.Policy(), nil
 	}
-	return withDecisionUnder(current, cmd, func(p *policy.Policy, d *request.Decision) error {
+	return withDecision(cmd, current, func(p *policy.Policy, d *request.Decision) error {
 		c := client.New(p, client.Options{})
 		if d.IsNotice() {
 			took, err := c.Announce(cmd.Context(), d)

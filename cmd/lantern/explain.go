@@ -30,18 +30,14 @@ It reads the data directory, and works while the operator runs.`,
 	}
 	path := configFlag(cmd)
 	index := cmd.Flags().Uint64("entry", 0, "the `number` of the certificate's entry, in place of its file")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if cmd.Flags().Changed("entry") == (len(args) == 1) {
 			return errors.New("give either a certificate's file, or --entry N")
 		}
 		var cert *mtc.Certificate
 		if len(args) == 1 {
-			der, err := userfile.Load(args[0], userfile.Certificate)
-			if err != nil {
+			if cert, err = userfile.Load(args[0], userfile.Lantern); err != nil {
 				return err
-			}
-			if cert, err = mtc.ParseCertificate(der); err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			*index = cert.Index
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/cli/decision"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func newFindCommand() *cobra.Command {
@@ -27,19 +28,6 @@ lacks those, or an entry's request, it prints the rest, says so, and exits with 
   lantern find --policy policy.toml --data /var/lib/lantern --key-type rsa --validator 3 --contacts`,
 		Args: cobra.NoArgs,
 	}
-	load := policyFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p, err := load()
-		if err != nil {
-			return err
-		}
-		const width = 40
-		progress := newProgress(cmd)
-		search.Out, search.Notes, search.Progress = cmd.OutOrStdout(), cmd.ErrOrStderr(), func(done, all uint64) {
-			progress("[%-*s] %d of %d entries", width, strings.Repeat("#", int(width*done/all)), done, all)
-		}
-		return search.Run(cmd.Context(), p)
-	}
 	flags, times := cmd.Flags(), []string{time.RFC3339, time.DateOnly}
 	flags.StringVar(&search.Data, "data", "", "an operator's data `directory`")
 	flags.StringArrayVar(&search.Accounts, "account", nil, "an `account`'s URL or ID, or a file with its key; its earlier and later keys count too")
@@ -53,7 +41,15 @@ lacks those, or an entry's request, it prints the rest, says so, and exits with 
 	flags.BoolVar(&search.Long, "long", false, "describe each entry, in a comment")
 	flags.BoolVar(&search.Contacts, "contacts", false, "list the accounts instead: each one's ID, number of entries and contacts, between tabs")
 	cmd.MarkFlagsMutuallyExclusive("long", "contacts")
-	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	require(cmd, "data")
+	runWith(cmd, policyFlag(cmd), func(p *policy.Policy, _ []string) error {
+		const width = 40
+		progress := newProgress(cmd)
+		search.Out, search.Notes, search.Progress = cmd.OutOrStdout(), cmd.ErrOrStderr(), func(done, all uint64) {
+			progress("[%-*s] %d of %d entries", width, strings.Repeat("#", int(width*done/all)), done, all)
+		}
+		return search.Run(cmd.Context(), p)
+	})
 	refuseEmpty(cmd)
 	return cmd
 }

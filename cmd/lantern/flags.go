@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,37 @@ type policyLoader func() (*policy.Policy, error)
 func policyFlag(cmd *cobra.Command) policyLoader {
 	path := cmd.Flags().String("policy", "", "the consortium's policy `file`")
 	cobra.CheckErr(cmd.MarkFlagFilename("policy", "toml"))
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
+	require(cmd, "policy")
 	return sync.OnceValues(func() (*policy.Policy, error) { return policy.Load(*path) }) // it may be a pipe
+}
+
+// configLoader is configFlag for a command that only reads the file.
+func configLoader(cmd *cobra.Command) func() (*config.Config, error) {
+	path := configFlag(cmd)
+	return func() (*config.Config, error) { return config.Load(*path) }
+}
+
+// runWith has cmd read what a flag names, and give that to run with its arguments.
+func runWith[T any](cmd *cobra.Command, load func() (T, error), run func(T, []string) error) *cobra.Command {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		loaded, err := load()
+		if err != nil {
+			return err
+		}
+		return run(loaded, args)
+	}
+	return cmd
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
+
+// printJSON writes a value for people and scripts alike.
+func printJSON(cmd *cobra.Command, value any) error {
+	out := json.NewEncoder(cmd.OutOrStdout())
+	out.SetIndent("", "  ")
+	return out.Encode(value)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,9 +83,7 @@ Chromium reads the profile when it starts, so restart the browser once a day.
 			if err != nil {
 				return err
 			}
-			out := json.NewEncoder(cmd.OutOrStdout())
-			out.SetIndent("", "  ")
-			return out.Encode(subtreesOf(p, u.Verifier().View()))
+			return printJSON(cmd, subtreesOf(p, u.Verifier().View()))
 		},
 	}
 	trust.addTo(cmd)

@@ -18,12 +18,7 @@ operator then learns what it needs from its peers before it signs anything.`,
 		Example: "  lantern init --config /etc/lantern/config.toml",
 		Args:    cobra.NoArgs,
 	}
-	path := configFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := config.Load(*path)
-		if err != nil {
-			return err
-		}
+	return runWith(cmd, configLoader(cmd), func(c *config.Config, _ []string) error {
 		id, err := c.Identity()
 		if err != nil {
 			return err
@@ -33,6 +28,5 @@ operator then learns what it needs from its peers before it signs anything.`,
 		}
 		cmd.Printf("Created %s for operator %d (%s) under policy %v.\n", c.Data, id.Number, id.Policy.Latest(id.Number).Name, id.Policy.Hash())
 		return nil
-	}
-	return cmd
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/cli/owner"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func newInstallCommand() *cobra.Command {
@@ -32,12 +33,19 @@ of a timer, and print only what changes or fails.`,
       --certificate /etc/letsencrypt/live/example.com/cert.pem --key /etc/letsencrypt/live/example.com/privkey.pem example.com
   lantern install --policy policy.toml --store /var/lib/caddy/.local/share/caddy/certificates --out /etc/lantern/sites --follow`,
 	}
-	load := policyFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, names []string) (err error) {
-		if job.Policy, err = load(); err != nil {
-			return err
-		}
-		switch job.Names, job.Progress = names, cmd.ErrOrStderr(); {
+	flags := cmd.Flags()
+	flags.StringVar(&job.Certificate, "certificate", "", "the `file` in which the client keeps its newest certificate or chain, or Traefik's acme.json")
+	flags.StringVar(&job.Key, "key", "", "the `file` in which it keeps that certificate's private key (default: the same file)")
+	flags.StringVar(&job.Dir, "out", "", "the `directory` for this site's files (default: its first name)")
+	flags.StringVar(&job.Reload, "reload", "", "a shell `command` to run whenever the files have changed, now and at renewals")
+	flags.StringVar(&store.Store, "store", "", "the `path` of the folder in which the client keeps all its certificates and keys, or of Traefik's acme.json")
+	flags.BoolVar(&store.Follow, "follow", false, "keep following the store")
+	cmd.MarkFlagsOneRequired("certificate", "store")
+	cmd.MarkFlagsMutuallyExclusive("certificate", "store")
+	cmd.MarkFlagsMutuallyExclusive("certificate", "follow")
+	cmd.MarkFlagsMutuallyExclusive("key", "store")
+	runWith(cmd, policyFlag(cmd), func(p *policy.Policy, names []string) error {
+		switch job.Policy, job.Names, job.Progress = p, names, cmd.ErrOrStderr(); {
 		case store.Store != "" && (len(names) > 0 || job.Dir == ""):
 			return errors.New("--store takes no names, and needs --out, the folder for its sites")
 		case store.Store != "":
@@ -51,18 +59,7 @@ of a timer, and print only what changes or fails.`,
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), path)
 		}
 		return err
-	}
-	flags := cmd.Flags()
-	flags.StringVar(&job.Certificate, "certificate", "", "the `file` in which the client keeps its newest certificate or chain, or Traefik's acme.json")
-	flags.StringVar(&job.Key, "key", "", "the `file` in which it keeps that certificate's private key (default: the same file)")
-	flags.StringVar(&job.Dir, "out", "", "the `directory` for this site's files (default: its first name)")
-	flags.StringVar(&job.Reload, "reload", "", "a shell `command` to run whenever the files have changed, now and at renewals")
-	flags.StringVar(&store.Store, "store", "", "the `path` of the folder in which the client keeps all its certificates and keys, or of Traefik's acme.json")
-	flags.BoolVar(&store.Follow, "follow", false, "keep following the store")
-	cmd.MarkFlagsOneRequired("certificate", "store")
-	cmd.MarkFlagsMutuallyExclusive("certificate", "store")
-	cmd.MarkFlagsMutuallyExclusive("certificate", "follow")
-	cmd.MarkFlagsMutuallyExclusive("key", "store")
+	})
 	refuseEmpty(cmd)
 	return cmd
 }

@@ -85,9 +85,7 @@ and operator.key has only its public part and the agent's socket.`,
 	cmd.MarkFlagsMutuallyExclusive("keep-cosign-key", "keep-peer-key")
 	cmd.MarkFlagsMutuallyExclusive("keep-cosign-key", "agent")
 	flags.StringVar(&dir, "out", ".", "the `directory` to write to")
-	for _, required := range []string{"name", "number", "url", "peer-address"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(required))
-	}
+	require(cmd, "name", "number", "url", "peer-address")
 	return cmd
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"os"
 	"runtime/debug"
@@ -10,15 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/log/mirror/daemon"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func newMirrorCommand() *cobra.Command {
 	var (
-		c          daemon.Config
-		loadPolicy policyLoader
-		proxies    []string
+		c       daemon.Config
+		proxies []string
 	)
-	var logger func() *slog.Logger
 	cmd := &cobra.Command{
 		Use:   "mirror --policy FILE --data DIR",
 		Short: "Copy, verify and serve the log",
@@ -30,25 +28,8 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 		Example: `  lantern mirror --policy policy.toml --data /var/lib/lantern-mirror --listen :8080
   lantern mirror --policy policy.toml --data ./log --source https://mirror.example.net`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if c.Policy, err = loadPolicy(); err != nil {
-				return err
-			}
-			for _, text := range proxies {
-				proxy, err := netip.ParsePrefix(text)
-				if err != nil {
-					return fmt.Errorf("--trusted-proxy %q: want a prefix such as 127.0.0.1/32 or 10.0.0.0/8", text)
-				}
-				c.TrustedProxies = append(c.TrustedProxies, proxy)
-			}
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(c.MemoryLimit())
-			}
-			return daemon.Run(cmd.Context(), c, logger())
-		},
 	}
-	flags := cmd.Flags()
-	loadPolicy = policyFlag(cmd)
+	flags, logger := cmd.Flags(), logFlag(cmd)
 	flags.StringVar(&c.Data, "data", "", "the `directory` for the log, made if missing")
 	flags.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "the `address` at which to serve the log")
 	flags.StringSliceVar(&c.Sources, "source", nil, "the `URL` of an operator, mirror or export to copy from (default: the policy's operators)")
@@ -60,8 +41,20 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.BoolVar(&c.NameIndex, "name-index", true, "keep an index of names for the status page, of 3 bytes a live entry")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
-	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	require(cmd, "data")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	logger = logFlag(cmd)
-	return cmd
+	return runWith(cmd, policyFlag(cmd), func(p *policy.Policy, _ []string) error {
+		c.Policy = p
+		for _, text := range proxies {
+			proxy, err := netip.ParsePrefix(text)
+			if err != nil {
+				return fmt.Errorf("--trusted-proxy %q: want a prefix such as 127.0.0.1/32 or 10.0.0.0/8", text)
+			}
+			c.TrustedProxies = append(c.TrustedProxies, proxy)
+		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(c.MemoryLimit())
+		}
+		return daemon.Run(cmd.Context(), c, logger())
+	})
 }

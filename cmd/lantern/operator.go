@@ -21,20 +21,14 @@ at any moment, by any means.`,
 		Example: "  lantern operator --config /etc/lantern/config.toml",
 		Args:    cobra.NoArgs,
 	}
-	path := configFlag(cmd)
 	logger := logFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := config.Load(*path)
-		if err != nil {
-			return err
-		}
+	return runWith(cmd, configLoader(cmd), func(c *config.Config, _ []string) error {
 		o, err := operator.Open(c, logger(), operator.Parts{})
 		if err != nil {
 			return err
 		}
 		return o.Run(cmd.Context())
-	}
-	return cmd
+	})
 }
 
 // logFlag adds --log-level and --log-json, and returns what makes the logger once the flags are parsed.

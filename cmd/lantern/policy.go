@@ -78,9 +78,7 @@ operator should check its own keys in the file, and compare the hash that
 	flags.StringSliceVar(&draft.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; may be repeated")
 	flags.StringVar(&draft.SharedURL, "shared-url", "", "the `URL` of the consortium's own name, under which every operator serves ACME")
 	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
-	for _, required := range []string{"ca-id", "start"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(required))
-	}
+	require(cmd, "ca-id", "start")
 	return cmd
 }
 

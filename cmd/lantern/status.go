@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -53,9 +52,7 @@ signed windows conflict.`,
 			return err
 		}
 		if asJSON {
-			out := json.NewEncoder(cmd.OutOrStdout())
-			out.SetIndent("", "  ")
-			err = out.Encode(report)
+			err = printJSON(cmd, report)
 		} else {
 			err = report.WriteText(cmd.OutOrStdout())
 		}

@@ -181,13 +181,9 @@ func witnessesOf(ctx context.Context, witnesses *witness.Policy, v *verify.Verif
 	if err != nil {
 		return nil, err
 	}
-	operators, err := logclient.NewSources(nil, v.Policy(), nil)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	return witnesses.Check(ctx, window.Origin(v.Policy()), operators.For(v.View()), head)
+	return witnesses.Check(ctx, window.Origin(v.Policy()), logclient.Operators(v.Policy(), nil).For(v.View()), head)
 }
 
 // warnIfOverdue tells of a batch that v's view should have by now. That is no error, since every source lacks it in an outage.

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -24,16 +25,8 @@ tools do not follow amendments, so run this again after one.
 		Example: "  lantern vkeys --policy policy.toml > lantern.vkeys",
 		Args:    cobra.NoArgs,
 	}
-	load := policyFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p, err := load()
-		if err != nil {
-			return err
-		}
-		operators, err := logclient.NewSources(nil, p, logclient.NewHTTPClient())
-		if err != nil {
-			return err
-		}
+	return runWith(cmd, policyFlag(cmd), func(p *policy.Policy, _ []string) (err error) {
+		operators := logclient.Operators(p, nil)
 		if p, err = operators.Newest(cmd.Context(), 5*time.Second); err != nil {
 			cmd.PrintErrf("Warning: these keys may be retired, since %v\n", err)
 		}
@@ -53,6 +46,5 @@ tools do not follow amendments, so run this again after one.
 			cmd.Println(window.VerifierKey(&o))
 		}
 		return nil
-	}
-	return cmd
+	})
 }

@@ -50,18 +50,12 @@ may only serve cannot. Neither can sign or vote.`,
 		Example: "  lantern worker credential --name w1 --may check,serve --out w1.pem",
 		Args:    cobra.NoArgs,
 	}
-	path, flags := configFlag(cmd), cmd.Flags()
+	flags := cmd.Flags()
 	name := flags.String("name", "", "what the logs, the metrics and lantern status call the worker")
 	roles := flags.StringSlice("may", nil, "its `roles`: check, serve or both")
 	out := flags.String("out", "", "the `file` to write, which must not exist")
-	for _, flag := range []string{"name", "may", "out"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := config.Load(*path)
-		if err != nil {
-			return err
-		}
+	require(cmd, "name", "may", "out")
+	return runWith(cmd, configLoader(cmd), func(c *config.Config, _ []string) error {
 		m := credential.Member{Name: *name}
 		for _, role := range *roles {
 			m.Roles = append(m.Roles, credential.Role(role))
@@ -77,9 +71,8 @@ may only serve cannot. Neither can sign or vote.`,
 		}
 		cmd.Printf("Wrote %s. It is secret: move it to the worker's machine.\n", *out)
 		if c.Workers.Listen == "" {
-			cmd.Printf("The core takes no workers yet. Set workers.listen in %s, and restart it.\n", *path)
+			cmd.Printf("The core takes no workers yet. Set workers.listen in %s, and restart it.\n", cmd.Flag("config").Value)
 		}
 		return nil
-	}
-	return cmd
+	})
 }

@@ -124,7 +124,7 @@ type keyRing struct {
 
 // add takes the file's next blocks.
 func (r *keyRing) add(data []byte) error {
-	blocks, err := findBlocks(data, kindPublicKey, kindPrivateKey, kindCSR, kindCertificate)
+	blocks, err := Blocks(data, kindPublicKey, kindPrivateKey, kindCSR, kindCertificate)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // The endings of PEM blocks' types.
@@ -23,11 +25,20 @@ const (
 // Certificate returns the DER of the first certificate in data, unparsed. The
 // rest are its chain.
 func Certificate(data []byte) ([]byte, error) {
-	blocks, err := findBlocks(data, kindCertificate)
+	blocks, err := Blocks(data, kindCertificate)
 	if err != nil {
 		return nil, err
 	}
 	return blocks[0].Bytes, nil
+}
+
+// Lantern parses the first certificate in data, which must be one of Lantern's.
+func Lantern(data []byte) (*mtc.Certificate, error) {
+	der, err := Certificate(data)
+	if err != nil {
+		return nil, err
+	}
+	return mtc.ParseCertificate(der)
 }
 
 // CSR parses the one certificate signing request in data, without checking its
@@ -44,11 +55,8 @@ func CSR(data []byte) (*x509.CertificateRequest, error) {
 	return csr, nil
 }
 
-// Blocks returns the PEM blocks, at least one, whose types end in one of kinds.
-func Blocks(data []byte, kinds ...string) ([]*pem.Block, error) { return findBlocks(data, kinds...) }
-
 func onlyBlock(data []byte, kind string) (*pem.Block, error) {
-	blocks, err := findBlocks(data, kind)
+	blocks, err := Blocks(data, kind)
 	if err != nil {
 		return nil, err
 	}
@@ -58,9 +66,9 @@ func onlyBlock(data []byte, kind string) (*pem.Block, error) {
 	return blocks[0], nil
 }
 
-// findBlocks returns the PEM blocks, at least one, whose types end in one of
+// Blocks returns the PEM blocks, at least one, whose types end in one of
 // kinds. A file that is one DER value counts as a block with no type.
-func findBlocks(data []byte, kinds ...string) (blocks []*pem.Block, _ error) {
+func Blocks(data []byte, kinds ...string) (blocks []*pem.Block, _ error) {
 	if s := cryptobyte.String(data); s.SkipASN1(asn1.SEQUENCE) && s.Empty() {
 		return []*pem.Block{{Bytes: data}}, nil
 	}

@@ -18,12 +18,13 @@ import (
 const MaxSize = 16 << 20
 
 // Read returns the contents of the file at path, which may be a pipe.
-func Read(path string) ([]byte, error) { return readUpTo(path, MaxSize) }
+func Read(path string) ([]byte, error) { return ReadUpTo(path, MaxSize) }
 
 // ReadView is Read for a saved view, which has every live revocation list in it.
-func ReadView(path string) ([]byte, error) { return readUpTo(path, 1<<30) }
+func ReadView(path string) ([]byte, error) { return ReadUpTo(path, 1<<30) }
 
-func readUpTo(path string, limit int) ([]byte, error) {
+// ReadUpTo is Read with another limit, which is whole MiB.
+func ReadUpTo(path string, limit int) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err

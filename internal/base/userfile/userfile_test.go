@@ -111,7 +111,7 @@ func FuzzNames(f *testing.F) {
 func FuzzFindBlock(f *testing.F) {
 	f.Add([]byte("text\r\n" + armour("PRIVATE KEY", []byte{1}) + armour("CERTIFICATE", []byte{2})))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		blocks, _ := findBlocks(data, "CERTIFICATE")
+		blocks, _ := Blocks(data, "CERTIFICATE")
 		for _, block := range blocks {
 			if !bytes.Equal(block.Bytes, data) && !strings.HasSuffix(block.Type, "CERTIFICATE") {
 				t.Fatalf("found a %q", block.Type)

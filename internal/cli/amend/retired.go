@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
@@ -62,29 +64,20 @@ func (c *Consortium) checkSigned(ctx context.Context, newest *policy.Policy, k *
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	unsignedAt := func(number int) ([]uint64, error) {
-		source, err := logclient.New(newest.Latest(number).URL, newest, c.http)
+	check := func(ctx context.Context, other int) error {
+		source, err := logclient.New(newest.Latest(other).URL, newest, c.http)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		return unsigned(ctx, source, newest, operator, k)
+		lacked, err := unsigned(ctx, source, newest, operator, k)
+		if len(lacked) > 0 {
+			return fmt.Errorf("window %d: %w", lacked[0], errUnsigned)
+		}
+		return err
 	}
-	others := newest.Members() &^ policy.Set(0).With(operator)
-	answers := make(chan error, others.Len())
-	for other := range others.All() {
-		go func() {
-			lacked, err := unsignedAt(other)
-			if len(lacked) > 0 {
-				err = fmt.Errorf("window %d: %w", lacked[0], errUnsigned)
-			}
-			answers <- err
-		}()
-	}
-	shown := 0
-	for range others.Len() {
-		if failure := <-answers; failure == nil {
+	others, shown := newest.Members()&^policy.Set(0).With(operator), 0
+	for _, failure := range pace.Hedge(ctx, slices.Collect(others.All()), 0, check) {
+		if failure == nil {
 			if shown++; shown > newest.Faults() {
 				return nil
 			}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -22,6 +21,7 @@ const callTimeout = 10 * time.Second
 // A Consortium is the way to the operators, and to the log that says which amendments
 // they have made.
 type Consortium struct {
+	Policy  *policy.Policy // as it was given
 	http    *http.Client
 	sources *logclient.Sources
 }
@@ -30,7 +30,7 @@ type Consortium struct {
 func Reach(p *policy.Policy, urls []string) (*Consortium, error) {
 	hc := logclient.NewHTTPClient()
 	sources, err := logclient.NewSources(urls, p, hc)
-	return &Consortium{http: hc, sources: sources}, err
+	return &Consortium{Policy: p, http: hc, sources: sources}, err
 }
 
 // Newest returns the newest policy that the log proves, also with [logclient.ErrUnsure].
@@ -96,11 +96,7 @@ func (c *Consortium) post(ctx context.Context, p *Proposal) (took policy.Set, re
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	errs := make([]error, len(p.Before.Operators))
-	var calls sync.WaitGroup
-	for i, o := range p.Before.Operators {
-		calls.Go(func() { errs[i] = client.NewOperator(o.URL, c.http).Amend(ctx, p.Amendment) })
-	}
-	calls.Wait()
+	pace.Each(p.Before.Operators, -1, func(i int, o policy.Operator) { errs[i] = client.NewOperator(o.URL, c.http).Amend(ctx, p.Amendment) })
 	for i, o := range p.Before.Operators {
 		if errs[i] == nil {
 			took = took.With(o.Number)

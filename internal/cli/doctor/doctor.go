@@ -6,9 +6,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/worker"
@@ -75,15 +75,11 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 		groups = append(groups, (*exam).stored)
 	}
 	findings := make([][]Finding, len(groups))
-	var wg sync.WaitGroup
-	for i, group := range groups {
-		wg.Go(func() {
-			e := exam{config: first.config, Identity: first.Identity, inForce: first.inForce}
-			group(&e, ctx)
-			findings[i] = e.findings
-		})
-	}
-	wg.Wait()
+	pace.Each(groups, -1, func(i int, group func(*exam, context.Context)) {
+		e := exam{config: first.config, Identity: first.Identity, inForce: first.inForce}
+		group(&e, ctx)
+		findings[i] = e.findings
+	})
 	return append(first.findings, slices.Concat(findings...)...)
 }
 

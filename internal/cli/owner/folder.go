@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // The files in a site's directory.
@@ -142,13 +143,7 @@ func (f *folder) write(file string, data []byte) error {
 }
 
 // sync makes the renames in the directory, or in one below it, last.
-func (f *folder) sync(sub string) error {
-	dir, err := os.Open(f.path(sub))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f *folder) sync(sub string) error { return disk.Disk(nil).SyncDir(f.path(sub)) }
 
 // checkTrusted refuses a directory in which another user could name the
 // programs that a renewal runs.

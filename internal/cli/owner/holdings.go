@@ -91,7 +91,7 @@ func Holdings(p *policy.Policy, dirs []string) (keys []logsearch.Key, err error)
 func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) (unread error) {
 	files, _ := fs.Glob(os.DirFS(f.dir), pattern) // The pattern is sound.
 	for _, file := range files {
-		c, err := userfile.Load(f.path(file), parseCertificate)
+		c, err := userfile.Load(f.path(file), userfile.Lantern)
 		if err == nil {
 			visit(c)
 		} else if !errors.Is(err, fs.ErrNotExist) { // A renewal may be running.
@@ -99,12 +99,4 @@ func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) (
 		}
 	}
 	return unread
-}
-
-func parseCertificate(data []byte) (*mtc.Certificate, error) {
-	der, err := userfile.Certificate(data)
-	if err != nil {
-		return nil, err
-	}
-	return mtc.ParseCertificate(der)
 }

@@ -137,7 +137,7 @@ func (i *storeInstaller) arrange(whole bool) (failures error) {
 				delete(unclaimed, dirs[n])
 			}
 		}
-		if dirs[n] != "" || i.now().Before(o.NotAfter) {
+		if dirs[n] != "" || i.localTime().Before(o.NotAfter) {
 			failures = errors.Join(failures, i.place(o, dirs[n]))
 		}
 	}
@@ -148,13 +148,6 @@ func (i *storeInstaller) arrange(whole bool) (failures error) {
 		}
 	}
 	return failures
-}
-
-func (i *storeInstaller) now() time.Time {
-	if i.Client.Now != nil {
-		return i.Client.Now()
-	}
-	return time.Now()
 }
 
 // place points a site at an offer's files. With no directory, it makes one.
@@ -229,7 +222,7 @@ func (i *storeInstaller) remove(dir string) error {
 		return err
 	}
 	if _, err := os.Lstat(to); err == nil {
-		to += i.now().UTC().Format("-20060102T150405")
+		to += i.localTime().UTC().Format("-20060102T150405")
 	}
 	if err := os.Rename(dir, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -241,7 +234,7 @@ func (i *storeInstaller) remove(dir string) error {
 
 // visitDue takes in the certificates that are new. It looks at every other site once after each close.
 func (i *storeInstaller) visitDue(ctx context.Context) error {
-	now, renewal := i.now(), Renewal{Options: i.Options, Reload: i.Reload, noWait: i.Follow}
+	now, renewal := i.localTime(), Renewal{Options: i.Options, Reload: i.Reload, noWait: i.Follow}
 	for dir, site := range i.sites {
 		if !now.Before(site.due) {
 			renewal.Dirs = append(renewal.Dirs, dir)

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
@@ -114,15 +112,7 @@ func (r *recovery) noteAll(ctx context.Context, dirs []string) {
 }
 
 func (r *recovery) eachSite(dirs []string, visit func(*site)) {
-	var group errgroup.Group
-	group.SetLimit(r.session.parallel)
-	for _, dir := range dirs {
-		group.Go(func() error {
-			visit(&site{session: r.session, folder: &folder{dir: dir}})
-			return nil
-		})
-	}
-	_ = group.Wait()
+	pace.Each(dirs, r.session.parallel, func(_ int, dir string) { visit(&site{session: r.session, folder: &folder{dir: dir}}) })
 }
 
 // resumes reads a site's settings and its note, and reports whether that is of the theft at hand.

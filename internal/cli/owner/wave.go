@@ -5,9 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -33,12 +32,7 @@ func (r *renewer) waves(ctx context.Context, dirs []string) {
 
 // run sees some sites through, or as many of those with work as can be locked at once.
 func (r *wave) run(ctx context.Context, dirs []string) {
-	var group errgroup.Group
-	group.SetLimit(r.fileShares.parallel)
-	for _, dir := range dirs {
-		group.Go(func() error { r.visit(ctx, dir); return nil })
-	}
-	_ = group.Wait()
+	pace.Each(dirs, r.fileShares.parallel, func(_ int, dir string) { r.visit(ctx, dir) })
 	r.obtain(ctx, only(r.visits, func(v *visit) bool { return v.order != nil }))
 	r.reloads.Wait()
 }

@@ -124,10 +124,7 @@ type Operator struct {
 func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, error) {
 	hc := logclient.NewHTTPClient()
 	defer hc.CloseIdleConnections()
-	newest, begun, err := newestPolicy(ctx, p, hc)
-	if err != nil {
-		return nil, err
-	}
+	newest, begun := newestPolicy(ctx, p, hc)
 	// The answers say whose turn it is, so until then both sets are asked.
 	var before, after *Report
 	var surveys errgroup.Group
@@ -196,18 +193,15 @@ func take(ctx context.Context, p, newest *policy.Policy, mirrors []string, hc *h
 
 // newestPolicy also reports whether every window before that policy's first is known to
 // be published. It leaves most of the time for the survey itself.
-func newestPolicy(ctx context.Context, p *policy.Policy, hc *http.Client) (_ *policy.Policy, begun bool, _ error) {
-	operators, err := logclient.NewSources(nil, p, hc)
-	if err != nil {
-		return nil, false, err
-	}
+func newestPolicy(ctx context.Context, p *policy.Policy, hc *http.Client) (_ *policy.Policy, begun bool) {
+	operators := logclient.Operators(p, hc)
 	patience := 2 * time.Second
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = time.Until(deadline) / 4
 	}
 	newest, _ := operators.Newest(ctx, patience) // silence is the survey's to report
 	published, _ := operators.Published(ctx, patience/2, newest.First())
-	return newest, published >= newest.First(), nil
+	return newest, published >= newest.First()
 }
 
 func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator) {

@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -208,7 +209,7 @@ func (s *state) save() error {
 		if err := os.Remove(s.path(domainsFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
-		if err := syncDir(s.dir); err != nil {
+		if err := disk.Disk(nil).SyncDir(s.dir); err != nil {
 			return err
 		}
 	}
@@ -247,19 +248,11 @@ func (s *state) commit() error {
 	if err != nil || bytes.Equal(data, s.onDisk) {
 		return err
 	}
-	if err := errors.Join(syncDir(s.path(seenDir)), maybe.WriteFile(s.path(placeFile), data, 0o600), syncDir(s.dir)); err != nil {
+	if err := errors.Join(disk.Disk(nil).SyncDir(s.path(seenDir)), maybe.WriteFile(s.path(placeFile), data, 0o600), disk.Disk(nil).SyncDir(s.dir)); err != nil {
 		return err
 	}
 	s.onDisk = data
 	return nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (s *state) appendSeen(batch uint64) error {
