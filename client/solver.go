@@ -192,6 +192,8 @@ type DNSHook struct {
 	Propagation time.Duration
 	// Parallel, if over 1, is for how many orders [Client.ObtainAll] runs the program at once.
 	// It must then be safe beside itself, and beside any other hook.
+	// It is off since hooks that edit a file are not. Set it for many sites and a hook that calls an API:
+	// 640 sites took 49 s in place of 1,280 (journal/decisions/renewing-many-sites.md).
 	Parallel int
 	// Output takes what the program prints; nil discards it.
 	Output io.Writer

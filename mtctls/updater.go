@@ -38,9 +38,13 @@ type Options struct {
 	// StateFile, if set, keeps the view across restarts, so that a restart is
 	// not a rollback. Processes may share it: they take turns by a file beside
 	// it, whose name adds ".lock".
+	// It is off since a library cannot choose a path. Set it wherever there is a disk
+	// (journal/decisions/switches.md).
 	StateFile string
 	// MaxAge, if set, is how long the view may lack a batch that has closed, with its revocations.
 	// After that no certificate is accepted until a source answers. The error wraps [verify.ErrWindowTooOld].
+	// It is off so that an outage of the log takes no site down. Set it where a missed revocation
+	// is worse than that (journal/decisions/one-dialer.md).
 	MaxAge time.Duration
 	// HTTP makes the calls; nil means a client that follows no redirect. It must
 	// not itself depend on the Updater's verifier.

@@ -73,11 +73,15 @@ type Policy struct {
 	CAAIdentities []string
 	// SharedURL is the base URL of the consortium's own name, under which every operator serves
 	// ACME. It may be empty. See [Policy.SharedURLs].
+	// Stock clients then outlive the loss of an operator. It is off since the operators must run that
+	// name's DNS together: set it once they do (journal/decisions/one-name.md).
 	SharedURL string
 	// Instant lets relying parties trust a slice, and so a certificate before its
 	// batch has closed. Without it only signatures on windows count.
 	Instant bool
 	// MTCDraft is the draft that entries of format 3 follow. The default is 5.
+	// Draft 9 is for verifiers that have moved on to it. Go 1.26 cannot parse its certificates, so wait
+	// until the sites' servers and clients can (journal/decisions/format-3.md).
 	MTCDraft mtc.Draft
 	// Operators is in ascending order of Number. An amendment may leave up to f seats empty.
 	Operators []Operator

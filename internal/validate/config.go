@@ -54,9 +54,10 @@ type Config struct {
 	// Operator is the operator's own number, which no file sets. The others' hosts test its network.
 	Operator int `toml:"-"`
 
-	// AllowRanges are private or reserved ranges that sites may be in. For labs.
+	// AllowRanges are private or reserved ranges that sites may be in. For labs: anywhere else it lets strangers
+	// aim the validator at the operator's own network (journal/decisions/switches.md).
 	AllowRanges []netip.Prefix `toml:"allow_ranges,omitempty"`
-	// HTTPPort and HTTPSPort stand in for ports 80 and 443. For labs.
+	// HTTPPort and HTTPSPort stand in for ports 80 and 443. For labs: any user of a host can listen on another port.
 	HTTPPort  int `toml:"http_port,omitempty"`
 	HTTPSPort int `toml:"https_port,omitempty"`
 }

@@ -61,7 +61,8 @@ func (e *exam) note(level Level, subject string, detail any, fix string) {
 }
 
 // Examine checks the installation whose configuration is at path. If quick
-// is set, it does not read the stored data.
+// is set, it does not read the stored data. That saves minutes on a full disk, and is off
+// since it misses damage: use it after a change of configuration (journal/decisions/switches.md).
 func Examine(ctx context.Context, path string, quick bool) []Finding {
 	var first exam
 	if !first.files(ctx, path) {

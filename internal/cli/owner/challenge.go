@@ -24,7 +24,7 @@ type Challenge struct {
 	WebRoot    string             `toml:"webroot,omitempty"`
 	DNSHook    string             `toml:"dns_hook,omitempty"`
 	DNSWait    *tomlfile.Duration `toml:"dns_wait"` // nil for the default
-	// DNSParallel is for how many sites the hook may run at once.
+	// DNSParallel is for how many sites the hook may run at once. See [client.DNSHook] for when to set it.
 	DNSParallel int  `toml:"dns_parallel,omitempty"`
 	DNSPersist  bool `toml:"dns_persist,omitempty"`
 }

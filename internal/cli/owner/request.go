@@ -26,6 +26,8 @@ type Job struct {
 	// is the directory's own, which is made on first use. So is the Account.
 	CSR, Key, Account string
 	// NewKey replaces the directory's own key, now and at each renewal.
+	// A copied key is then good only until its certificate ends. It is off since whatever pins the key
+	// would break: set it if nothing does (journal/decisions/renewal.md).
 	NewKey bool
 	// Reload is a shell command that has the server read its files again.
 	Reload string

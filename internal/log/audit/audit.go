@@ -53,6 +53,8 @@ type Options struct {
 	// Certificate, if set, is the one entry to check.
 	Certificate *mtc.Certificate
 	// SkipTiles leaves out the tlog-tiles, which take a request each.
+	// They are most of a full audit's half hour. It is off since stock tools read them, and nothing else
+	// checks them: use it for frequent audits between full ones (journal/decisions/auditing-a-dense-log.md).
 	SkipTiles bool
 
 	// Witnesses, if set, must have cosigned each source's log. The references serve their cosignatures.

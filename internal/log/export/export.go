@@ -49,6 +49,8 @@ type Options struct {
 	Dir string
 	// Gzip writes entry tiles compressed, as NAME.gz. The web server must then
 	// serve those as NAME, with Content-Encoding: gzip.
+	// An entry then takes 100 bytes and not 270. It is off since few web servers do that unasked: use it with
+	// one that does, as nginx can (journal/decisions/switches.md).
 	Gzip bool
 	// NotHeld, if set, is told of the expired batches whose entries the export lacks, though the store has not pruned them.
 	NotHeld func(batches []uint64)

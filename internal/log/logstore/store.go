@@ -59,6 +59,8 @@ var (
 type Config struct {
 	// RetainBatches is how many of the newest batches keep their entries: 0
 	// for all, or else at least one window's worth.
+	// It bounds the disk that the log takes. It is off since nobody can audit entries that all have pruned:
+	// set it where the disk is short and others keep the whole log (journal/decisions/switches.md).
 	RetainBatches uint64    `toml:"retain_batches"`
 	Disk          disk.Disk `toml:"-"`
 	// ProofMemory is the bytes of opened bundles that Prove keeps, and about what it

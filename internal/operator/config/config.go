@@ -45,6 +45,8 @@ type Config struct {
 	// NextKeys is a second key file, whose keys an amendment is to put in place of the first's.
 	NextKeys string `toml:"next_keys,omitempty"`
 	// Witnesses is a policy file of outside witnesses, which are asked to cosign the log's checkpoints.
+	// Readers who demand them cannot be shown a fork. It is off since each witness must first agree to
+	// follow the log: set it once some have (journal/decisions/outside-witnesses.md).
 	Witnesses string `toml:"witnesses,omitempty"`
 
 	Listen Listen `toml:"listen"`
@@ -74,13 +76,18 @@ type Listen struct {
 	Public string `toml:"public"`
 	// Consortium serves what Public does, at addresses to which only the consortium's name leads. They refuse
 	// connections while the operator has stepped aside.
+	// Stock clients then move to another door. It is off since it needs addresses of its own: set it if the
+	// policy has a shared URL (journal/decisions/stepping-aside.md).
 	Consortium []string `toml:"consortium,omitempty"`
 	// Peer serves the other operators.
 	Peer string `toml:"peer"`
 	// Admin serves metrics, status and profiles to anyone who can connect.
+	// So it is off until it is given a private address, which every operator should do (journal/decisions/switches.md).
 	Admin string `toml:"admin,omitempty"`
 	// TrustedProxies are the reverse proxies before Public whose X-Forwarded-For
 	// header names a request's source.
+	// Without it all their clients share one source's limits. It is off since anyone can write that
+	// header: set it behind a proxy (journal/decisions/switches.md).
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	// MemoryMiB is Public's budget for connections, bodies and answers. Zero
 	// takes the operator's default.

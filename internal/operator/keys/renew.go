@@ -26,6 +26,8 @@ func (k *Keys) WithNewCosignKey() *Keys { return FromSeeds(Generate().cosignSeed
 
 // WithAgentKey returns k's peer key with a cosigning key of the agent at socket: the one that
 // has the fingerprint, or its only one. If that is k's own, it is bound as k is.
+// A break-in at the operator can then use that key but not copy it. It is not the default since the agent is
+// one more service that must be up: use it in production (journal/decisions/a-key-in-an-agent.md).
 func (k *Keys) WithAgentKey(socket, fingerprint string) (*Keys, error) {
 	if strings.ContainsAny(socket, "\r\n") {
 		return nil, fmt.Errorf("the agent's path %q has a line break", socket)
