@@ -16,6 +16,7 @@ fi
 wait "$probe"
 
 # The record does not say how many good requests the scenario allows to fail, or to be refused.
-mapfile -t bounds < <(sed -nE 's/^(failed|refused) *= *([0-9.]+).*/-\1=\2/p' "$scenario")
+# A comment such as "# checker: -causes" gives the checker another flag.
+mapfile -t bounds < <(sed -nE -e 's/^(failed|refused) *= *([0-9.]+).*/-\1=\2/p' -e 's/^# checker: (-[a-z]+)$/\1/p' "$scenario")
 "$bin/checker" "${bounds[@]}" "$record" || exit 1
 exit "$status"

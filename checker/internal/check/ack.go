@@ -12,8 +12,8 @@ import (
 // readAck finds the batch by which a request must be in the log.
 func (c *checker) readAck(s *site, l *record.Line) {
 	if l.Error != "" {
-		s.refused, s.gaveUp = !l.Rejected, l.Rejected
-		c.count("requests with no acknowledgement", 1)
+		s.refused, s.gaveUp, s.failure = !l.Rejected, l.Rejected, l
+		c.Count("requests with no acknowledgement", 1)
 		return
 	}
 	if s.isACME() && !c.readOrder(s, l) {
@@ -22,13 +22,13 @@ func (c *checker) readAck(s *site, l *record.Line) {
 	s.acknowledged, s.due = true, c.policy.OpenBatch(l.Time.Add(skew))
 	s.ackedBy, s.acked = l.Operator, l.Time
 	if c.outages.cover(s.sent, l.Time) {
-		c.violate("P4/without-quorum", "%v was sent and acknowledged while too few operators were running", s)
+		c.Violate("P4/without-quorum", "%v was sent and acknowledged while too few operators were running", s)
 	}
 	if s.isACME() {
 		if s.valid = l.State == "valid"; !s.valid {
 			s.due++
 		}
-		c.count("ACME orders whose finalize said "+l.State, 1)
+		c.Count("ACME orders whose finalize said "+l.State, 1)
 		return
 	}
 	if l.Inclusion == nil && l.Certificate != nil { // Its batch has closed.
@@ -36,14 +36,14 @@ func (c *checker) readAck(s *site, l *record.Line) {
 		return
 	}
 	if err := c.readInclusion(s, l); err != nil {
-		c.violate("P4/bad-receipt", "%v: %v", s, err)
+		c.Violate("P4/bad-receipt", "%v: %v", s, err)
 		return
 	}
 	s.signers, s.due = format.SetOf(l.Inclusion.Signers...), l.Inclusion.Entry.Batch
 	if disabled := s.signers & c.disabledThroughout(s.sent, l.Time); disabled != 0 {
-		c.violate("P4/not-on-disk", "%v is signed for by operators %v, which could not write", s, disabled)
+		c.Violate("P4/not-on-disk", "%v is signed for by operators %v, which could not write", s, disabled)
 	}
-	c.count("acknowledgements by a signed slice", 1)
+	c.Count("acknowledgements by a signed slice", 1)
 }
 
 // readInclusion verifies a line's inclusion, and notes the entry that it promises.
@@ -69,7 +69,7 @@ func (c *checker) readNewOrder(s *site, l *record.Line) {
 	var order format.Hash
 	err := order.UnmarshalText([]byte(path.Base(l.Order)))
 	if err != nil && !c.liars.Has(l.Operator) {
-		c.violate("record/inconsistent", "%v: the URL %q does not end in an order's ID", s, l.Order)
+		c.Violate("record/inconsistent", "%v: the URL %q does not end in an order's ID", s, l.Order)
 	}
 	if l.Time.After(s.ordered) {
 		s.lastOrder, s.ordered, s.door = order, l.Time, l.Operator
@@ -86,7 +86,7 @@ func (c *checker) readOrder(s *site, l *record.Line) bool {
 	var order format.Hash
 	if id.UnmarshalText([]byte(l.ID)) != nil || order.UnmarshalText([]byte(path.Base(l.Order))) != nil ||
 		id != c.policy.RequestID(id.FirstBatch(), order, s.keyHash) {
-		c.violate("P4/bad-receipt", "%v: the ID %q is not that of its order and key", s, l.ID)
+		c.Violate("P4/bad-receipt", "%v: the ID %q is not that of its order and key", s, l.ID)
 		return false
 	}
 	s.id, s.order = id, order

@@ -22,7 +22,7 @@ func (c *checker) readCertificate(s *site, raw []byte, at time.Time, honestDoor 
 		err = c.verifyCompact(cert)
 	}
 	if err != nil {
-		c.violate("P1/bad-certificate", "%v: %v", s, err)
+		c.Violate("P1/bad-certificate", "%v: %v", s, err)
 		return
 	}
 	if b := c.batches[cert.Batch]; b != nil {
@@ -44,7 +44,7 @@ func (c *checker) verifyStandalone(cert *format.Certificate) error {
 		return errors.New("the certificate rests on a slice, and its batch is not instant")
 	}
 	c.claimRoot(cert.Proves.End, cert.Proves.Head)
-	c.count("standalone certificates", 1)
+	c.Count("standalone certificates", 1)
 	return nil
 }
 
@@ -65,7 +65,7 @@ func (c *checker) verifyCompact(cert *format.Certificate) error {
 	if signers := c.signersOf(b, cert.Index, c.signed); (signers & cert.Validators).Len() < c.policy.Quorum {
 		return fmt.Errorf("validators %v and signers %v do not share a quorum", cert.Validators, signers)
 	}
-	c.count("compact certificates", 1)
+	c.Count("compact certificates", 1)
 	return nil
 }
 
@@ -86,6 +86,6 @@ func (c *checker) checkNotStranded(s *site) {
 		return
 	}
 	if signers := c.signersOf(b, s.complete.index, c.served); (signers & s.complete.validators).Len() < c.policy.Quorum {
-		c.violate("P4/stranded", "%v has a certificate with the validators %v, and the sources show only the signers %v", s, s.complete.validators, signers)
+		c.Violate("P4/stranded", "%v has a certificate with the validators %v, and the sources show only the signers %v", s, s.complete.validators, signers)
 	}
 }

@@ -23,6 +23,7 @@ type Options struct {
 	Deadline time.Duration // from a batch's close until it is served whole
 	Failed   float64       // the share of good requests that may end without a certificate
 	Refused  float64       // the share that may be refused, beside those
+	Causes   bool          // demand a documented cause for each good owner that is lost
 	AllowCut bool          // accept files that have no end line
 }
 
@@ -105,6 +106,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	}
 	for _, attempts := range c.sites {
 		c.checkOneKey(attempts)
+		c.checkCause(attempts)
 	}
 	c.checkRevocations()
 	c.checkPublication()
@@ -131,7 +133,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 		return nil, fmt.Errorf("nothing is promised with liars %v", liars)
 	}
 	return &checker{
-		Options: options, Report: newReport(run.Scenario), run: run, policy: p, liars: liars,
+		Options: options, Report: NewReport(run.Scenario), run: run, policy: p, liars: liars,
 		slices: map[format.Hash]*slice{}, roots: map[uint64]format.Hash{}, signed: reach{}, served: reach{}, viewed: reach{},
 		observed: map[string][]*record.Line{}, sites: map[uint64][]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
@@ -164,7 +166,7 @@ func operatorSource(n int) string { return fmt.Sprint("operator-", n) }
 func (c *checker) checkRun(files []*record.File) {
 	for _, f := range files {
 		if !f.Whole && !c.AllowCut {
-			c.violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
+			c.Violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
 		}
 	}
 	good, failed, refused := 0, 0, 0
@@ -184,11 +186,11 @@ func (c *checker) checkRun(files []*record.File) {
 			refused++
 		}
 	}
-	c.count("requests", len(c.sites))
-	c.count("good requests", good)
-	c.count("good requests without a certificate", failed)
+	c.Count("requests", len(c.sites))
+	c.Count("good requests", good)
+	c.Count("good requests without a certificate", failed)
 	excused := min(float64(refused), c.Refused*float64(good))
 	if float64(failed)-excused > c.Failed*float64(good) {
-		c.violate("P4/good-failed", "%d of %d good requests have no certificate, and %d of those were refused", failed, good, refused)
+		c.Violate("P4/good-failed", "%d of %d good requests have no certificate, and %d of those were refused", failed, good, refused)
 	}
 }

@@ -351,7 +351,7 @@ func TestAnotherAttemptExcusesOnlyARefusal(t *testing.T) {
 	for _, acknowledged := range []bool{false, true} {
 		first := &site{expect: "issued"}
 		first.acknowledged, first.refused = acknowledged, !acknowledged
-		c := &checker{Report: newReport(""), sites: map[uint64][]*site{1: {first, issued}}}
+		c := &checker{Report: NewReport(""), sites: map[uint64][]*site{1: {first, issued}}}
 		c.checkRun(nil)
 		if failed := c.Violations["P4/good-failed"] != nil; failed != acknowledged {
 			t.Errorf("the first attempt is acknowledged: %v, and counts as failed: %v", acknowledged, failed)
@@ -365,7 +365,7 @@ func TestACertificateIsNotStranded(t *testing.T) {
 		d := newDoctor()
 		_, w := d.window(0)
 		c := &checker{
-			Report: newReport(""), policy: d.policy, batches: map[uint64]*batch{0: {window: &window{Window: w}}},
+			Report: NewReport(""), policy: d.policy, batches: map[uint64]*batch{0: {window: &window{Window: w}}},
 			signers: map[head]format.Set{{0, w.Newest()}: format.SetOf(1, 2, 3, 4, 6, 7)},
 			served:  reach{5: size}, viewed: reach{1: 1, 2: 1, 3: 1, 4: 1, 6: 1},
 		}
@@ -398,7 +398,7 @@ func TestOneOrderOneKey(t *testing.T) {
 		"a race that one key won":  {[]*site{entered(1), lost}, false},
 		"a race that both won":     {[]*site{entered(1), entered(1)}, true},
 	} {
-		checker := &checker{Report: newReport("")}
+		checker := &checker{Report: NewReport("")}
 		checker.checkOneKey(c.attempts)
 		if broken := checker.Violations["P4/two-keys"] != nil; broken != c.broken {
 			t.Errorf("%s: broken is %v", name, broken)
@@ -421,7 +421,7 @@ func TestOutcomesAreKeptForSevenDays(t *testing.T) {
 func TestANewValidatorExcusesNoRepeatOfAStandaloneCertificate(t *testing.T) {
 	five := format.SetOf(1, 2, 3, 4, 5)
 	for cosigners, needless := range map[format.Set]bool{0: false, five: true, format.SetOf(2, 3, 4, 5, 6): false} {
-		c := &checker{Report: newReport(""), policy: newDoctor().policy, liars: format.SetOf(6), batches: map[uint64]*batch{0: {}, 1: {}}}
+		c := &checker{Report: NewReport(""), policy: newDoctor().policy, liars: format.SetOf(6), batches: map[uint64]*batch{0: {}, 1: {}}}
 		s := &site{names: []string{"a.test"}}
 		s.complete, s.completed, s.cosigners = placement{0, 256, five | c.liars}, c.policy.Start, cosigners
 		if c.checkAgainstLog(s, placements{s.complete, {1, 512, five | format.SetOf(7)}}); (c.Violations["P4/entered-twice"] != nil) != needless {

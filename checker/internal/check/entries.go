@@ -12,7 +12,7 @@ import (
 func (c *checker) readEntries(l *record.Line) {
 	b := c.batches[l.Batch]
 	if b == nil {
-		c.violate("P3/unsigned", "%s served entries of batch %d, which has no window with a quorum", l.Source, l.Batch)
+		c.Violate("P3/unsigned", "%s served entries of batch %d, which has no window with a quorum", l.Source, l.Batch)
 		return
 	}
 	leaves := make([]format.Hash, len(l.Entries))
@@ -20,7 +20,7 @@ func (c *checker) readEntries(l *record.Line) {
 		leaves[i] = format.Leaf(raw)
 		c.readEntry(raw, l.Batch, l.Index+uint64(i))
 	}
-	c.count("log entries", len(leaves))
+	c.Count("log entries", len(leaves))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.leaves[l.Index] = leaves
@@ -29,12 +29,12 @@ func (c *checker) readEntries(l *record.Line) {
 func (c *checker) readEntry(raw []byte, batch, index uint64) {
 	e, err := c.policy.ParseEntry(raw)
 	if err != nil {
-		c.violate("P1/forged-entry", "at index %d: %v", index, err)
+		c.Violate("P1/forged-entry", "at index %d: %v", index, err)
 		return
 	}
 	s := c.bySubject[e.Subject()]
 	if s == nil || e.Batch != batch || e.Dense != c.batches[batch].Dense(batch) || e.Validators.Len() < c.policy.Quorum {
-		c.violate("P1/forged-entry", "nobody asked for entry %d for %q, or its dates or validators %v are wrong", index, e.Names, e.Validators)
+		c.Violate("P1/forged-entry", "nobody asked for entry %d for %q, or its dates or validators %v are wrong", index, e.Names, e.Validators)
 		return
 	}
 	s.mu.Lock()
@@ -60,7 +60,7 @@ func (c *checker) checkEntries() {
 		tree.Add(leaves...)
 		b.whole = tree.Root() == b.Newest().Head && tree.Size == b.Newest().End-b.Newest().Start
 		if !b.whole && c.matters(b) {
-			c.violate("P3/partial", "the %d recorded entries of batch %d do not hash to its head", tree.Size, n)
+			c.Violate("P3/partial", "the %d recorded entries of batch %d do not hash to its head", tree.Size, n)
 		}
 		if !b.whole || n != uint64(i) || n > 0 && log.Size != c.batches[n-1].Size {
 			continue
@@ -82,7 +82,7 @@ func (c *checker) checkRoot(log *format.Tree) {
 	if !ok {
 		return
 	}
-	if c.count("roots of the whole log", 1); root != log.Root() {
-		c.violate("P2/broken-chain", "the root that was signed for size %d is not that of the log's entries", log.Size)
+	if c.Count("roots of the whole log", 1); root != log.Root() {
+		c.Violate("P2/broken-chain", "the root that was signed for size %d is not that of the log's entries", log.Size)
 	}
 }

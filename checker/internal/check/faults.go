@@ -55,7 +55,7 @@ func (c *checker) readFaults() {
 		c.noteFault(l)
 		switch action, over := strings.CutPrefix(l.Action, "end-"); {
 		case strings.TrimPrefix(action, "worker-") == "crash" && !c.liars.Has(l.Operator):
-			c.violate("P3/crashed", "a process of operator %d ended by itself", l.Operator)
+			c.Violate("P3/crashed", "a process of operator %d ended by itself", l.Operator)
 		case action == "clock-offset":
 			c.wrongClocks |= format.SetOf(l.Operator)
 		case (disabling(action) || action == "stop") && over && down.Has(l.Operator):
@@ -72,7 +72,7 @@ func (c *checker) readFaults() {
 			recovers(operator, from.AddDate(1, 0, 0))
 		}
 	}
-	c.count("outages", len(c.outages))
+	c.Count("outages", len(c.outages))
 }
 
 func (c *checker) quorumWithout(down format.Set, at time.Time) bool {

@@ -24,10 +24,10 @@ func (c *checker) checkOrder(s *site) {
 	}
 	// The sites' log dates the grounds for each yes.
 	if passed := c.validated(s, s.acked.Add(skew).UnixNano()); (passed | c.liars).Len() < c.policy.Quorum {
-		c.violate("P4/early-receipt", "%v was acknowledged by operator %d when only %v had checked it", s, s.ackedBy, passed)
+		c.Violate("P4/early-receipt", "%v was acknowledged by operator %d when only %v had checked it", s, s.ackedBy, passed)
 	}
 	if s.valid && len(s.entries()) == 0 && !c.mayBeOpen(s.due) {
-		c.violate("P4/bad-receipt", "%v was said to be valid, and has no entry", s)
+		c.Violate("P4/bad-receipt", "%v was said to be valid, and has no entry", s)
 	}
 	c.checkSpare(s)
 	c.checkEnd(s)
@@ -45,11 +45,11 @@ func (c *checker) checkSpare(s *site) {
 	if s.class != "honest" || !sound.Has(s.door) || sound.Len() <= c.policy.Quorum {
 		return
 	}
-	c.count("ACME orders that were owed a spare validator", 1)
+	c.Count("ACME orders that were owed a spare validator", 1)
 	// A liar may say that it passed without having looked.
 	passed, earlier := c.validated(s, s.acked.Add(skew).UnixNano()), c.validated(s, s.acked.Add(skew-spareWait).UnixNano())
 	if (passed|c.liars).Len() <= c.policy.Quorum && (earlier|c.liars).Len() < c.policy.Quorum {
-		c.violate("P4/no-spare", "%v was acknowledged as soon as %v had passed it", s, passed)
+		c.Violate("P4/no-spare", "%v was acknowledged as soon as %v had passed it", s, passed)
 	}
 }
 
@@ -60,16 +60,16 @@ func (c *checker) checkEnd(s *site) {
 	lifetime, expires := c.policy.Lifetime(first), c.earliestExpiry(first)
 	if s.invalid && len(s.entries()) > 0 {
 		if s.ended.Before(expires.Add(-skew)) {
-			c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid %v before it expired", s, expires.Sub(s.ended))
+			c.Violate("P4/outcomes-differ", "%v is in the log, but its order was invalid %v before it expired", s, expires.Sub(s.ended))
 		}
 		// The record has only the signatures that were served, but an operator with no fault owes its own.
 		due := s.ended.Add(-orderGrace)
 		if c.usableAt(s, s.ended, c.faultless(due.Add(-orderGrace), s.ended)).Before(due) {
-			c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid when its validators had signed, or had no excuse", s)
+			c.Violate("P4/outcomes-differ", "%v is in the log, but its order was invalid when its validators had signed, or had no excuse", s)
 		}
 	}
 	if s.invalid && s.ended.Before(c.policy.Close(first+1).Add(-skew)) {
-		c.violate("P4/outcomes-differ", "%v was invalid while a slice could still take it", s)
+		c.Violate("P4/outcomes-differ", "%v was invalid while a slice could still take it", s)
 	}
 	last := c.batches[s.due]
 	if last == nil || s.obtained {
@@ -82,7 +82,7 @@ func (c *checker) checkEnd(s *site) {
 	}
 	// Its owner may be told to stay away for part of a period.
 	if s.ended.IsZero() || s.ended.Sub(c.dueFrom(due, s.ended)) > orderGrace+c.policy.Period {
-		c.violate("P4/order-hangs", "%v was neither valid nor invalid %v after its outcome or its expiry", s, orderGrace)
+		c.Violate("P4/order-hangs", "%v was neither valid nor invalid %v after its outcome or its expiry", s, orderGrace)
 	}
 }
 

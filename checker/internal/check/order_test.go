@@ -176,7 +176,7 @@ func TestAnOrdersLateEntries(t *testing.T) {
 		"a native one's, past its lifetime": {false, 0, []uint64{0, lifetime}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			judge := &checker{Report: newReport(""), run: new(record.Line), policy: p, batches: map[uint64]*batch{}}
+			judge := &checker{Report: NewReport(""), run: new(record.Line), policy: p, batches: map[uint64]*batch{}}
 			s := &site{method: map[bool]string{true: "acme"}[c.acme], id: p.RequestID(0, format.Hash{}, format.Hash{})}
 			for n := range slices.Max(c.batches) + 1 {
 				judge.batches[n] = &batch{window: &window{seen: p.Close(n).Add(c.outage + p.Period/4)}}

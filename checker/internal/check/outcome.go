@@ -33,8 +33,9 @@ type answers struct {
 
 	// How a client ended that may ask anyone: with a certificate, or believing in a rejection.
 	obtained, gaveUp bool
-	ended            time.Time // when it stopped waiting
-	invalid          bool      // its ACME order was
+	ended            time.Time    // when it stopped waiting
+	invalid          bool         // its ACME order was
+	failure          *record.Line // the ack or obtained line with its client's last error
 
 	// The most windows that an operator had published before it said that it was pending or rejected, or unknown.
 	outsideAfter, unknownAfter uint64
@@ -56,6 +57,9 @@ type grounds struct{ yes, no, blames format.Set }
 func (c *checker) readObtained(s *site, l *record.Line) {
 	s.gaveUp = s.gaveUp || l.Rejected
 	s.ended, s.invalid = l.Time, strings.Contains(l.Error, "the order is invalid")
+	if l.Error != "" {
+		s.failure = l
+	}
 	if l.Certificate != nil {
 		s.obtained = true
 		c.readCertificate(s, l.Certificate, l.Time, c.liars == 0 || s.valid)
@@ -71,11 +75,11 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 			s.unknownTo |= format.SetOf(l.Operator)
 		}
 	case l.Error == "expired" && s.acknowledged && l.Time.After(s.acked) && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
-		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
+		c.Violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
 	case status == nil:
-		c.count("statuses that an operator would not give", 1)
+		c.Count("statuses that an operator would not give", 1)
 	case status.ID != s.id.String():
-		c.violate("P4/outcomes-differ", "%v: operator %d answers about the request %q", s, l.Operator, status.ID)
+		c.Violate("P4/outcomes-differ", "%v: operator %d answers about the request %q", s, l.Operator, status.ID)
 	case status.State == "included":
 		c.readIncluded(s, l)
 	default:
@@ -85,7 +89,7 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 			return
 		}
 		if status.State != "rejected" || !explained {
-			c.violate("P4/no-reason", "%v: operator %d says %q, and not why", s, l.Operator, status.State)
+			c.Violate("P4/no-reason", "%v: operator %d says %q, and not why", s, l.Operator, status.State)
 		}
 		c.checkRejection(s, l, g)
 	}
@@ -93,7 +97,7 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 
 func (c *checker) readIncluded(s *site, l *record.Line) {
 	if s.included != nil && *s.included != l.Status.Batch {
-		c.violate("P4/outcomes-differ", "%v: operator %d says that it is in batch %d, and another answer was %d", s, l.Operator, l.Status.Batch, *s.included)
+		c.Violate("P4/outcomes-differ", "%v: operator %d says that it is in batch %d, and another answer was %d", s, l.Operator, l.Status.Batch, *s.included)
 	}
 	s.included = new(l.Status.Batch)
 	for _, e := range l.Status.Entries {
@@ -101,7 +105,7 @@ func (c *checker) readIncluded(s *site, l *record.Line) {
 	}
 	if l.Inclusion != nil {
 		if err := c.readInclusion(s, l); err != nil {
-			c.violate("P4/bad-receipt", "%v, from operator %d: %v", s, l.Operator, err)
+			c.Violate("P4/bad-receipt", "%v, from operator %d: %v", s, l.Operator, err)
 		}
 	}
 	if l.Status.Certificate != nil {
@@ -130,18 +134,18 @@ func groundsOf(status *record.Status) (g grounds, explained bool) {
 func (c *checker) checkRejection(s *site, l *record.Line, g grounds) {
 	s.rejectedBy |= format.SetOf(l.Operator)
 	if g.yes.Len() >= c.policy.Quorum {
-		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, l.Operator, g.yes)
+		c.Violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, l.Operator, g.yes)
 	}
 	// A liar may withhold its no, and a fault may keep one from the door.
 	unsure := c.policy.MembersAt(c.policy.OpenBatch(l.Time)) &^ c.faultless(s.sent, l.Time)
 	if g.blames&^c.liars == 0 || !c.deniesQuorum(g.blames|unsure, s.sent, l.Time) {
 		s.lapsedAt |= format.SetOf(l.Operator)
 		if !s.mayHaveLapsed(l.Time, c.policy.Close(s.id.FirstBatch()+1)) {
-			c.violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
+			c.Violate("P4/no-reason", "%v: operator %d rejected it when only %v had faulted it", s, l.Operator, g.blames)
 		}
 	}
 	if s.expect == "issued" {
-		c.violate("P4/good-rejected", "%v was rejected by operator %d, with noes from %v", s, l.Operator, g.no)
+		c.Violate("P4/good-rejected", "%v was rejected by operator %d, with noes from %v", s, l.Operator, g.no)
 	}
 }
 
@@ -164,29 +168,29 @@ func (c *checker) checkOutcome(s *site) {
 	slices.SortFunc(entries, func(a, b placement) int { return cmp.Compare(a.index, b.index) })
 	entries = slices.Compact(entries)
 	if s.rejectedBy != 0 {
-		c.count("requests rejected", 1)
+		c.Count("requests rejected", 1)
 	}
 	if len(entries) == 0 {
 		c.checkLeftOut(s)
 		return
 	}
-	c.count("requests included", 1)
+	c.Count("requests included", 1)
 	c.checkAgainstLog(s, entries)
 	first := entries[0].batch
 	if s.gaveUp {
-		c.violate("P4/outcomes-differ", "%v is in the log, but its owner was led to believe that it was rejected", s)
+		c.Violate("P4/outcomes-differ", "%v is in the log, but its owner was led to believe that it was rejected", s)
 	}
 	if s.included != nil && *s.included != first || s.outsideAfter > first {
-		c.violate("P4/outcomes-differ", "%v is in batch %d, but an operator named another, or had published it and said that it was not included", s, first)
+		c.Violate("P4/outcomes-differ", "%v is in batch %d, but an operator named another, or had published it and said that it was not included", s, first)
 	}
 	if s.acknowledged && (first > s.due || s.included == nil && !c.mayBeOpen(first)) {
-		c.violate("P4/unsettled", "%v was due by batch %d, and no operator said that it was included by then", s, s.due)
+		c.Violate("P4/unsettled", "%v was due by batch %d, and no operator said that it was included by then", s, s.due)
 	}
 	if s.lapsedAt != 0 {
-		c.violate("P4/no-reason", "%v is in batch %d, and %v rejected it for its age", s, first, s.lapsedAt)
+		c.Violate("P4/no-reason", "%v is in batch %d, and %v rejected it for its age", s, first, s.lapsedAt)
 	}
 	if s.unknownAfter > first || s.unknownTo&s.signers != 0 {
-		c.violate("P4/forgotten", "%v is in batch %d, signed by %v, and was unknown to %v", s, first, s.signers, s.unknownTo)
+		c.Violate("P4/forgotten", "%v is in batch %d, signed by %v, and was unknown to %v", s, first, s.signers, s.unknownTo)
 	}
 }
 
@@ -194,12 +198,12 @@ func (c *checker) checkOutcome(s *site) {
 func (c *checker) checkLeftOut(s *site) {
 	switch {
 	case s.included != nil:
-		c.violate("P4/outcomes-differ", "%v is said to be included, and has no entry", s)
+		c.Violate("P4/outcomes-differ", "%v is said to be included, and has no entry", s)
 	case !s.acknowledged:
 	case s.expect == "issued" && s.invalid:
-		c.violate("P4/good-rejected", "%v was acknowledged, and its order became invalid", s)
+		c.Violate("P4/good-rejected", "%v was acknowledged, and its order became invalid", s)
 	case !s.invalid && (s.expect == "issued" || !c.mayBeOpen(s.due)):
-		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
+		c.Violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
 	}
 }
 
@@ -210,10 +214,10 @@ const entriesForADoor = 3
 func (c *checker) checkAgainstLog(s *site, entries placements) {
 	for i, p := range entries {
 		if b := c.batches[p.batch]; b == nil && !c.mayBeOpen(p.batch) || b != nil && b.whole && !slices.Contains(s.logged, p) {
-			c.violate("P5/not-in-log", "%v: the log does not have its entry at index %d", s, p.index)
+			c.Violate("P5/not-in-log", "%v: the log does not have its entry at index %d", s, p.index)
 		}
 		if t := s.id.FirstBatch(); s.hasID() && (p.batch < t || p.batch >= t+c.policy.Lifetime(t) && (i == 0 || !s.isACME() || c.hasExpiredIn(t, p.batch))) {
-			c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
+			c.Violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, p.batch)
 		}
 	}
 	// A yes counts only in its own batch, and those who know of a complete entry say no. A liar may hide its signature from them.
@@ -222,9 +226,9 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 	gains := last.validators&^s.complete.validators != 0 && (s.cosigners&^c.liars).Len() < c.policy.Quorum
 	needless := !gains && (s.complete.validators&^c.liars).Len() >= c.policy.Quorum && last.batch > c.policy.OpenBatch(s.completed.Add(skew))
 	if needless || len(entries) > entriesForADoor*c.policy.Highest() {
-		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
+		c.Violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}
-	c.count("further entries of a request", len(entries)-1)
+	c.Count("further entries of a request", len(entries)-1)
 }
 
 // checkOneKey tests that no ACME order is behind the entries of two keys.
@@ -235,7 +239,7 @@ func (c *checker) checkOneKey(attempts []*site) {
 			continue
 		}
 		if other := entered[s.lastOrder]; other != nil {
-			c.violate("P4/two-keys", "%v has entries for the keys of attempts %d and %d, from one order", s, other.attempt, s.attempt)
+			c.Violate("P4/two-keys", "%v has entries for the keys of attempts %d and %d, from one order", s, other.attempt, s.attempt)
 		}
 		entered[s.lastOrder] = s
 	}

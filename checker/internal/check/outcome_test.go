@@ -15,7 +15,7 @@ func TestTwoNoesRejectOnlyWithASeatEmpty(t *testing.T) {
 			if empty {
 				p.Operators, p.Quorum = append(p.Operators, format.Operator{}), p.Quorum+1
 			}
-			c, s := &checker{Report: newReport(""), policy: p}, &site{names: []string{"a.test"}, sent: p.Start}
+			c, s := &checker{Report: NewReport(""), policy: p}, &site{names: []string{"a.test"}, sent: p.Start}
 			c.checkRejection(s, &record.Line{Operator: 1, Time: p.Start}, grounds{no: noes, blames: noes})
 			members := (noes & p.MembersAt(0)).Len() // Operator 9 is none, like one that has left.
 			if enough := members == 3 || empty && members == 2; enough != (c.Violations["P4/no-reason"] == nil) {

@@ -20,7 +20,7 @@ func (c *checker) checkPublication() {
 	for _, l := range c.inOrder("seen") {
 		w := c.windows[l.Window]
 		if w == nil || w.Number != l.Number || (w.signers&format.SetOf(l.Signers...)).Len() < c.policy.Quorum {
-			c.violate("P3/unsigned", "%s served window %d, for which the record has no quorum", l.Source, l.Number)
+			c.Violate("P3/unsigned", "%s served window %d, for which the record has no quorum", l.Source, l.Number)
 		}
 	}
 	whole, firstWhole := map[read]bool{}, map[uint64]time.Time{}
@@ -33,14 +33,14 @@ func (c *checker) checkPublication() {
 			firstWhole[l.Batch] = l.Time
 		}
 	}
-	c.count("whole reads of a batch", len(whole))
+	c.Count("whole reads of a batch", len(whole))
 	for n, b := range c.batches {
 		if n >= c.run.FirstBatch {
 			c.checkTimes(b, firstWhole[n])
 		}
 		for i := range c.run.Mirrors {
 			if mirror := fmt.Sprint("mirror-", i+1); c.matters(b) && !whole[read{mirror, n}] {
-				c.violate("P5/stale", "%s never served batch %d", mirror, n)
+				c.Violate("P5/stale", "%s never served batch %d", mirror, n)
 			}
 		}
 	}
@@ -58,12 +58,12 @@ func (c *checker) checkServed(l *record.Line) bool {
 	whole := l.Error == "" && b != nil && l.Root == b.Newest().Head && l.Count == b.Newest().End-b.Newest().Start
 	wrong := !whole && (l.Error == "" || strings.Contains(l.Error, "is wrong:"))
 	if wrong && c.honest(l.Source) {
-		c.violate("P5/wrong-bytes", "%s served %d entries for batch %d that are not the signed ones %q", l.Source, l.Count, l.Batch, l.Error)
+		c.Violate("P5/wrong-bytes", "%s served %d entries for batch %d that are not the signed ones %q", l.Source, l.Count, l.Batch, l.Error)
 	} else if wrong {
-		c.count("wrong answers from liars", 1)
+		c.Count("wrong answers from liars", 1)
 	}
 	if strings.Contains(l.Error, "is missing:") && c.honest(l.Source) && !c.lostDisk(l.Source, l.Started, l.Time) {
-		c.violate("P3/partial", "%s served window %d, and then said that %s", l.Source, l.Batch, l.Error)
+		c.Violate("P3/partial", "%s served window %d, and then said that %s", l.Source, l.Batch, l.Error)
 	}
 	return whole && c.honest(l.Source)
 }
@@ -71,19 +71,19 @@ func (c *checker) checkServed(l *record.Line) bool {
 func (c *checker) checkTimes(b *batch, whole time.Time) {
 	closed := c.policy.Close(b.Number)
 	if b.seen.Before(closed.Add(-skew)) {
-		c.violate("P3/early", "window %d was served %v before its close", b.Number, closed.Sub(b.seen))
+		c.Violate("P3/early", "window %d was served %v before its close", b.Number, closed.Sub(b.seen))
 	}
 	if c.outages.cover(closed, b.seen) {
-		c.violate("P3/without-quorum", "batch %d closed and was published while too few operators were running", b.Number)
+		c.Violate("P3/without-quorum", "batch %d closed and was published while too few operators were running", b.Number)
 	}
 	if whole.IsZero() {
 		if c.matters(b) {
-			c.violate("P3/partial", "window %d was served, but no honest source served all of its entries", b.Number)
+			c.Violate("P3/partial", "window %d was served, but no honest source served all of its entries", b.Number)
 		}
 		return
 	}
 	c.Slowest = max(c.Slowest, whole.Sub(closed))
 	if took := whole.Sub(c.dueFrom(closed, whole)); took > c.Deadline {
-		c.violate("P3/late", "batch %d took %v with a quorum running", b.Number, took)
+		c.Violate("P3/late", "batch %d took %v with a quorum running", b.Number, took)
 	}
 }

@@ -27,17 +27,20 @@ type Violation struct {
 	Examples []string
 }
 
-func newReport(scenario string) *Report {
+// NewReport returns one with nothing in it.
+func NewReport(scenario string) *Report {
 	return &Report{Scenario: scenario, Counts: map[string]int{}, Violations: map[string]*Violation{}}
 }
 
-func (r *Report) count(what string, n int) {
+// Count adds to a tally of what was checked.
+func (r *Report) Count(what string, n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Counts[what] += n
 }
 
-func (r *Report) violate(rule, format string, args ...any) {
+// Violate notes one case of a broken rule.
+func (r *Report) Violate(rule, format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v := r.Violations[rule]
@@ -55,7 +58,9 @@ func (r *Report) String() string {
 	for _, what := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(&b, "%10d %s\n", r.Counts[what], what)
 	}
-	fmt.Fprintf(&b, "%10.2f s at most from a close until the batch had been read whole\n", r.Slowest.Seconds())
+	if r.Slowest > 0 {
+		fmt.Fprintf(&b, "%10.2f s at most from a close until the batch had been read whole\n", r.Slowest.Seconds())
+	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
 		v := r.Violations[rule]
 		fmt.Fprintf(&b, "%s, %d times:\n    %s\n", rule, v.Count, strings.Join(v.Examples, "\n    "))

@@ -21,10 +21,10 @@ func (c *checker) checkRevocations() {
 			continue
 		}
 		if len(l.Held) == 0 {
-			c.violate("P4/not-revoked", "a revocation by %s (site %d) was never acknowledged", l.By, l.Site)
+			c.Violate("P4/not-revoked", "a revocation by %s (site %d) was never acknowledged", l.By, l.Site)
 			continue
 		}
-		c.count("acknowledged revocations", 1)
+		c.Count("acknowledged revocations", 1)
 		due := slices.Min(l.Held)
 		if l.By == "operators" { // Each part of a decision is acknowledged by itself.
 			due = slices.Max(l.Held)
@@ -38,13 +38,13 @@ func (c *checker) checkRevocations() {
 			upTo[due] = union(slices.Collect(maps.Values(early))...)
 		}
 		if !includes(upTo[due], owed) {
-			c.violate("P4/not-revoked", "a revocation by %s (site %d) was due by batch %d, and the lists up to then lack some of it", l.By, l.Site, due)
+			c.Violate("P4/not-revoked", "a revocation by %s (site %d) was due by batch %d, and the lists up to then lack some of it", l.By, l.Site, due)
 		}
 	}
 	granted := union(wishes...)
 	for _, n := range slices.Sorted(maps.Keys(lists)) {
 		if c.run.Every == 1 && !includes(granted, lists[n]) {
-			c.violate("P1/wrongly-revoked", "the list of batch %d has more than those with a right to it asked for", n)
+			c.Violate("P1/wrongly-revoked", "the list of batch %d has more than those with a right to it asked for", n)
 		}
 	}
 	c.checkListedKeys(lists)
@@ -61,7 +61,7 @@ func (c *checker) checkListedKeys(lists map[uint64]format.Revocations) {
 	for _, s := range c.bySubject {
 		n, ok := listed[s.keyHash]
 		if ok && slices.ContainsFunc(s.entries(), func(p placement) bool { return p.batch > n }) {
-			c.violate("P1/listed-key", "%v has an entry after batch %d, which lists its key", s, n)
+			c.Violate("P1/listed-key", "%v has an entry after batch %d, which lists its key", s, n)
 		}
 	}
 }
@@ -72,17 +72,17 @@ func (c *checker) readLists() map[uint64]format.Revocations {
 	for _, l := range c.observed["list"] {
 		list, err := format.ParseRevocations(l.Raw)
 		if b := c.batches[l.Batch]; err != nil || b == nil || b.List(l.Batch) != format.Sum(l.Raw) {
-			c.violate("P5/wrong-bytes", "the revocation list of batch %d, from %s, is malformed or is not the one signed", l.Batch, l.Source)
+			c.Violate("P5/wrong-bytes", "the revocation list of batch %d, from %s, is malformed or is not the one signed", l.Batch, l.Source)
 			continue
 		}
 		lists[l.Batch] = list
 	}
 	for n, b := range c.batches {
 		if _, ok := lists[n]; !ok && b.whole && b.List(n) != (format.Hash{}) {
-			c.violate("record/incomplete", "batch %d has a revocation list, and the record lacks it", n)
+			c.Violate("record/incomplete", "batch %d has a revocation list, and the record lacks it", n)
 		}
 	}
-	c.count("revocation lists", len(lists))
+	c.Count("revocation lists", len(lists))
 	return lists
 }
 
@@ -92,14 +92,14 @@ func (c *checker) readRevocation(l *record.Line) (asked, owed format.Revocations
 	if l.By == "operators" {
 		list, err := format.ParseRevocations(l.Raw)
 		if err != nil {
-			c.violate("record/inconsistent", "the operators' decision: %v", err)
+			c.Violate("record/inconsistent", "the operators' decision: %v", err)
 		}
 		return list, list
 	}
 	s := c.find(l)
 	switch {
 	case s == nil || len(s.entries()) == 0:
-		c.violate("record/inconsistent", "a revocation is about site %d, which has no such certificate", l.Site)
+		c.Violate("record/inconsistent", "a revocation is about site %d, which has no such certificate", l.Site)
 		return asked, owed
 	case l.By == "stranger":
 		return asked, owed

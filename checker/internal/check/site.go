@@ -86,7 +86,7 @@ func (s *site) entries() placements { return slices.Concat(s.logged, s.certified
 func (c *checker) readRequest(l *record.Line) {
 	thumbprint, err := format.Thumbprint(l.Account)
 	if err != nil || len(l.Names) == 0 {
-		c.violate("record/inconsistent", "site %d has no names, or no account key", l.Site)
+		c.Violate("record/inconsistent", "site %d has no names, or no account key", l.Site)
 		return
 	}
 	entry := format.EntryFor(l.Key, l.Names)
@@ -97,14 +97,14 @@ func (c *checker) readRequest(l *record.Line) {
 	if !s.isACME() {
 		r, err := c.policy.ParseRequest(l.Raw)
 		if err != nil || r.ID.String() != l.ID || format.EntryFor(r.Key, r.Names).Subject() != s.subject || !bytes.Equal(r.Account, l.Account) {
-			c.violate("record/inconsistent", "%v: the request's bytes are not what its line says", s)
+			c.Violate("record/inconsistent", "%v: the request's bytes are not what its line says", s)
 		}
 		s.id, s.order = r.ID, r.Order
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.find(l) != nil || c.bySubject[s.subject] != nil {
-		c.violate("record/inconsistent", "%v has two requests in one attempt, or with one key", s)
+		c.Violate("record/inconsistent", "%v has two requests in one attempt, or with one key", s)
 	}
 	c.sites[s.number], c.bySubject[s.subject] = append(c.sites[s.number], s), s
 }
@@ -131,7 +131,7 @@ func (c *checker) aboutRequest(handle func(*site, *record.Line)) func(*record.Li
 func (c *checker) aboutSite(handle func(*site, *record.Line)) func(*record.Line) {
 	return func(l *record.Line) {
 		if c.find(l) == nil {
-			c.violate("record/inconsistent", "a line of type %s is about site %d, which has no such request", l.Type, l.Site)
+			c.Violate("record/inconsistent", "a line of type %s is about site %d, which has no such request", l.Type, l.Site)
 		}
 		for _, s := range c.sites[l.Site] {
 			s.mu.Lock()

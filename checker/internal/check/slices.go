@@ -37,7 +37,7 @@ func (c *checker) readSlices() {
 		if s, err := c.policy.ParseSlice(l.Raw); err == nil {
 			c.addSlice(s, l.Time)
 		} else if c.honest(l.Source) {
-			c.violate("P5/wrong-bytes", "%s: %v", l.Source, err)
+			c.Violate("P5/wrong-bytes", "%s: %v", l.Source, err)
 		}
 	}
 }
@@ -45,18 +45,18 @@ func (c *checker) readSlices() {
 func (c *checker) readSliceSignature(l *record.Line) {
 	s := c.slices[l.Slice]
 	if s == nil {
-		c.violate("record/inconsistent", "a signature is on the unknown slice %v", l.Slice)
+		c.Violate("record/inconsistent", "a signature is on the unknown slice %v", l.Slice)
 		return
 	}
 	operator, err := c.policy.VerifySliceSignature(s.Slice, l.Raw)
 	if err != nil {
-		c.violate("record/inconsistent", "from %s: %v", l.Source, err)
+		c.Violate("record/inconsistent", "from %s: %v", l.Source, err)
 		return
 	}
-	c.count("slice signatures", 1)
+	c.Count("slice signatures", 1)
 	s.signers |= format.SetOf(operator)
 	if s.Batch >= c.run.FirstBatch && c.disabledThroughout(s.Time.Add(-longestTick), l.Time).Has(operator) {
-		c.violate("P2/not-on-disk", "operator %d signed slice %d while it could not write", operator, s.Number)
+		c.Violate("P2/not-on-disk", "operator %d signed slice %d while it could not write", operator, s.Number)
 	}
 }
 
@@ -71,7 +71,7 @@ func (c *checker) checkSlices() {
 	signed := map[uint64]format.Set{}
 	for _, s := range c.slices {
 		if twice := signed[s.Number] & s.signers &^ c.liars; twice != 0 {
-			c.violate("P2/signed-twice", "operators %v signed two heads for slice %d", twice, s.Number)
+			c.Violate("P2/signed-twice", "operators %v signed two heads for slice %d", twice, s.Number)
 		}
 		if signed[s.Number] |= s.signers; s.signers.Len() >= c.policy.Quorum {
 			chain = append(chain, s)
@@ -83,20 +83,20 @@ func (c *checker) checkSlices() {
 		switch {
 		case i == 0 || !s.Conflicts(chain[i-1].Slice):
 		case s.Number == chain[i-1].Number:
-			c.violate("P2/two-heads", "two heads of slice %d have a quorum", s.Number)
+			c.Violate("P2/two-heads", "two heads of slice %d have a quorum", s.Number)
 		default:
-			c.violate("P2/broken-chain", "slice %d does not extend slice %d", s.Number, chain[i-1].Number)
+			c.Violate("P2/broken-chain", "slice %d does not extend slice %d", s.Number, chain[i-1].Number)
 		}
 	}
-	c.count("slices", len(chain))
+	c.Count("slices", len(chain))
 }
 
 func (c *checker) checkSlice(s *slice) {
 	if b := c.batches[s.Batch]; b != nil && b.ConflictsWithSlice(s.Slice) {
-		c.violate("P2/broken-chain", "window %d does not extend slice %d", s.Batch, s.Number)
+		c.Violate("P2/broken-chain", "window %d does not extend slice %d", s.Batch, s.Number)
 	}
 	if ahead := s.Time.Sub(s.seen); ahead > longestTick+skew {
-		c.violate("P3/early", "slice %d was served %v before its time", s.Number, ahead)
+		c.Violate("P3/early", "slice %d was served %v before its time", s.Number, ahead)
 	}
 	c.claimRoot(s.Size, s.Root)
 	if c.policy.Instant(s.Batch) {
@@ -114,7 +114,7 @@ func (c *checker) readCheckpoints() {
 		size, badSize := strconv.ParseUint(lines[1], 10, 64)
 		root, badRoot := base64.StdEncoding.DecodeString(lines[2])
 		if badSize != nil || badRoot != nil || len(root) != len(format.Hash{}) {
-			c.violate("P5/wrong-bytes", "the checkpoint of %s is malformed", l.Source)
+			c.Violate("P5/wrong-bytes", "the checkpoint of %s is malformed", l.Source)
 			continue
 		}
 		c.claimRoot(size, format.Hash(root))
@@ -126,7 +126,7 @@ func (c *checker) claimRoot(size uint64, root format.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if other, ok := c.roots[size]; ok && other != root {
-		c.violate("P2/two-heads", "the log has two signed roots at size %d", size)
+		c.Violate("P2/two-heads", "the log has two signed roots at size %d", size)
 	}
 	c.roots[size] = root
 }

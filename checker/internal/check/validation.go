@@ -17,7 +17,7 @@ const (
 func (c *checker) readShown(s *site, l *record.Line) {
 	name := slices.Index(s.names, l.Name)
 	if name < 0 || !c.policy.Everyone().Has(l.Operator) {
-		c.violate("record/inconsistent", "%v showed %q to operator %d", s, l.Name, l.Operator)
+		c.Violate("record/inconsistent", "%v showed %q to operator %d", s, l.Name, l.Operator)
 		return
 	}
 	if l.Behavior == "caa-forbid" || l.Behavior == "caa-critical" {
@@ -71,15 +71,15 @@ func (c *checker) checkValidation(s *site) {
 	}
 	for p, signed := range s.signed {
 		if unshown := p.validators &^ c.liars &^ c.validated(s, signed.Add(skew).UnixNano()); unshown != 0 {
-			c.violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, unshown)
+			c.Violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, unshown)
 			return
 		}
 	}
 	if unshown := s.saidYes &^ c.liars &^ c.validated(s, math.MaxInt64); unshown != 0 {
-		c.violate("P1/unvalidated", "%v: a status has a yes from operators %v, which the site gave no grounds", s, unshown)
+		c.Violate("P1/unvalidated", "%v: a status has a yes from operators %v, which the site gave no grounds", s, unshown)
 	}
 	if s.expect == "rejected" && len(s.certified) > 0 {
-		c.violate("P1/wrongly-issued", "%v should have been rejected", s)
+		c.Violate("P1/wrongly-issued", "%v should have been rejected", s)
 	}
 }
 

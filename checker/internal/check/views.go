@@ -20,7 +20,7 @@ func (c *checker) readViews() (views []view) {
 	for _, l := range c.inOrder("view") {
 		signed, err := c.policy.ParseView(l.Raw)
 		if err != nil {
-			c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+			c.Violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
 			continue
 		}
 		v := view{Line: l, reach: reach{}}
@@ -28,7 +28,7 @@ func (c *checker) readViews() (views []view) {
 			v.reach.raise(c.readSigned(l, s), s.Size)
 			sizes, err := c.policy.SignedSizes(s)
 			if err != nil {
-				c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+				c.Violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
 			}
 			for operator, size := range sizes {
 				for _, r := range []reach{v.reach, c.served, c.signed} {
@@ -43,7 +43,7 @@ func (c *checker) readViews() (views []view) {
 		}
 		views = append(views, v)
 	}
-	c.count("views", len(views))
+	c.Count("views", len(views))
 	return views
 }
 
@@ -52,13 +52,13 @@ func (c *checker) readSigned(l *record.Line, s format.SignedWindow) (signers for
 	for _, raw := range s.Signatures {
 		operator, err := c.addSignature(w, raw, l.Time)
 		if err != nil {
-			c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+			c.Violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
 			continue
 		}
 		signers |= format.SetOf(operator)
 	}
 	if signers.Len() < c.policy.Quorum {
-		c.violate("P3/unsigned", "the view of %s has window %d with signers %v", l.Source, w.Number, signers)
+		c.Violate("P3/unsigned", "the view of %s has window %d with signers %v", l.Source, w.Number, signers)
 	}
 	return signers
 }
@@ -74,12 +74,12 @@ func (c *checker) checkViews(views []view) {
 			continue
 		}
 		if v.newest.Number < before.newest.Number {
-			c.violate("P3/withdrawn", "%s went back from window %d to %d", v.Source, before.newest.Number, v.newest.Number)
+			c.Violate("P3/withdrawn", "%s went back from window %d to %d", v.Source, before.newest.Number, v.newest.Number)
 			continue
 		}
 		for operator, size := range before.reach {
 			if v.reach[operator] < size && size > v.newest.Batches[0].Start {
-				c.violate("P3/withdrawn", "%s no longer shows that operator %d signed the log of size %d", v.Source, operator, size)
+				c.Violate("P3/withdrawn", "%s no longer shows that operator %d signed the log of size %d", v.Source, operator, size)
 				break
 			}
 		}

@@ -48,12 +48,12 @@ func (c *checker) readAmendments() {
 			if sum := format.Sum(raw); !read[sum] {
 				read[sum] = true
 				if err := c.policy.Amend(raw); err != nil {
-					c.violate("P2/bad-amendment", "from %s: %v", l.Source, err)
+					c.Violate("P2/bad-amendment", "from %s: %v", l.Source, err)
 				}
 			}
 		}
 	}
-	c.count("amendments", c.policy.Amendments())
+	c.Count("amendments", c.policy.Amendments())
 }
 
 // poolSignatures verifies every signature that the observers got from any source.
@@ -62,16 +62,16 @@ func (c *checker) poolSignatures() {
 		if w, err := c.policy.ParseWindow(l.Raw); err == nil {
 			c.addWindow(w, l.Time)
 		} else if c.honest(l.Source) {
-			c.violate("P5/wrong-bytes", "%s: %v", l.Source, err)
+			c.Violate("P5/wrong-bytes", "%s: %v", l.Source, err)
 		}
 	}
 	for _, l := range c.inOrder("signature") {
 		if l.Slice != (format.Hash{}) {
 			c.readSliceSignature(l)
 		} else if w := c.windows[l.Window]; w == nil {
-			c.violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
+			c.Violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
 		} else if _, err := c.addSignature(w, l.Raw, l.Time); err != nil {
-			c.violate("record/inconsistent", "from %s: %v", l.Source, err)
+			c.Violate("record/inconsistent", "from %s: %v", l.Source, err)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (c *checker) addSignature(w *window, raw []byte, seen time.Time) (int, erro
 	if err != nil {
 		return 0, err
 	}
-	c.count("window signatures", 1)
+	c.Count("window signatures", 1)
 	c.verified[sum], w.signers = operator, w.signers|format.SetOf(operator)
 	if !signedAt.IsZero() {
 		if w.signedAt == nil {
@@ -108,10 +108,10 @@ func (c *checker) addSignature(w *window, raw []byte, seen time.Time) (int, erro
 	}
 	closed := c.policy.Close(w.Number)
 	if !signedAt.IsZero() && signedAt.Before(closed) && !(c.liars | c.wrongClocks).Has(operator) {
-		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
+		c.Violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
 	}
 	if w.Number >= c.run.FirstBatch && c.disabledThroughout(closed, seen).Has(operator) {
-		c.violate("P2/not-on-disk", "operator %d signed window %d while it could not write", operator, w.Number)
+		c.Violate("P2/not-on-disk", "operator %d signed window %d while it could not write", operator, w.Number)
 	}
 	return operator, nil
 }
@@ -127,11 +127,11 @@ func (c *checker) findBatches() {
 			continue
 		}
 		if other := c.batches[w.Number]; other != nil {
-			c.violate("P2/two-heads", "windows %v and %v both have number %d and a quorum", other.Hash, w.Hash, w.Number)
+			c.Violate("P2/two-heads", "windows %v and %v both have number %d and a quorum", other.Hash, w.Hash, w.Number)
 		}
 		c.batches[w.Number] = &batch{window: w, leaves: map[uint64][]format.Hash{}}
 	}
-	c.count("batches", len(c.batches))
+	c.Count("batches", len(c.batches))
 }
 
 // checkOneHead tests P2.
@@ -139,14 +139,14 @@ func (c *checker) checkOneHead() {
 	signed := map[uint64]format.Set{}
 	for _, w := range c.windows {
 		if twice := signed[w.Number] & w.signers &^ c.liars; twice != 0 {
-			c.violate("P2/signed-twice", "operators %v signed two windows with number %d", twice, w.Number)
+			c.Violate("P2/signed-twice", "operators %v signed two windows with number %d", twice, w.Number)
 		}
 		signed[w.Number] |= w.signers
 	}
 	clear(signed)
 	for h, signers := range c.signers {
 		if twice := signed[h.number] & signers &^ c.liars; twice != 0 {
-			c.violate("P2/signed-twice", "operators %v signed two heads for batch %d", twice, h.number)
+			c.Violate("P2/signed-twice", "operators %v signed two heads for batch %d", twice, h.number)
 		}
 		signed[h.number] |= signers
 	}
@@ -161,9 +161,9 @@ func (c *checker) checkDecisions() {
 			continue
 		}
 		if b := c.batches[l.Batch]; b != nil && b.Hash.String() != l.Detail {
-			c.violate("P2/decided-twice", "operator %d set out to sign another window %d than the one published", l.Operator, l.Batch)
+			c.Violate("P2/decided-twice", "operator %d set out to sign another window %d than the one published", l.Operator, l.Batch)
 		} else if other := decided[l.Batch]; other != nil && other.Detail != l.Detail {
-			c.violate("P2/decided-twice", "operators %d and %d set out to sign different windows %d", other.Operator, l.Operator, l.Batch)
+			c.Violate("P2/decided-twice", "operators %d and %d set out to sign different windows %d", other.Operator, l.Operator, l.Batch)
 		}
 		decided[l.Batch] = l
 	}
@@ -175,15 +175,15 @@ func (c *checker) checkChain() {
 	next := c.run.FirstBatch
 	for _, n := range slices.Sorted(maps.Keys(c.batches)) {
 		if n > next {
-			c.violate("P3/gap", "batches %d to %d have no window with a quorum", next, n-1)
+			c.Violate("P3/gap", "batches %d to %d have no window with a quorum", next, n-1)
 		}
 		next = max(next, n+1)
 		if before := c.batches[n-1]; before != nil && !extends(c.batches[n].Window, before.Window) {
-			c.violate("P2/broken-chain", "window %d does not extend window %d", n, n-1)
+			c.Violate("P2/broken-chain", "window %d does not extend window %d", n, n-1)
 		}
 	}
 	if end := c.run.FirstBatch + c.run.Batches; next < end && !c.mayBeOpen(next) {
-		c.violate("P3/gap", "batches %d to %d were never published", next, end-1)
+		c.Violate("P3/gap", "batches %d to %d were never published", next, end-1)
 	}
 }
 
