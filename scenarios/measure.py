@@ -105,6 +105,8 @@ def sample(lab: int, admins: dict[str, int], data: str) -> JSON:
     counts["written"] = max([512 * int(line.split()[9]) for line in read("/proc/diskstats").splitlines()] or [0])
     for path in glob.glob("/proc/[0-9]*"):
         stat = read(f"{path}/stat").rpartition(")")[2].split()
+        if stat and int(stat[38]) == os.SCHED_IDLE:  # a loop that keeps a virtual core awake
+            counts["awake"] += (int(stat[11]) + int(stat[12])) / TICKS
         if not stat or lab not in (int(path[6:]), int(stat[1])):
             continue
         words = read(f"{path}/cmdline").split("\0")
@@ -217,8 +219,8 @@ def show_machines(machines: list[JSON]) -> None:
         if len(steady) < 2:
             continue
         rate, most = functools.partial(rate_of, steady), functools.partial(most_of, steady)
-        ours, busy = [rate(f"{role}_cpu") for role in ("core", "worker", "lab")], sum(map(rate, BUSY))
-        rows.append([m["here"], m["operator"] or "owners", *ours, max(busy - sum(ours), 0), rate("steal"), rate("iowait"), rate("idle"),
+        ours, busy = [rate(f"{role}_cpu") for role in ("core", "worker", "lab")], sum(map(rate, BUSY)) - rate("awake")
+        rows.append([m["here"], m["operator"] or "owners", *ours, max(busy - sum(ours), 0), rate("steal"), rate("iowait"), rate("idle") + rate("awake"),
                      100 * rate("cpu_stall"), 100 * rate("io_stall"), rate("sent") / 1e6, rate("written") / 1e6,
                      most("core_rss") / 2**20, most("worker_rss") / 2**20, max(most("core_files"), most("worker_files"))])
     show("Each machine's cores, by use", ["Machine", "Operator", "Core", "Workers", "Lab", "Other", "Stolen", "Disk wait", "Idle", "% of time with a CPU queue",
@@ -239,7 +241,7 @@ def show_operators(machines: list[JSON]) -> None:
                      "; ".join(f"{most_of(some, 'core_rss') / 2**20:,.0f}" for some in quarters), min(s["disk_free"] for s in steady[0]) / 1e9,
                      "; ".join(f"{spell[0][0]:.0f} to {spell[-1][0]:.0f}" for spell in spells if spell[-1][0] > 0)])
     show("Each operator", ["Operator", "Cores", "Core's MiB, by quarters", "Least GB free", "Seconds in which it still lacked data"], rows)
-    if used := [row[1] for row in rows]:
+    if used := [row[1] for row in rows if row[1]]:
         print(f"\nThe busiest over the least busy: {max(used) / min(used):.2f}.")
 
 
