@@ -41,11 +41,11 @@ func (o *Origins) Change(slice uint64) ([]byte, error) {
 		return nil, damaged(err)
 	}
 	change.Records = make([]apply.Record, count)
-	some := o.lastRead[first/bundle.Width%tilesKept].Load()
+	some := o.lastWritten[first/bundle.Width%tilesKept].Load()
 	for i := range change.Records {
 		index := first + uint64(i)
 		if !some.has(index) {
-			if some, err = o.recordsAt(index); err != nil {
+			if some, err = o.recordsAt(index, new(tileBuffer)); err != nil {
 				return nil, err
 			}
 		}

@@ -41,6 +41,7 @@ var (
 // A table is a durable map whose values are dropped by batch, as a [wal.Log] is.
 type table interface {
 	reader
+	ReadInto(buffer *[]byte, key mtc.Hash) ([]byte, error)
 	// Commit is atomic, and durable when it returns. A later value replaces an earlier.
 	Commit([]wal.Entry) error
 	Prune(below uint64) error
@@ -97,7 +98,8 @@ type Origins struct {
 	recent, requests table
 	ends             map[uint64]uint64 // as in kindEnd; only for Open and Fill
 	codec
-	lastRead [tilesKept]atomic.Pointer[encodedRecords]
+	lastWritten [tilesKept]atomic.Pointer[encodedRecords]
+	lastRead    [tilesKept]atomic.Pointer[tileBuffer] // nil while a reader has it
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning

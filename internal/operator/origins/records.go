@@ -1,18 +1,23 @@
 package origins
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// The tiles in memory hold some seconds' entries at the highest load, in at most 64 MiB.
+// The tiles that were last written hold some seconds' entries at the highest load, in at most 64 MiB.
+// As many that were last read are kept apart, so that old entries push out no new ones.
 const (
 	tilesKept   = 128
 	maxTileKept = 512 << 10
@@ -45,25 +50,39 @@ func (c *commit) putTile(number uint64, value []byte, records []apply.Record) {
 	c.put(&c.requests, kindCompressedTile, kindCompressedTile.at(number), c.o.compressor.EncodeAll(value, make([]byte, 0, len(value))))
 }
 
+// A tileBuffer is the memory in which one tile after another is read. A tile is hundreds of times the size
+// of the record that is wanted, and to collect that much garbage costs more than to read it.
+type tileBuffer struct {
+	value   []byte
+	records *encodedRecords // of the last
+}
+
+// These have the buffers that nobody is using.
+var (
+	storedBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	tileBuffers   = sync.Pool{New: func() any { return new(tileBuffer) }}
+)
+
 // readTile returns nil if there is none.
-func (o *Origins) readTile(number uint64) ([]byte, error) {
-	compressed, err := read(o.requests, kindCompressedTile.at(number))
-	if err != nil {
-		return nil, err
-	} else if compressed == nil {
+func (o *Origins) readTile(number uint64, into *tileBuffer) ([]byte, error) {
+	stored := storedBuffers.Get().(*[]byte)
+	defer storedBuffers.Put(stored)
+	compressed, err := o.requests.ReadInto(stored, kindCompressedTile.at(number))
+	if errors.Is(err, wal.ErrNotFound) {
 		return read(o.requests, kindTile.at(number))
+	} else if err != nil {
+		return nil, err
 	}
-	value, err := o.decompressor.DecodeAll(compressed, nil)
-	if err != nil {
+	if into.value, err = o.decompressor.DecodeAll(compressed, into.value[:0]); err != nil {
 		return nil, damaged(err)
 	}
-	return value, nil
+	return into.value, nil
 }
 
 // Tile returns the records of an entry tile that is full or ends its batch, and the chain before them.
 // In a gap it may have only the last of them, or none. The caller must not change them.
 func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
-	value, err := o.readTile(number)
+	value, err := o.readTile(number, new(tileBuffer))
 	if value == nil {
 		return before, nil, err
 	}
@@ -104,7 +123,7 @@ func (o *Origins) runsBefore(end uint64, unstored map[uint64][]byte) (runs []byt
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
-	some, err := o.recordsFor(index)
+	some, err := o.recordsFor(index, new(tileBuffer))
 	if err != nil {
 		return apply.Record{}, err
 	}
@@ -114,14 +133,29 @@ func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
 // FoundRequest is [Origins.RequestOf] for an entry that has just been found, and so is not pruned.
 // The owners of a slice all ask at once, so it keeps the last few tiles that were written or read.
 func (o *Origins) FoundRequest(index uint64) (_ apply.Record, err error) {
-	some := o.lastRead[index/bundle.Width%tilesKept].Load()
-	if !some.has(index) {
-		if some, err = o.recordsFor(index); err != nil {
+	if some := o.lastWritten[index/bundle.Width%tilesKept].Load(); some.has(index) {
+		return o.recordIn(some, index)
+	}
+	place := &o.lastRead[index/bundle.Width%tilesKept]
+	b := place.Swap(nil)
+	if b == nil {
+		b = tileBuffers.Get().(*tileBuffer)
+	}
+	if !b.records.has(index) {
+		if b.records, err = o.recordsFor(index, b); err != nil {
 			return apply.Record{}, err
 		}
-		o.remember(some)
 	}
-	return o.recordIn(some, index)
+	own := &encodedRecords{first: index}
+	if b.records.has(index) {
+		own.each = [][]byte{bytes.Clone(b.records.each[index-b.records.first])}
+	}
+	if max(b.records.size, len(b.value)) <= maxTileKept {
+		if other := place.Swap(b); other != nil {
+			tileBuffers.Put(other)
+		}
+	}
+	return o.recordIn(own, index)
 }
 
 // encodedRecords are those of consecutive entries of one tile.
@@ -136,7 +170,7 @@ func (e *encodedRecords) has(index uint64) bool {
 }
 
 func cutRuns(runs []byte) (*encodedRecords, error) {
-	e := &encodedRecords{size: len(runs)}
+	e := &encodedRecords{each: make([][]byte, 0, bundle.Width), size: len(runs)}
 	for r := wire.NewReader(runs); r.More(); {
 		err := apply.CutRecords(r.Bytes(), func(index uint64, record []byte) {
 			e.first, e.each = index-uint64(len(e.each)), append(e.each, record)
@@ -150,15 +184,15 @@ func cutRuns(runs []byte) (*encodedRecords, error) {
 
 func (o *Origins) remember(some *encodedRecords) {
 	if 0 < some.size && some.size <= maxTileKept {
-		o.lastRead[some.first/bundle.Width%tilesKept].Store(some)
+		o.lastWritten[some.first/bundle.Width%tilesKept].Store(some)
 	}
 }
 
-func (o *Origins) recordsFor(index uint64) (*encodedRecords, error) {
+func (o *Origins) recordsFor(index uint64, into *tileBuffer) (*encodedRecords, error) {
 	if o.Gap().Hides(index) {
 		return nil, fmt.Errorf("%w: index %d", ErrGap, index)
 	}
-	return o.recordsAt(index)
+	return o.recordsAt(index, into)
 }
 
 func (o *Origins) recordIn(some *encodedRecords, index uint64) (apply.Record, error) {
@@ -177,8 +211,8 @@ func (o *Origins) recordIn(some *encodedRecords, index uint64) (apply.Record, er
 
 // recordsAt returns those of an index's tile. If that is unfinished, or [Origins.Fill] has brought only its end,
 // they are the last run that begins at the index or before.
-func (o *Origins) recordsAt(index uint64) (*encodedRecords, error) {
-	tile, err := o.readTile(index / bundle.Width)
+func (o *Origins) recordsAt(index uint64, into *tileBuffer) (*encodedRecords, error) {
+	tile, err := o.readTile(index/bundle.Width, into)
 	if err != nil {
 		return nil, err
 	}

@@ -89,10 +89,11 @@ func (f *file) fill(out File, front index, entries []Entry) error {
 	return out.Sync()
 }
 
-// readFrom returns the data of the frame at x, which must have the given key.
-func (id fileID) readFrom(in File, x extent, key mtc.Hash) ([]byte, error) {
+// readFrom returns the data of the frame at x, which must have the given key. The data is in buffer, which grows as needed.
+func (id fileID) readFrom(in File, x extent, key mtc.Hash, buffer *[]byte) ([]byte, error) {
 	var e Entry
-	frame := make([]byte, x.size)
+	*buffer = slices.Grow((*buffer)[:0], int(x.size))
+	frame := (*buffer)[:x.size:x.size]
 	err := readFull(io.NewSectionReader(in, x.offset, x.size), frame)
 	if err == nil {
 		e, err = parseFrame(frame)

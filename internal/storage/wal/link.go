@@ -23,7 +23,7 @@ func (l *Log) Follow(b []byte, key mtc.Hash) (data, rest []byte, _ error) {
 		}
 		link[i], b = n, b[size:]
 	}
-	data, err := l.read(key, func() (*file, extent) { return l.segmentWith(link[0], link[1], link[2]) })
+	data, err := l.read(key, new([]byte), func() (*file, extent) { return l.segmentWith(link[0], link[1], link[2]) })
 	return data, b, err
 }
 

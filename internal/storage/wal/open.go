@@ -121,7 +121,7 @@ func (l *Log) loadSealed(in *opened, x index, replay Replay) error {
 		if f.note(e, frame); f.size > in.size {
 			return in.damaged("it has %d bytes, fewer than it was sealed with", in.size)
 		}
-		return replay(e, func() ([]byte, error) { return in.readFrom(in, frame, e.Key) })
+		return replay(e, func() ([]byte, error) { return in.readFrom(in, frame, e.Key, new([]byte)) })
 	})
 	if err != nil {
 		return err

@@ -166,15 +166,18 @@ func (l *Log) insert(f *file, entries []Entry) {
 
 // Read returns the data of the entry with the given key: of several, the one
 // that would be replayed last. It still works after a write has failed.
-func (l *Log) Read(key mtc.Hash) ([]byte, error) {
-	return l.read(key, func() (*file, extent) { return l.find(key) })
+func (l *Log) Read(key mtc.Hash) ([]byte, error) { return l.ReadInto(new([]byte), key) }
+
+// ReadInto is [Log.Read] into a buffer, which it grows as needed.
+func (l *Log) ReadInto(buffer *[]byte, key mtc.Hash) ([]byte, error) {
+	return l.read(key, buffer, func() (*file, extent) { return l.find(key) })
 }
 
-func (l *Log) read(key mtc.Hash, find func() (*file, extent)) (data []byte, _ error) {
+func (l *Log) read(key mtc.Hash, buffer *[]byte, find func() (*file, extent)) (data []byte, _ error) {
 	f, x := find()
 	for f != nil {
 		err := l.readers.with(l.fs, f.fileID, func(in File) (err error) {
-			data, err = f.readFrom(in, x, key)
+			data, err = f.readFrom(in, x, key, buffer)
 			return err
 		})
 		if err == nil {
