@@ -328,11 +328,23 @@ func FuzzQuickFermat(f *testing.F) {
 			t.Skip("this processor has no quick way")
 		}
 		for _, k := range kernels() {
-			for lane, got := range k.fermat(moduli[:k.lanes]) {
-				n := moduli[lane]
-				want := fermat(n)
-				if want.Lsh(want, uint(k.limbs(8*length)*k.limbBits)).Mod(want, n); got.Cmp(want) != 0 {
-					t.Fatalf("with %d lanes, for %x:\ngot  %x\nwant %x", k.lanes, n, got, want)
+			// Each pattern is tried as it is, and as the next modulus that the kernel takes.
+			radix, taken := k.start(moduli[:1]).radix(), make([]*big.Int, k.lanes)
+			for lane := range taken {
+				taken[lane] = new(big.Int).Set(moduli[lane])
+				for bit := 1; !coprime(taken[lane], radix); bit++ {
+					taken[lane].SetBit(taken[lane], bit, 1-taken[lane].Bit(bit))
+				}
+			}
+			for _, moduli := range [][]*big.Int{moduli[:k.lanes], taken} {
+				for lane, got := range k.fermat(moduli) {
+					n, want := moduli[lane], new(big.Int)
+					if coprime(n, radix) {
+						want.Mul(fermat(n), radix).Mod(want, n)
+					}
+					if got.Cmp(want) != 0 {
+						t.Fatalf("with %d lanes, for %x:\ngot  %x\nwant %x", k.lanes, n, got, want)
+					}
 				}
 			}
 		}

@@ -2,26 +2,29 @@
 
 package rules
 
-import "golang.org/x/sys/cpu"
+import (
+	"encoding/binary"
+	"math/big"
+
+	"golang.org/x/sys/cpu"
+)
 
 // kernels returns those that this processor can run, the quickest first.
 func kernels() (usable []kernel) {
 	if cpu.X86.HasAVX512IFMA {
-		usable = append(usable, kernel{lanes: 8, limbBits: 52, blockLimbs: 10, square: func(m *montgomery) {
-			squareIFMA(&m.x[0], &m.n[0], &m.t[0], len(m.x)/8, &m.inverse, &m.shift)
-		}})
+		usable = append(usable, kernel{lanes, newMontgomery})
 	}
-	if cpu.X86.HasAVX2 {
-		// With 27 bits, the sums of a 4096-bit square fit in a word.
-		usable = append(usable, kernel{lanes: 4, limbBits: 27, blockLimbs: 4, square: func(m *montgomery) {
-			squareAVX2(&m.x[0], &m.n[0], &m.t[0], len(m.x)/(4*4), &m.inverse, &m.shift)
-		}})
+	if cpu.X86.HasAVX2 && cpu.X86.HasFMA {
+		usable = append(usable, kernel{fourierLanes, newFourier})
 	}
 	return usable
 }
 
-//go:noescape
-func squareAVX2(x, n, t *uint64, blocks int, inverse, shift *limb)
-
-//go:noescape
-func squareIFMA(x, n, t *uint64, limbs int, inverse, shift *limb)
+// cut returns the limbs of a number that they can hold, the lowest first.
+func cut(x *big.Int, limbs, bits int) []uint64 {
+	bytes, words := x.FillBytes(make([]byte, limbs*bits/8+8)), make([]uint64, limbs)
+	for i := range words {
+		words[i] = binary.BigEndian.Uint64(bytes[len(bytes)-8-i*bits/8:]) >> (i * bits % 8) & (1<<bits - 1)
+	}
+	return words
+}

@@ -8,17 +8,17 @@ import (
 
 // atTheEdges returns a number below 2^bits. Most of its limbs are those at which a carry begins or ends, in runs.
 // Some have only two limbs that are not zero, so that a sum can stay negative until the last carry.
-func (k kernel) atTheEdges(random *rand.Rand, bits int) *big.Int {
-	top := uint64(1) << (k.limbBits - 1)
+func atTheEdges(random *rand.Rand, bits, limbBits int) *big.Int {
+	top, limbs := uint64(1)<<(limbBits-1), bits/limbBits+1
 	n, run, word := new(big.Int), 1+random.IntN(1<<random.IntN(9)), uint64(0)
-	only := random.IntN(3 * k.limbs(bits))
-	for i := range k.limbs(bits) {
-		if only < k.limbs(bits) && i != only && i != only+1 {
+	only := random.IntN(3 * limbs)
+	for i := range limbs {
+		if only < limbs && i != only && i != only+1 {
 			word = 0
-		} else if i%run == 0 || only < k.limbs(bits) {
+		} else if i%run == 0 || only < limbs {
 			word = []uint64{0, 1, top / 2, top - 1, top, top + 1, 2*top - 1, random.Uint64N(2 * top)}[random.IntN(8)]
 		}
-		n.Lsh(n, uint(k.limbBits)).Or(n, new(big.Int).SetUint64(word))
+		n.Lsh(n, uint(limbBits)).Or(n, new(big.Int).SetUint64(word))
 	}
 	return n.Mod(n, new(big.Int).Lsh(big.NewInt(1), uint(bits)))
 }
@@ -27,28 +27,32 @@ func (k kernel) atTheEdges(random *rand.Rand, bits int) *big.Int {
 func TestASquareIsRightAtTheEdgesOfItsLimbs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, k := range kernels() {
-		for _, bits := range []int{516, 2048, 2076, 2077, 3072, 4096} {
-			words := k.limbs(bits) * k.lanes
-			m := &montgomery{x: make([]uint64, words), n: make([]uint64, words), t: make([]uint64, 3*words)}
-			radix := new(big.Int).Lsh(big.NewInt(1), uint(k.limbBits))
+		limbBits := map[int]int{8: 52, 4: 17}[k.lanes]
+		for _, bits := range []int{516, 2048, 2076, 2077, 2172, 2173, 3072, 4096} {
+			radix := k.start([]*big.Int{new(big.Int).Lsh(big.NewInt(1), uint(bits-1))}).radix()
 			for range 300 {
 				var moduli, squares []*big.Int
-				for lane := range k.lanes {
-					n, x := k.atTheEdges(random, bits), k.atTheEdges(random, bits+2)
-					bound := new(big.Int).Lsh(n.SetBit(n, 0, 1).SetBit(n, bits-1, 1), 2)
-					if x.Cmp(bound) >= 0 {
+				for len(moduli) < k.lanes {
+					n := atTheEdges(random, bits, limbBits)
+					if coprime(n.SetBit(n, 0, 1).SetBit(n, bits-1, 1), radix) {
+						moduli = append(moduli, n)
+					}
+				}
+				s, shift := k.start(moduli), limb{}
+				for lane, n := range moduli {
+					x := atTheEdges(random, bits+2, limbBits)
+					if bound := new(big.Int).Lsh(n, 2); x.Cmp(bound) >= 0 {
 						x.Sub(bound, big.NewInt(1))
 					}
-					k.set(m.n, lane, n)
-					k.set(m.x, lane, x)
-					m.inverse[lane], m.shift[lane] = new(big.Int).ModInverse(new(big.Int).Sub(radix, new(big.Int).Mod(n, radix)), radix).Uint64(), random.Uint64N(2)
-					moduli, squares = append(moduli, n), append(squares, x.Mul(x, x).Lsh(x, uint(m.shift[lane])))
+					s.set(lane, x)
+					shift[lane] = random.Uint64N(2)
+					squares = append(squares, x.Mul(x, x).Lsh(x, uint(shift[lane])))
 				}
-				k.square(m)
+				s.square(&shift)
 				for lane, n := range moduli {
-					got := k.get(m.x, lane)
-					off := new(big.Int).Lsh(got, uint(k.limbs(bits)*k.limbBits))
-					if off.Sub(off, squares[lane]).Mod(off, n).Sign() != 0 || got.Cmp(new(big.Int).Lsh(n, 2)) >= 0 {
+					got := s.get(lane)
+					off := new(big.Int).Mul(got, radix)
+					if off.Sub(off, squares[lane]).Mod(off, n).Sign() != 0 || got.CmpAbs(new(big.Int).Lsh(n, 2)) >= 0 || !s.takes(lane) {
 						t.Fatalf("with %d lanes, modulo %x, the square %x became %x", k.lanes, n, squares[lane], got)
 					}
 				}
