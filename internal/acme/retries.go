@@ -144,6 +144,9 @@ func (s *Server) retry(c *call, err error) error {
 	case stays:
 		return again(c.signed)
 	}
+	if p, ok := errors.AsType[*problem](err); ok {
+		return redirect(p.Detail)
+	}
 	return redirect("this operator is busy, catching up, cut off or out of disk; send the call again")
 }
 
