@@ -91,3 +91,7 @@ A first run, at de79b75d, offered 150, 190, 230, 270 and 320 a second for a minu
 | Lost, of 108,000 | 4, each with 100 names and 500 at a challenge | 10 |
 | **24,000 stock clients in ten seconds,** at operators of 16 cores: lost | **1.** It took 30 slow names one by one, and its order expired with the short batches | none |
 | The wait: median; p99 | 5.6; 11.7 s | |
+
+## The third question for more machines
+
+**Why did orders become invalid through the CA's fault, and where does the missing quarter of the rate go?** The machines are those of the first answer, with the operators' logs, metrics and profiles kept.
