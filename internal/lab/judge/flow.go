@@ -18,6 +18,9 @@ type Flow struct {
 	Small      Group       `json:"small"`     // all other accounts
 	// Recovered has the waits from the bounds' recovered_at on.
 	Recovered Waits `json:"recovered"`
+	// LateSmall and LateProviders say which of those owners waited, and where.
+	LateSmall     Group `json:"late_small"`
+	LateProviders Group `json:"late_providers"`
 	// WronglyHeldBack counts the groups' HeldBack, but for providers whose orders had not been taken.
 	WronglyHeldBack int `json:"wrongly_held_back"`
 	// CatchUp is each operator's longest time from the end of a fault until it had the newest slice.
@@ -78,6 +81,8 @@ func (f *Flow) merge(other Flow) {
 	f.Providers.merge(other.Providers)
 	f.Small.merge(other.Small)
 	f.Recovered.merge(other.Recovered)
+	f.LateSmall.merge(other.LateSmall)
+	f.LateProviders.merge(other.LateProviders)
 	for operator, took := range other.CatchUp {
 		f.NoteCatchUp(operator, took)
 	}
@@ -106,6 +111,8 @@ type FlowReport struct {
 	Small           GroupReport     `json:"small"`
 	Providers       GroupReport     `json:"providers"`
 	Recovered       Spread          `json:"recovered_wait_s"`
+	LateSmall       GroupReport     `json:"recovered_small,omitzero"`
+	LateProviders   GroupReport     `json:"recovered_providers,omitzero"`
 	WronglyHeldBack int             `json:"wrongly_held_back"`
 	// Disk is the bytes for each certificate, by store, at the operator that has most.
 	Disk        map[string]int64 `json:"disk_bytes_per_certificate,omitempty"`
@@ -134,6 +141,7 @@ func (r *Report) measureFlow(s *scenario.Scenario, f *Flow) {
 	r.FlowReport = FlowReport{
 		Rate: f.rate(min(length/4, time.Minute), length), OutageRate: f.rate(s.Outage()), CatchUp: f.CatchUp,
 		Recovered: f.Recovered.Spread(), Small: f.Small.report(), Providers: f.Providers.report(), WronglyHeldBack: f.WronglyHeldBack,
+		LateSmall: f.LateSmall.report(), LateProviders: f.LateProviders.report(),
 		SitesHeldUp: seconds(f.SitesHeldUp), LabCPU: seconds(f.LabCPU),
 	}
 	part := max(length/parts, time.Second)
@@ -170,8 +178,8 @@ func (r *FlowReport) slowestCatchUp() (slowest float64) {
 func (r *FlowReport) summarize(line func(show bool, format string, args ...any)) {
 	line(r.Rate > 0, "issued a second: %.0f once under way; over time %.0f", r.Rate, r.Rates)
 	line(r.OutageRate > 0, " in the outage %.0f; seconds to catch up, by operator: %s", r.OutageRate, pairs(r.CatchUp))
-	for i, g := range []GroupReport{r.Small, r.Providers} {
-		name, steps := []string{"small accounts", "providers"}[i], []named{{"wait", g.Wait}}
+	for i, g := range []GroupReport{r.Small, r.Providers, r.LateSmall, r.LateProviders} {
+		name, steps := []string{"small accounts", "providers", "small accounts from recovered_at", "providers from recovered_at"}[i], []named{{"wait", g.Wait}}
 		for _, step := range slices.Sorted(maps.Keys(g.Steps)) {
 			steps = append(steps, named{step, g.Steps[step]})
 		}

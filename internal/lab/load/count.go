@@ -180,8 +180,8 @@ func (l *Load) waits(site *population.Site) []*judge.Waits {
 	if l.sound(site.Door) {
 		all = append(all, &l.counts.SoundWait)
 	}
-	if at := l.Scenario.Bounds.RecoveredAt.Duration; at > 0 && site.Due.Sub(l.Population.Start()) >= at {
-		all = append(all, &l.counts.Recovered)
+	if late := l.lateGroup(site); late != nil {
+		all = append(all, &l.counts.Recovered, &late.Wait)
 	}
 	return all
 }

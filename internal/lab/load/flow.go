@@ -22,6 +22,17 @@ func (l *Load) group(site *population.Site) *judge.Group {
 	return &l.counts.Small
 }
 
+// lateGroup returns the second group of a site that is due from the bounds' recovered_at on, or else nil.
+func (l *Load) lateGroup(site *population.Site) *judge.Group {
+	if at := l.Scenario.Bounds.RecoveredAt.Duration; at == 0 || site.Due.Sub(l.Population.Start()) < at {
+		return nil
+	}
+	if l.group(site) == &l.counts.Providers {
+		return &l.counts.LateProviders
+	}
+	return &l.counts.LateSmall
+}
+
 // awaitTurn waits until a provider may open another order. Others need not wait.
 func (o *orderer) awaitTurn() (done func()) {
 	number, ok := o.Owner.Provider()
@@ -41,7 +52,12 @@ func (o *orderer) awaitTurn() (done func()) {
 func (o *orderer) enter(step string) {
 	now := time.Now()
 	if o.step != "" && o.Names <= maxTimedNames {
-		o.countGood(func() { o.group(&o.Site).Step(o.step).Add(now.Sub(o.stepBegan)) })
+		o.countGood(func() {
+			o.group(&o.Site).Step(o.step).Add(now.Sub(o.stepBegan))
+			if late := o.lateGroup(&o.Site); late != nil {
+				late.Step(o.step).Add(now.Sub(o.stepBegan))
+			}
+		})
 	}
 	if took := now.Sub(o.stepBegan); o.step != "" && took > o.longestTook {
 		o.longestStep, o.longestTook = o.step, took
