@@ -37,6 +37,7 @@ const (
 const (
 	whyStarting = "this operator is starting"
 	whyStopping = "this operator is stopping"
+	whyLeft     = "this operator is not in the consortium"
 	whyCutOff   = "this operator is cut off from its peers"
 )
 
@@ -57,6 +58,7 @@ type fitness struct {
 
 // An asideRule decides, look by look, whether a door steps aside.
 type asideRule struct {
+	self              int
 	started           bool
 	unfitAt, cutOffAt time.Time // since when, or zero
 	apartAt           time.Time // when it last stood aside for being cut off
@@ -86,6 +88,8 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 	switch {
 	case stopping:
 		s.Aside = whyStopping
+	case !(v.Policy.Members() | v.Policy.At(max(v.Batch, v.Policy.OpenBatch(now))).Members()).Has(r.self):
+		s.Aside, serving = whyLeft, cmp.Or(serving, v.Policy.Members()) // They tell it no more whether they serve.
 	case !r.started:
 		s.Aside = whyStarting
 	case cutOff && (r.last.Aside != "" || now.Sub(r.cutOffAt) >= blip):
@@ -124,7 +128,7 @@ func since(began, now time.Time, lasts bool) time.Time {
 
 // followPresence applies the rule until ctx ends. It takes no lock that a stuck operator may hold.
 func (o *Operator) followPresence(ctx context.Context) error {
-	var rule asideRule
+	rule := asideRule{self: o.number}
 	for ok := true; ok; ok = pace.For(ctx, presencePause) {
 		v := o.view()
 		was, s := o.service(), rule.look(time.Now(), v, o.unfit(), o.presence.stopping.Load())

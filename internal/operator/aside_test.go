@@ -45,7 +45,7 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		"its core is stuck":            {[]step{well, {lasts: blip, peers: "ssssss", stalled: true}}, whyCutOff, "234567"},
 	} {
 		var (
-			rule asideRule
+			rule = asideRule{self: 1}
 			got  acme.Service
 			now  = time.Now()
 		)
@@ -68,6 +68,18 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		if got.Aside != c.aside || got.Instead != instead || (got.Staying.Err() != nil) != (c.aside != "") {
 			t.Errorf("%s: it says %q, and names %v", name, got.Aside, got.Instead)
 		}
+	}
+}
+
+// Its peers no longer tell it that they serve.
+func TestADoorThatHasLeftStaysAside(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	rule, v := asideRule{self: 8}, &slicehost.View{Summary: slicer.Summary{Policy: p}, At: time.Now()}
+	for operator := range p.Members().All() {
+		v.Peers = append(v.Peers, slicer.Peer{Operator: operator, Up: true})
+	}
+	if got := rule.look(v.At, v, "it is leaving", false); got.Aside == "" || got.Unsure || got.Instead != p.Members() || got.Staying.Err() == nil {
+		t.Errorf("it says %q, and names %v", got.Aside, got.Instead)
 	}
 }
 
