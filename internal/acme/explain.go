@@ -54,9 +54,12 @@ func failureOf(p *policy.Policy, o *order.Order, name int) any {
 			detail += ". " + f.describe(p)
 		}
 		return badRequest(kind, "%s.", detail)
-	default:
-		return explain(p, o.Names[name], authz.Results)
 	}
+	found := explain(p, o.Names[name], o.Authzs[name].Results)
+	if found.Status == http.StatusInternalServerError && o.MetExpiry(p, name) {
+		return abandoned(fmt.Sprintf("the order expired at %s, before %s was checked", timestamp(o.Expiry(p)), o.Names[name]))
+	}
+	return found
 }
 
 // A finding is one thing that some operators saw.

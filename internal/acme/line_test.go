@@ -386,3 +386,14 @@ func TestOrdersThatAreSlowToBeSealedTakeNoRoomInTheLine(t *testing.T) {
 		}
 	})
 }
+
+// The door asks until the close is published, and the others refuse by their clocks.
+func TestAChallengeThatMeetsItsOrdersExpirySaysSo(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.nextBatch()
+		time.Sleep(time.Until(w.policy.Close(w.policy.OpenBatch(time.Now()))))
+		w.refused(a.Validate(w.ctx, o, request.HTTP01), 500, typeServerInternal, "the order expired at", "before a.test was checked; make a new order")
+	})
+}

@@ -139,14 +139,22 @@ func (m *Machine) vet(door int, t *Terms, thumbprint string) (account.Account, e
 	return owner, err
 }
 
+var errExpired = errors.New("the order has expired")
+
 func (m *Machine) checkDate(t *Terms) error {
 	switch {
 	case t.Batch > m.Policy.OpenBatch(m.clock.Add(clockSlack)):
 		return errors.New("the order is dated ahead")
 	case !m.clock.Before(t.Expiry(m.Policy)):
-		return errors.New("the order has expired")
+		return errExpired
 	}
 	return nil
+}
+
+// MetExpiry reports whether a name of the order was concluded after its expiry, and some operator had refused it for that.
+func (o *Order) MetExpiry(p *policy.Policy, name int) bool {
+	a := o.Authzs[name]
+	return a.At >= o.Expiry(p).Unix() && slices.ContainsFunc(a.Results, func(r OperatorResult) bool { return r.Verdict.Detail == errExpired.Error() })
 }
 
 // refusalOf returns the answer to an ask that was not tried, which is not stored.
