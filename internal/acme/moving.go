@@ -102,13 +102,16 @@ func redirect(reason string) *problem {
 	return p
 }
 
+// endedEarly names no stop, since to step aside ends calls too.
+const endedEarly = "this operator had to end the call before it could answer; send it again"
+
 // afterStop has a call that a stop has ended sent to the next process, or to another door.
 func afterStop(c *call, err error) error {
 	switch {
 	case followsRedirects(c.UserAgent()):
-		return redirect("this operator is stopping; send the call again")
+		return redirect(endedEarly)
 	case Stays(c.UserAgent()):
 		return err
 	}
-	return badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: this operator stopped before it could answer; send the call again")
+	return badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: %s", endedEarly)
 }
