@@ -15,8 +15,19 @@ import (
 // Full reports whether a small account's new order would have to wait at this door. It never blocks.
 func (s *Server) Full() bool { return s.forecast.full.Load() }
 
-// Sheds reports whether so many are waiting that new clients are better left in the kernel's queue. It never blocks.
+// Sheds reports whether new clients are better kept out by the kernel. It never blocks.
 func (s *Server) Sheds() bool { return s.forecast.sheds.Load() }
+
+const overloaded = "this operator has more orders than it can finish in time"
+
+// admitClient refuses the consortium's directory to a client whose order would be refused, unless other doors have room.
+// That is a client's first call, so a true reason then costs one handshake, and nobody with an order under way makes it.
+func (s *Server) admitClient() error {
+	if s.Issuer.Service().Instead != 0 || !s.forecast.turnsAway() {
+		return nil
+	}
+	return tryLater(s.pause(), overloaded+"; to revoke a certificate now, use the directory at "+s.base()+PathDirectory)
+}
 
 // keepsUp is for the forecast. A door that is catching up takes its orders, and they wait in its line.
 func (s *Server) keepsUp() bool {
@@ -58,7 +69,7 @@ func (s *Server) awaitRoom(c *call, account, key string) error {
 	if refused == nil {
 		return nil
 	}
-	p := tryLater(min(refused.after, s.pause()), "this operator has more orders than it can finish in time")
+	p := tryLater(min(refused.after, s.pause()), overloaded)
 	p.final = !refused.repeat
 	return p
 }

@@ -99,6 +99,9 @@ func offered(identities []string) []string { return identities[:min(len(identiti
 func (s *Server) directory(r *http.Request) (response, error) {
 	base := s.base()
 	if r.Pattern == PathConsortium {
+		if err := s.admitClient(); err != nil {
+			return response{}, err
+		}
 		base = directoryBase(r.UserAgent(), s.sharedBase(), base, s.healthyBase())
 	}
 	return response{body: directoryAt(base, s.Config, s.identities())}, s.checkPostAsGet(r)

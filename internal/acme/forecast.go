@@ -29,7 +29,9 @@ const (
 	// burstTime is how long after it began a queue may keep those who have joined it. Later they wait for longestWait at most,
 	// which with the orders under way a door at half its load works off in a minute.
 	burstTime, longestWait = time.Minute, 15 * time.Second
-	// overloadLasts is how long after an overload a wait for the peers is put down to that, and not to an outage.
+	// lastComers is the room in that queue for the clients that are between the directory and their first signed call.
+	lastComers = 5 * time.Second
+	// overloadLasts is how long after its last sign an overload is taken to go on. A wait for the peers is then no outage.
 	overloadLasts = 10 * time.Second
 	// lookEvery is how often a door with a queue looks whether it has time to spare.
 	lookEvery = 50 * time.Millisecond
@@ -42,6 +44,8 @@ const (
 	// probeEvery is how often a door with no time to spare takes one order anyway, since only a new one can overtake those that are stuck.
 	probeEvery = time.Second
 
+	// A refusal in words costs a twentieth of an order, so a door keeps nine tenths of its rate with up to floodAt clients for each that it finishes.
+	floodAt = 2.75
 	// fullAt is the wait of a small account at which a door is full.
 	fullAt = 2 * time.Second
 	// A queue with over hogging calls for each that a new address must wait for belongs to a few addresses. Any other
@@ -70,15 +74,20 @@ type forecast struct {
 	spareStep, sure int
 	// keepsUp takes a trip through the door's queues, and reports whether those for other operators' work are short.
 	keepsUp func() bool
-	// full says that a small account would have to wait, and sheds that it is near a refusal, as of the last look.
-	full, sheds atomic.Bool
+	// coming returns how many addresses have calls that wait for the CPU on their way here.
+	coming func() int
+	// As of the last look, full says that a small account would have to wait, and refuses that it would be at or near a refusal.
+	// sheds says that more clients are better kept out by the kernel: the door can neither hold them nor afford to refuse them in words.
+	full, refuses, sheds atomic.Bool
 
 	mu              sync.Mutex
 	underWay        map[string]progressOf // by order, or by an account or a call that is about to make one
 	finished, taken line.Recent
 	takenByOthers   line.Recent // than small accounts
+	came            line.Recent // clients that may be small accounts
 	overtaken       time.Time   // when the newest order began that has its certificate
-	overloaded      time.Time   // when it last finished an order while it shed
+	overloaded      time.Time   // when it last finished an order while it refused or shed clients
+	flooded         time.Time   // when it last shed for the length of its queue
 	swept           time.Time
 	lastTaken       time.Time
 	nextTurn        time.Time     // of those who wait
@@ -125,8 +134,10 @@ type refusal struct {
 
 func newForecast(cores int, keepsUp func() bool) *forecast {
 	f := &forecast{
-		spareStep: sparePerCore * cores, sure: surePerCore * cores, keepsUp: keepsUp, underWay: map[string]progressOf{}, spells: map[line.Rank]*spell{},
+		spareStep: sparePerCore * cores, sure: surePerCore * cores, keepsUp: keepsUp, coming: func() int { return 0 },
+		underWay: map[string]progressOf{}, spells: map[line.Rank]*spell{},
 		finished: line.Recent{Span: orderTime}, taken: line.Recent{Span: paceSpan}, takenByOthers: line.Recent{Span: orderTime},
+		came: line.Recent{Span: orderTime},
 	}
 	for _, rank := range []line.Rank{returning, newcomers, failing, providers} {
 		f.spells[rank] = new(spell)
@@ -163,7 +174,9 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	a, now := p.Value, time.Now()
-	f.serve(now)
+	if f.serve(now); isSmall(a.rank) && !a.repeated {
+		f.came.Add(now, 1)
+	}
 	if small := isSmall(a.rank); (f.waiting.Len() == 0 || small && !f.smallWait()) && f.claim(now, small, false) {
 		f.take(now, a)
 		return nil, true
@@ -173,7 +186,7 @@ func (f *forecast) join(p *line.Place[*applicant]) (_ *refusal, decided bool) {
 		s.began, s.taken = now, 0
 	}
 	s.last = now
-	if wait, most := f.outlook(now, a.Owner, a.rank); wait > most && !a.repeated {
+	if wait, left := f.outlook(now, f.waiting.Ahead(a.Owner, a.rank), a.rank); wait > max(left, longestWait) && !a.repeated {
 		return f.refuse(now, a, false), true
 	}
 	a.turn = make(chan bool, 1)
@@ -197,7 +210,7 @@ func (f *forecast) look() {
 	for quiet := time.Duration(0); ; quiet += lookEvery {
 		due := time.Now().Add(lookEvery)
 		time.Sleep(lookEvery)
-		keepsUp := f.keepsUp()
+		keepsUp, coming := f.keepsUp(), f.coming()
 		f.mu.Lock()
 		now := time.Now()
 		f.late, f.spare = f.late+(min(now.Sub(due), lookEvery)-f.late)/8, 0
@@ -209,7 +222,7 @@ func (f *forecast) look() {
 		if f.serve(now); f.waiting.Len() > 0 {
 			quiet = 0
 		}
-		f.report(now)
+		f.report(now, coming)
 		if f.looking = quiet < time.Second || f.sheds.Load(); !f.looking { // Only a look ends the shedding.
 			f.mu.Unlock()
 			return
@@ -250,7 +263,7 @@ func (f *forecast) finish(key string, issued bool) {
 		}
 	}
 	delete(f.underWay, key)
-	if f.finished.Add(now, 1); f.sheds.Load() {
+	if f.finished.Add(now, 1); f.refuses.Load() || f.sheds.Load() {
 		f.overloaded = now
 	}
 	f.serve(now)
@@ -261,6 +274,17 @@ func (f *forecast) forget(key string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.underWay, key)
+}
+
+// turnsAway reports whether a client that has yet to say who it is had better be refused, and counts it if so.
+func (f *forecast) turnsAway() bool {
+	if !f.refuses.Load() {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.came.Add(time.Now(), 1)
+	return true
 }
 
 func (f *forecast) length() int {
@@ -325,37 +349,48 @@ func (f *forecast) take(now time.Time, a *applicant) {
 	}
 }
 
-// wait returns how long an owner would wait for its turn, at the pace of the last turns or orders.
-func (f *forecast) wait(now time.Time, o line.Owner, rank line.Rank) time.Duration {
-	s, ahead := f.spells[rank], time.Duration(f.waiting.Ahead(o, rank))
+// wait returns how long a turn takes to come behind so many others, at the pace of the last turns or orders.
+func (f *forecast) wait(now time.Time, behind int, rank line.Rank) time.Duration {
+	s, ahead := f.spells[rank], time.Duration(behind)
 	// Of the turns before a spell, only those count that an idle door gives at once.
 	span, taken := min(now.Sub(s.began), paceSpan), min(f.taken.Sum(now), s.taken+leastUnderWay)
 	return min(span*ahead/time.Duration(taken+1), orderTime*ahead/time.Duration(f.finished.Sum(now)+1))
 }
 
-// outlook returns how long an owner would wait, and how long it may. A door that has been idle
+// outlook returns how long that is taken to be, and what is left of its rank's burst. A door that has been idle
 // has no pace to go by, so a queue is not taken to be over twice as long as it has lasted.
-func (f *forecast) outlook(now time.Time, o line.Owner, rank line.Rank) (wait, most time.Duration) {
+func (f *forecast) outlook(now time.Time, behind int, rank line.Rank) (wait, left time.Duration) {
 	age := now.Sub(f.spells[rank].began)
-	return min(f.wait(now, o, rank), 2*age), max(longestWait, burstTime-age)
+	return min(f.wait(now, behind, rank), 2*age), burstTime - age
 }
 
 func (f *forecast) refuse(now time.Time, a *applicant, mayRepeat bool) *refusal {
 	age := now.Sub(f.spells[a.rank].began)
-	return &refusal{after: max(f.wait(now, a.Owner, a.rank), min(age, burstTime)), repeat: mayRepeat && age < burstTime}
+	return &refusal{after: max(f.wait(now, f.waiting.Ahead(a.Owner, a.rank), a.rank), min(age, burstTime)), repeat: mayRepeat && age < burstTime}
 }
 
-// report sets the signals.
-func (f *forecast) report(now time.Time) {
-	full, sheds, waiting, ahead := false, false, 0, 0
+// report sets the signals. Clients are refused in words for as long as that leaves the door its rate. A flood is one that
+// costs too many words, or that outgrows a queue which is too young to refuse anyone. It lasts while the door keeps shedding.
+func (f *forecast) report(now time.Time, coming int) {
+	var (
+		full, refuses, sheds bool
+		waiting, ahead       int
+		flood                = now.Sub(f.flooded) < overloadLasts || float64(f.came.Sum(now)) > floodAt*float64(max(f.finished.Sum(now), leastUnderWay))
+	)
 	for _, rank := range [...]line.Rank{returning, newcomers} {
 		if f.spells[rank].waiting > 0 {
-			waiting, ahead = waiting+f.spells[rank].waiting, ahead+f.waiting.Ahead(line.Owner{}, rank)
-			wait, most := f.outlook(now, line.Owner{}, rank)
-			full, sheds = full || wait >= fullAt, sheds || f.wait(now, line.Owner{}, rank) >= most-longestWait*2/3
+			behind := f.waiting.Ahead(line.Owner{}, rank)
+			waiting, ahead = waiting+f.spells[rank].waiting, ahead+behind
+			wait, left := f.outlook(now, behind+coming, rank)
+			full, refuses = full || wait >= fullAt, refuses || wait > max(left, longestWait-lastComers)
+			sheds = sheds || (flood || left > burstTime-longestWait) && f.wait(now, behind+coming, rank) >= max(left, longestWait)-2*lastComers
 		}
 	}
+	if sheds {
+		f.flooded = now
+	}
 	f.full.Store(full)
+	f.refuses.Store(refuses)
 	f.sheds.Store(sheds || f.crowded && waiting <= hogging*ahead)
 	f.crowded = false
 }

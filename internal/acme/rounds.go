@@ -20,8 +20,9 @@ const (
 )
 
 // An order makes about a dozen calls after its first, and the operators have spent most of what it costs by its finalize.
+// The calls that start one must not be starved, or they would queue here, unseen by the forecast, and new accounts would lose their turns.
 var (
-	starting   = line.Rank{Name: "starting", Weight: 1}
+	starting   = line.Rank{Name: "starting", Weight: 16}
 	continuing = line.Rank{Name: "continuing", Weight: 24}
 	finishing  = line.Rank{Name: "finishing", Weight: 96}
 )
@@ -90,6 +91,13 @@ func (r *rounds) length() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.waiting.Len()
+}
+
+// starters returns how many sources wait to start something.
+func (r *rounds) starters() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.waiting.Sources(starting)
 }
 
 // trip goes through the two queues that every call meets: for a core, and for the orders.

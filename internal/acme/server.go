@@ -147,6 +147,7 @@ func NewServer(o Options) (*Server, error) {
 	s.SetLimits(o.Config)
 	round := callsPerCore * pace.Cores()
 	s.rounds, s.forecast = rounds{size: round, free: round, trip: s.trip}, newForecast(pace.Cores(), s.keepsUp)
+	s.forecast.coming = s.rounds.starters
 	s.Handler, o.Orders.Concluded, o.Orders.Passed = s.routes(), s.concluded, o.Issuing.Passed
 	o.Orders.LimitReady(s.roomToFinalize)
 	return s, nil

@@ -1,7 +1,10 @@
 package acme
 
 import (
+	"context"
+	"net/http"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,5 +72,78 @@ func TestARefusedRegistrationTakesNoRoomFromOrders(t *testing.T) {
 		if len(f.underWay) != 1 {
 			t.Errorf("one account was made, and %d count as under way", len(f.underWay))
 		}
+	})
+}
+
+// While the name's port is open, each client has a reason, and one with an order under way can fetch a nonce.
+func TestADoorShedsOnlyAFloodThatItCannotAffordToRefuse(t *testing.T) {
+	const rate = 40
+	for times, floods := range map[float64]bool{1.5: false, 2.5: false, 4: true, 10: true} {
+		atModelDoor(t, rate, func(d *modelDoor) {
+			d.offer(rate*9/10, 30)
+			d.owners.Go(func() { d.offer(int(times*rate), 120) })
+			var refused, shed bool
+			for range 120 {
+				time.Sleep(time.Second)
+				refused, shed = refused || d.refuses.Load(), shed || d.sheds.Load()
+			}
+			if !refused || shed != floods {
+				t.Errorf("at %v times its rate it refused: %t; shed: %t", times, refused, shed)
+			}
+		})
+	}
+}
+
+// A flood's handshakes can leave so little CPU that few of its calls reach the queue.
+func TestADoorSeesTheCallsThatWaitForItsCPU(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		s := w.operator(1).server
+		w.slowDown(time.Minute)
+		ctx, cancel := context.WithCancel(w.ctx)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer cancel()
+		s.forecast.spareStep = 0
+		for i := range leastUnderWay {
+			s.forecast.begin(strconv.Itoa(i))
+		}
+		calls.Go(func() { s.forecast.admit(ctx, &applicant{rank: newcomers, room: serve.Ample}) })
+		for _, addresses := range []int{1, 1000} {
+			for i := range 1000 {
+				calls.Go(func() { s.rounds.enter(ctx, strconv.Itoa(i%addresses), starting, false) })
+			}
+			if time.Sleep(time.Second); s.Sheds() != (addresses > 1) {
+				t.Errorf("with the calls of %d addresses, it sheds: %t", addresses, s.Sheds())
+			}
+		}
+	})
+}
+
+func TestAnOverloadedDoorRefusesAClientsFirstCall(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		known := dns.client(w.ctx)
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		f := w.operator(1).server.forecast
+		f.spareStep = 0
+		for i := range leastUnderWay {
+			f.begin(strconv.Itoa(i))
+		}
+		for i := range 100 {
+			crowd.Go(func() {
+				ctx, cancel := context.WithTimeout(w.ctx, 50*time.Second)
+				defer cancel()
+				f.admit(ctx, &applicant{Owner: line.Owner{Source: strconv.Itoa(i)}, rank: newcomers, room: serve.Ample})
+			})
+		}
+		time.Sleep(time.Second)
+		dns.client(w.ctx) // A young queue refuses nobody.
+		time.Sleep(30 * time.Second)
+		get := func(method, url string) error { return errorOf(known.Send(w.ctx, method, url, nil)) }
+		w.refused(get(http.MethodGet, sharedName+PathConsortium), 503, typeServerInternal, "more orders than it can finish", doorURL(1)+PathDirectory)
+		w.ok(get(http.MethodHead, known.Directory.NewNonce))
+		w.ok(get(http.MethodGet, doorURL(1)+PathDirectory))
+		w.withRoom.Store(uint64(operators(2, 3, 4)))
+		w.ok(get(http.MethodGet, sharedName+PathConsortium))
 	})
 }

@@ -26,8 +26,7 @@ type Shared struct {
 	Aside bool
 	// Unsure says that those servers may all stand aside too. It then goes on listening, since a client that they all refuse gives up.
 	Unsure bool
-	// Busy says that it has no time for more of them. They are left in the kernel's queue at those addresses, and dropped
-	// beyond it. If that lasts, they are refused.
+	// Busy says that it has no time for more of them. Their SYNs are dropped at those addresses, or refused if that lasts.
 	Busy bool
 }
 
@@ -95,6 +94,8 @@ type sharedSocket struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	open    *net.TCPListener // or nil
+	drops   bool             // SYNs, at open
+	backlog int
 	closed  bool
 }
 
@@ -115,7 +116,7 @@ func (s *sharedSocket) set(ln *net.TCPListener) {
 	if s.open != nil {
 		_ = s.open.Close() // Nothing is lost.
 	}
-	if s.open = ln; ln != nil {
+	if s.open, s.drops, s.backlog = ln, false, anyBacklog; ln != nil {
 		keepUrgentInline(ln)
 	}
 	s.changed.Broadcast()
@@ -123,40 +124,53 @@ func (s *sharedSocket) set(ln *net.TCPListener) {
 
 // follow keeps the socket open unless its server stands aside or has long been busy, until ctx ends. Somebody must accept meanwhile.
 func (s *sharedSocket) follow(ctx context.Context, shared func() Shared, failed func(error)) {
-	for running, backlog := true, 0; ; running = pace.For(ctx, followPause) {
+	for running := true; ; running = pace.For(ctx, followPause) {
 		s.mu.Lock()
 		open := s.open
 		s.mu.Unlock()
 		now := shared()
-		next := s.valve.look(time.Now(), now.Busy)
+		next, backlog := s.valve.look(time.Now(), now.Busy)
 		if now.Unsure {
-			next = max(next, leastQueued)
+			next = min(next, portDrops)
 		} else if now.Aside {
-			next = 0
+			next = portClosed
 		}
-		switch want := running && next > 0; {
+		switch want := running && next != portClosed; {
 		case open != nil && !want:
-			s.valve.open()
 			s.shut(open)
 		case open == nil && want:
 			if ln, err := listenTCP(s.address.String()); err != nil {
 				failed(err)
 			} else {
-				setBacklog(ln.(*net.TCPListener), next)
 				s.set(ln.(*net.TCPListener))
 			}
-		case open != nil && next != backlog:
-			setBacklog(open, next)
 		}
-		backlog = next
+		s.tune(next != portOpen, backlog)
 		if !running {
 			return
 		}
 	}
 }
 
+// tune says whether the open socket ignores new clients, and how many the kernel keeps for it.
+func (s *sharedSocket) tune(drops bool, backlog int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil || drops == s.drops && backlog == s.backlog {
+		return
+	}
+	s.drops, s.backlog = drops, backlog
+	if drops { // before the queue is long
+		dropPackets(s.open, true)
+	}
+	control(s.open, func(fd int) {
+		_ = unix.Listen(fd, backlog) // It is listening already.
+	})
+	dropPackets(s.open, drops)
+}
+
 func (s *sharedSocket) shut(open *net.TCPListener) {
-	dropPackets(open, true)
+	s.tune(true, anyBacklog)
 	time.Sleep(lastHandshakes)
 	for end := time.Now().Add(longestQueue); isReady(open, unix.POLLIN) && time.Now().Before(end); {
 		time.Sleep(followPause / 10)
@@ -165,7 +179,6 @@ func (s *sharedSocket) shut(open *net.TCPListener) {
 }
 
 func (s *sharedSocket) Accept() (net.Conn, error) {
-	s.valve.wait()
 	for {
 		s.mu.Lock()
 		for s.open == nil && !s.closed {
@@ -179,6 +192,9 @@ func (s *sharedSocket) Accept() (net.Conn, error) {
 		c, err := open.AcceptTCP()
 		if err == nil {
 			dropPackets(c, false) // It may have inherited that.
+			if !s.valve.take() {
+				s.tune(true, anyBacklog)
+			}
 			return c, nil
 		} else if !errors.Is(err, net.ErrClosed) {
 			return nil, err

@@ -2,93 +2,83 @@ package serve
 
 import (
 	"math"
-	"net"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
-// To refuse a client in words takes a handshake and three calls, which is a fifth of what it takes to serve it.
-// To drop its SYN takes nothing, and it tries again or goes to the name's next address. That serves a burst. But such a
-// client keeps trying for minutes, so an overload would long outlast its cause. Once it has lasted, the port is closed instead.
+// To refuse a client in words takes a handshake, so a flood must be stopped before that. To drop a client's SYN takes nothing, and
+// it tries again or goes to the name's next address. That serves a burst. But such a client keeps trying for minutes, so an
+// overload would long outlast its cause. Once it has lasted, the port is closed instead.
+//
+// A busy process looks too seldom to stop a flood in time, so the kernel's queue is short while the port is open. A full one drops
+// the last packets of handshakes, and a close would reset those clients. So it is long again as soon as the port drops SYNs.
 
 const (
-	// queued is how many seconds of handshakes the kernel keeps for a server that sheds, and leastQueued how many at least.
-	queued, leastQueued = 5, 16
-	// leastPace is the connections a second, for each core, with which it begins again.
-	leastPace = 2
-	// shedding is how long a server goes on so after it was last busy or kept a connection waiting, and how far back it looks for its pace.
+	// leastPace is the connections a second, for each core, with which a server that sheds begins again.
+	leastPace = 16
+	// leastQueued is the shortest that the kernel's queue is.
+	leastQueued = 16
+	// shedding is how long it goes on so after it last kept clients out, and how far back it looks for its pace.
 	shedding = 10 * time.Second
-	// lasting is how long it sheds before a busy server refuses connections.
+	// lasting is how long it sheds before it refuses connections.
 	lasting = 30 * time.Second
+	// anyBacklog leaves the limit to the kernel.
+	anyBacklog = math.MaxInt32
 )
 
-// A valve paces the connections of a shared name while its server is busy. It is safe for concurrent use.
+// A portState is what a port does with a SYN.
+type portState int
+
+const (
+	portOpen portState = iota
+	portDrops
+	portClosed
+)
+
+// A valve paces the connections of a shared name, from when its server is busy until the flood is over. It is safe for concurrent use.
 type valve struct {
-	mu      sync.Mutex
-	busyAt  time.Time
-	began   time.Time // to shed
-	limited bool
-	taken   int     // since the last look
-	refused bool    // the last that asked since then
-	credit  float64 // connections
-	pace    float64 // connections a second
+	mu                    sync.Mutex
+	began, shutAt, looked time.Time // it began to shed, last kept clients out, and last looked
+	limited               bool
+	credit                float64 // connections
+	pace                  float64 // connections a second
 }
 
-// wait returns when a connection may be taken.
-func (v *valve) wait() {
-	for !v.take() {
-		time.Sleep(followPause / 10)
-	}
-}
-
+// take counts a connection, and reports whether more may come.
 func (v *valve) take() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.refused = v.limited && v.credit < 1; v.refused {
-		return false
-	}
-	v.taken, v.credit = v.taken+1, max(v.credit-1, 0)
-	return true
+	v.pace, v.credit = v.pace+1/shedding.Seconds(), v.credit-1
+	return !v.limited || v.credit > 0
 }
 
-// look is called after each followPause, and returns how long the kernel's queue may be, or zero for no socket at all. The server learns of a
-// connection only some calls later, so when it has room again it gets no more than twice its late pace.
-func (v *valve) look(now time.Time, busy bool) (backlog int) {
+// look is called after each followPause, and also returns how long the kernel's queue may be. The server learns of a connection only some calls later, so when it has
+// room again it gets no more than twice its late pace. It saves up a second of that at most.
+func (v *valve) look(now time.Time, busy bool) (_ portState, backlog int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.pace += (float64(v.taken) - v.pace*followPause.Seconds()) / shedding.Seconds()
-	if now.Sub(v.busyAt) >= shedding {
-		v.began = now
+	since := min(now.Sub(v.looked), time.Second).Seconds()
+	v.looked, v.pace = now, v.pace*(1-since/shedding.Seconds())
+	rate := 2*v.pace + float64(leastPace*pace.Cores())
+	if v.limited = now.Sub(v.shutAt) < shedding; !v.limited {
+		v.began, v.credit = now, rate
 	}
-	if busy || v.limited && v.refused {
-		v.busyAt = now
+	spent := v.credit <= 0
+	if v.credit = min(v.credit+rate*since, rate); busy {
+		v.credit = min(v.credit, 0)
 	}
-	step := (2*v.pace + float64(leastPace*pace.Cores())) * followPause.Seconds()
-	if v.taken, v.refused, v.credit = 0, false, min(v.credit, 1)+step; busy {
-		v.credit = 0
+	if busy || spent {
+		v.limited, v.shutAt = true, now
 	}
-	if v.limited = now.Sub(v.busyAt) < shedding; !v.limited {
-		return math.MaxInt32 // The kernel has a limit of its own.
+	switch {
+	case !v.limited:
+		return portOpen, anyBacklog
+	case v.credit > 0:
+		return portOpen, max(int(v.credit), leastQueued)
+	case now.Sub(v.began) < lasting:
+		return portDrops, anyBacklog
 	}
-	if busy && now.Sub(v.began) >= lasting {
-		return 0
-	}
-	return max(int(queued*v.pace), leastQueued)
-}
-
-// open lets all through until the next look.
-func (v *valve) open() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.limited = false
-}
-
-func setBacklog(ln *net.TCPListener, backlog int) {
-	control(ln, func(fd int) {
-		_ = unix.Listen(fd, backlog) // It is listening already.
-	})
+	return portClosed, anyBacklog
 }

@@ -3,16 +3,33 @@ package serve
 import (
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
+
+// isDropping reports whether a socket ignores new clients just now.
+func (s *sharedSocket) isDropping() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.drops
+}
+
+// makeLasting has a valve that sheds take that to have lasted.
+func (v *valve) makeLasting() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.began = time.Now().Add(-lasting)
+}
 
 func TestABusyServerLeavesTheSharedNamesClientsToTheKernel(t *testing.T) {
 	t.Parallel()
@@ -20,58 +37,79 @@ func TestABusyServerLeavesTheSharedNamesClientsToTheKernel(t *testing.T) {
 	busy.Store(true)
 	f := start(t, Server{Shared: func() Shared { return Shared{Busy: busy.Load()} }, SharedAddresses: []string{"127.0.0.78:0"}, Memory: 64 << 20}, sayOK)
 	socket := f.shared[0].Listener.(*sharedSocket)
-	await(t, "it sheds", func() bool { return !socket.valve.take() })
-	time.Sleep(followPause)
-	var waiting []net.Conn
-	for {
-		c, err := net.DialTimeout("tcp", socket.Addr().String(), time.Second/2)
-		if err != nil {
-			break
-		}
+	await(t, "it sheds", socket.isDropping)
+	if _, err := net.DialTimeout("tcp", socket.Addr().String(), time.Second/2); !os.IsTimeout(err) {
+		t.Errorf("a new client got %v", err)
+	}
+	if got := answer(f.send(t, get)); got != "ok" {
+		t.Errorf("its own address gave %q", got)
+	}
+	time.AfterFunc(time.Second/2, func() { busy.Store(false) })
+	c, err := net.Dial("tcp", socket.Addr().String())
+	must(t, err)
+	defer c.Close()
+	_, _ = io.WriteString(c, getShared) // The answer shows whether it arrived.
+	if got := answer(c); got != "ok" {
+		t.Errorf("a client that waited got %q", got)
+	}
+}
+
+// TCP_DEFER_ACCEPT keeps the crowd half open until it calls, as distance does.
+func TestAServerThatShedsResetsNobodyAsItCloses(t *testing.T) {
+	t.Parallel()
+	var busy atomic.Bool
+	f := start(t, Server{Shared: func() Shared { return Shared{Busy: busy.Load()} }, SharedAddresses: []string{"127.0.0.80:0"}, Memory: 64 << 20}, sayOK)
+	socket := f.shared[0].Listener.(*sharedSocket)
+	control(socket.open, func(fd int) { must(t, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 30)) })
+	crowd := make([]net.Conn, 100)
+	for i := range crowd {
+		c, err := net.Dial("tcp", socket.Addr().String())
+		must(t, err)
 		defer c.Close()
-		if waiting = append(waiting, c); len(waiting) > 4*leastQueued {
-			t.Fatal("the kernel drops none")
-		}
+		crowd[i] = c
 	}
-	if got := answer(f.send(t, get)); got != "ok" || len(waiting) < leastQueued {
-		t.Errorf("%d wait, and its own address gave %q", len(waiting), got)
-	}
-	busy.Store(false)
-	for _, c := range waiting {
+	busy.Store(true)
+	time.Sleep(3 * followPause)
+	for _, c := range crowd {
 		_, _ = io.WriteString(c, getShared) // The answer shows whether it arrived.
+	}
+	time.Sleep(3500 * time.Millisecond) // A packet that was dropped is now repeated only after seconds.
+	socket.valve.makeLasting()
+	for i, c := range crowd {
 		if got := answer(c); got != "ok" {
-			t.Errorf("a client that waited got %q", got)
+			t.Fatalf("client %d got %q", i, got)
 		}
 	}
 }
 
 func TestAValveOpensAtTwiceItsPaceUntilNobodyWaits(t *testing.T) {
 	var v valve
-	now, backlog := time.Now(), 0
+	now, least := time.Now(), leastPace*pace.Cores()
 	// offer returns how many are taken of so many in each look.
 	offer := func(each int, d time.Duration, busy bool) (taken int) {
 		for end := now.Add(d); now.Before(end); now = now.Add(followPause) {
-			backlog = v.look(now, busy)
-			for i := 0; i < each && v.take(); i++ {
-				taken++
+			state, _ := v.look(now, busy)
+			open := state == portOpen
+			for i := 0; i < each && open; i++ {
+				open, taken = v.take(), taken+1
 			}
 		}
 		return taken
 	}
-	if got := offer(10, time.Minute, false); got != 6000 || backlog != math.MaxInt32 {
-		t.Errorf("at rest it took %d of 6,000, with a queue of %d", got, backlog)
+	if got := offer(10, time.Minute, false); got != 6000 {
+		t.Errorf("at rest it took %d of 6,000", got)
 	}
-	if got := offer(1000, time.Second, true); got > 0 || backlog < 400 || backlog > 500 {
-		t.Errorf("while busy it took %d, with a queue of %d", got, backlog)
+	if got := offer(1000, time.Second, true); got > 0 {
+		t.Errorf("while busy it took %d", got)
 	}
-	if got := offer(1000, time.Second, false); got < 150 || got > 250+leastPace*pace.Cores()*2 {
+	if got := offer(1000, time.Second, false); got < 150 || got > 250+2*least {
 		t.Errorf("with room again it took %d in a second", got)
 	}
-	if offer(1000, shedding, false); backlog == math.MaxInt32 {
+	if offer(1000, shedding, false); !v.limited {
 		t.Error("it has let a crowd in")
 	}
-	if offer(10, shedding+time.Second, false); backlog != math.MaxInt32 {
-		t.Errorf("after the crowd its queue is %d", backlog)
+	if offer(10, shedding+time.Second, false); v.limited {
+		t.Error("it is still limited after the crowd")
 	}
 }
 
@@ -90,14 +128,14 @@ func TestAServerThatHasLongBeenBusyRefusesConnections(t *testing.T) {
 		return err
 	}
 	refuses := func() bool { return errors.Is(dial(), syscall.ECONNREFUSED) }
-	await(t, "it sheds", func() bool { return !socket.valve.take() })
-	must(t, dial())
-	socket.valve.mu.Lock()
-	socket.valve.began = time.Now().Add(-lasting)
-	socket.valve.mu.Unlock()
+	await(t, "it sheds", socket.isDropping)
+	if refuses() {
+		t.Error("it refuses at once")
+	}
+	socket.valve.makeLasting()
 	await(t, "it refuses", refuses)
 	unsure.Store(true)
-	await(t, "it listens while it is cut off", func() bool { return dial() == nil })
+	await(t, "it listens while it is cut off", func() bool { return os.IsTimeout(dial()) && os.IsTimeout(dial()) && os.IsTimeout(dial()) })
 	unsure.Store(false)
 	await(t, "it refuses again", refuses)
 	busy.Store(false)
@@ -109,7 +147,7 @@ func TestEachBurstHasItsTimeBeforeAValveRefuses(t *testing.T) {
 	now := time.Now()
 	for range 2 {
 		began := now
-		for v.look(now, true) > 0 && now.Sub(began) < 2*lasting {
+		for state, _ := v.look(now, true); state != portClosed && now.Sub(began) < 2*lasting; state, _ = v.look(now, true) {
 			now = now.Add(followPause)
 		}
 		if now.Sub(began) != lasting {
@@ -133,4 +171,27 @@ func TestABusyServerKeepsTheNamesConnectionsThatHaveNoReservedPlace(t *testing.T
 	if name, own := posted(true).keep(), posted(false).keep(); !name || own {
 		t.Errorf("the name's is kept: %t; the server's own: %t", name, own)
 	}
+}
+
+// A provider with many orders under way may need another connection to the name, for a nonce. A closed port cannot tell it from a new client.
+func TestKnownBugAFloodShutsOutAClientThatIsBeingServed(t *testing.T) {
+	t.Parallel()
+	var busy atomic.Bool
+	f := start(t, Server{Shared: func() Shared { return Shared{Busy: busy.Load()} }, SharedAddresses: []string{"127.0.0.81:0"}, Memory: 64 << 20}, sayOK)
+	socket := f.shared[0].Listener.(*sharedSocket)
+	first, err := net.Dial("tcp", socket.Addr().String())
+	must(t, err)
+	defer first.Close()
+	busy.Store(true)
+	await(t, "it sheds", socket.isDropping)
+	socket.valve.makeLasting()
+	_, _ = io.WriteString(first, getShared) // The answer shows whether it arrived.
+	if got := answer(first); got != "ok" {
+		t.Errorf("its first connection got %q", got)
+	}
+	second, err := net.DialTimeout("tcp", socket.Addr().String(), 5*time.Second)
+	if err == nil {
+		second.Close()
+	}
+	knownbug.Shows(t, err)
 }

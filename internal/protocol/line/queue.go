@@ -18,6 +18,14 @@ func (q *Queue[T]) Len() int { return q.flows.root.places }
 // Ahead returns at most how many of the present places would go before an owner's new one.
 func (q *Queue[T]) Ahead(o Owner, r Rank) int { return q.flows.ahead(r.path(o)) }
 
+// Sources returns how many have a place in a rank.
+func (q *Queue[T]) Sources(r Rank) int {
+	if f := q.flows.byKey[flowKey[T]{&q.flows.root, r.Name}]; f != nil {
+		return len(f.all)
+	}
+	return 0
+}
+
 // Join takes a new place, at the end of its rank's round or else at the front. A queue that is full
 // drops one, which it returns: the newest of whoever is furthest over its weight. That may be p.
 func (q *Queue[T]) Join(p *Place[T], r Rank, front, full bool) (dropped *Place[T]) {
