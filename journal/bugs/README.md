@@ -10,6 +10,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [A restored door called a failed order `pending`](acme/a-restored-door-called-a-failed-order-pending.md)
 - [A slow door ended stock clients that could have waited](acme/a-slow-door-ends-stock-clients.md)
 - [A door that sealed slowly let too many orders become ready](acme/a-slow-door-readied-too-many.md)
+- [Closing the name's port reset clients, who then tried no other address](doors/closing-the-names-port-reset-clients.md)
 - [Apache with mod_md exited when it took up its first certificate](acme/apache-exits-at-its-first-certificate.md)
 - [Through ACME, an owner whose CAA forbids this CA could not revoke by control of the names](acme/caa-blocks-acme-revocation.md)
 - [A door that was behind asked more](acme/door-that-is-behind-asks-more.md)
@@ -191,6 +192,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [The native API took a certificate back](acme/the-native-api-took-a-certificate-back.md)
 - [With the consortium's URL, Traefik does not renew once its first operator is lost](acme/traefik-stays-with-a-lost-operator.md)
 - [dehydrated was lost behind a worker, at a door that was catching up](acme/dehydrated-was-lost-behind-a-worker.md)
+- [A challenge that met its order's expiry said that too few operators could check](acme/an-expired-order-blamed-absent-operators.md)
 
 ## Front doors
 
@@ -236,6 +238,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [An unused connection kept a stopping worker alive for 32 s](doors/unused-connection-keeps-worker.md)
 - [A withdrawn request stayed in memory while its door could not pack](doors/withdrawn-request-stayed-listed.md)
 - [An orderly stop can close a connection whose call has just begun](doors/stop-closes-a-call-that-has-just-begun.md)
+- [An operator that had left served the consortium's name for a period](doors/a-door-that-had-left-served-the-name.md)
 
 ## The log and mirrors
 
