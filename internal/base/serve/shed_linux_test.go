@@ -135,7 +135,10 @@ func TestAServerThatHasLongBeenBusyRefusesConnections(t *testing.T) {
 	socket.valve.makeLasting()
 	await(t, "it refuses", refuses)
 	unsure.Store(true)
-	await(t, "it listens while it is cut off", func() bool { return os.IsTimeout(dial()) && os.IsTimeout(dial()) && os.IsTimeout(dial()) })
+	await(t, "it listens while it is cut off", func() bool { return os.IsTimeout(dial()) })
+	if time.Sleep(2 * lastHandshakes); refuses() {
+		t.Error("it has closed while it is cut off")
+	}
 	unsure.Store(false)
 	await(t, "it refuses again", refuses)
 	busy.Store(false)

@@ -154,7 +154,7 @@ func (m *Machine) checkDate(t *Terms) error {
 // MetExpiry reports whether a name of the order was concluded after its expiry, and some operator had refused it for that.
 func (o *Order) MetExpiry(p *policy.Policy, name int) bool {
 	a := o.Authzs[name]
-	return a.At >= o.Expiry(p).Unix() && slices.ContainsFunc(a.Results, func(r OperatorResult) bool { return r.Verdict.Detail == errExpired.Error() })
+	return a.At >= o.Expiry(p).Unix() && slices.ContainsFunc(a.Results, func(r OperatorResult) bool { return r.Detail == errExpired.Error() })
 }
 
 // refusalOf returns the answer to an ask that was not tried, which is not stored.
