@@ -22,7 +22,7 @@ var sudden = []string{Kill, Pause, OldDisk, EmptyDisk}
 // checkRepeats tests calls with the same bytes: once one has succeeded, the others get what it got.
 func (c *checker) checkRepeats(calls []*Line) {
 	done := first(calls, (*Line).OK)
-	c.answered[calls[0].Message] = done != nil
+	c.answered[calls[0].Message] = slices.ContainsFunc(calls, (*Line).tookEffect)
 	for _, l := range calls {
 		if done == nil || !l.Started.After(done.Time) || l.Status == 0 || l.Status/100 == 3 || l.Status/100 == 5 {
 			continue
@@ -120,6 +120,10 @@ func (c *checker) cause(l *Line) string {
 		return f.Op == Stop && f.Door == l.Door && began.After(f.Started.Add(notice)) && began.Before(f.Time)
 	}) != nil:
 		return "its order began after a stopping door's notice"
+	case l.Op == Revoke && l.tookEffect() && first(c.byType[Call], func(o *Line) bool {
+		return o.Message == l.Message && o.Status == http.StatusServiceUnavailable && o.Time.Before(l.Started)
+	}) != nil:
+		return "a revocation that got 503 had taken effect"
 	case issuing && c.blocks(halted) && strings.Contains(l.Detail, "halt"):
 		return "three had halted"
 	case l.Status == http.StatusServiceUnavailable && c.blocks(c.struck(l.Started, l.Time, slices.Concat(sudden, []string{Down})...)):

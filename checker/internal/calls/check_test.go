@@ -172,6 +172,7 @@ func TestEachRuleFires(t *testing.T) {
 				l.Type, l.Op, l.Order, l.Due, l.Started = Call, Finalize, "new", true, stop.Started.Add(notice-time.Second)
 			})
 		}},
+		{"call/failed", "a first revocation is called a repeat", func(d *doctor) { refuse(400, "alreadyRevoked")(d.done(Revoke)) }},
 		{"stop/not-aside", "healthy to the end", func(d *doctor) {
 			stop := d.done(Stop)
 			d.after(stop, func(l *Line) { l.Type, l.Status, l.Started, l.Time = Health, 200, stop.Time, stop.Time })

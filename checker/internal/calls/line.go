@@ -89,6 +89,9 @@ type Line struct {
 // OK reports whether a call succeeded.
 func (l *Line) OK() bool { return l.Status/100 == 2 }
 
+// tookEffect is like OK, and also takes a door's word that a certificate is revoked already.
+func (l *Line) tookEffect() bool { return l.OK() || l.Problem == "alreadyRevoked" }
+
 // TurnedAway reports whether a call ended as it may in an overload: with 503, or with no answer before there is an order.
 func (l *Line) TurnedAway() bool {
 	return l.Status == http.StatusServiceUnavailable || l.Status == 0 && (l.Op == NewAccount || l.Op == NewOrder)

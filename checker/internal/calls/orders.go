@@ -57,7 +57,7 @@ func contradicts(before, l *Line) bool {
 // checkCertificates tests that an order has certificates for its name and one key, and that a confirmed revocation is listed.
 func (c *checker) checkCertificates(calls []*Line) {
 	accepted := first(calls, func(l *Line) bool { return l.Op == Finalize && l.OK() })
-	revoked := first(calls, func(l *Line) bool { return l.Op == Revoke && l.OK() })
+	revoked := first(calls, func(l *Line) bool { return l.Op == Revoke && l.tookEffect() })
 	asked := slices.ContainsFunc(calls, func(l *Line) bool { return l.Op == Revoke })
 	for _, l := range calls {
 		if l.Op == Finalize && l.OK() && !bytes.Equal(l.Subject, accepted.Subject) {
