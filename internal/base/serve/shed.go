@@ -14,6 +14,7 @@ import (
 //
 // A busy process looks too seldom to stop a flood in time, so the kernel's queue is short while the port is open. A full one drops
 // the last packets of handshakes, and a close would reset those clients. So it is long again as soon as the port drops SYNs.
+// That does not save a client to which the kernel has given a SYN cookie.
 
 const (
 	// leastPace is the connections a second, for each core, with which a server that sheds begins again.

@@ -198,3 +198,46 @@ func TestKnownBugAFloodShutsOutAClientThatIsBeingServed(t *testing.T) {
 	}
 	knownbug.Shows(t, err)
 }
+
+// A flood fills the short queue, so the kernel answers with cookies and keeps no state. It then takes a handshake's last packet for a
+// stranger's. Only a privileged filter could drop SYNs alone. TCP_DEFER_ACCEPT holds that packet back, at either end.
+func TestKnownBugAClientWithASYNCookieIsResetAsThePortCloses(t *testing.T) {
+	t.Parallel()
+	var failure error
+	for try := 0; try < 3 && failure == nil; try++ { // A client holds its packet back for only a moment.
+		failure = callWithACookie(t)
+	}
+	knownbug.Shows(t, failure)
+}
+
+func callWithACookie(t *testing.T) error {
+	socket, err := listenShared("127.0.0.82:0")
+	must(t, err)
+	defer socket.Close()
+	go func() {
+		for c, err := socket.Accept(); err == nil; c, err = socket.Accept() {
+			_, _ = io.WriteString(c, "ok") // The client shows whether it arrived.
+			c.Close()
+		}
+	}()
+	deferAccept := func(fd int) { must(t, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 30)) }
+	open := socket.open
+	control(open, deferAccept)
+	socket.tune(false, 1)
+	dialer := net.Dialer{Timeout: time.Second, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { deferAccept(int(fd)) })
+	}}
+	var last net.Conn
+	for range 4 {
+		if last, err = dialer.Dial("tcp", socket.Addr().String()); err != nil {
+			return err // This kernel gives no cookies.
+		}
+		defer last.Close()
+	}
+	socket.tune(true, anyBacklog)
+	_, _ = io.WriteString(last, "call") // The read shows whether it arrived.
+	socket.shut(open)
+	must(t, last.SetReadDeadline(time.Now().Add(10*time.Second)))
+	_, err = last.Read(make([]byte, 2))
+	return err
+}

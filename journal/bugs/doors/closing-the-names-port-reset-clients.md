@@ -8,6 +8,10 @@
 
 **Test.** `TestAServerThatShedsResetsNobodyAsItCloses`, in which the nineteenth of 100 clients was reset.
 
-**Cost.** The queue is still short while the port is open, so a client whose last packet is lost twice can yet be reset. On systems other than Linux, nothing is dropped before the port closes.
+**Cost.** On systems other than Linux, nothing is dropped before the port closes.
 
-**Open.** While the port is closed, a provider that needs a new connection for a nonce loses that order: `TestKnownBugAFloodShutsOutAClientThatIsBeingServed`. It closes [only in a flood](../../decisions/refusing-in-words.md).
+**Open. Resets did not end, and may be no rarer.** Of the orders that lost a nonce in a tenfold run, 15% were reset. At three times that was 9%, and 2% with the old code.
+The queue is still short while the port is open, so the kernel gives SYN cookies, and `IP_MINTTL` then drops those handshakes' last packets: `TestKnownBugAClientWithASYNCookieIsResetAsThePortCloses`.
+A socket filter could drop SYNs alone, but the kernel refused one to a process without privileges. A queue that is always long [lost the rate](../../decisions/refusing-in-words.md#what-was-tried).
+
+While the port is closed, a provider that needs a new connection for a nonce loses that order: `TestKnownBugAFloodShutsOutAClientThatIsBeingServed`. It closes [only in a flood](../../decisions/refusing-in-words.md).
