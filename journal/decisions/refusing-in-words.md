@@ -58,6 +58,7 @@ Those two were measured only together, and with the whole mix: 95% at ten times.
 ## What is left
 
 - At three times, the slowest door reaches the limit first, and its clients then take the others over it. So ports still close there.
+- A revocation through the name is shed with the rest, and can time out on dropped SYNs. It needs an operator's own URL.
 - In a flood, clients get no reason, some are reset, and a provider can lose an order for want of a nonce. Health checks fail too, so the DNS lists dead doors.
 - In the rounds a provider has one address's turns, so some of its orders took over two minutes, and expired with the scenario's short batches.
 - `ci/idle-burst` issued 711 with d5f4be68, and 641, 676 and 787 with this code, which does not touch native calls. It still gates at 300.
