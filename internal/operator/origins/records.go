@@ -152,6 +152,7 @@ func (o *Origins) FoundRequest(index uint64) (_ apply.Record, err error) {
 	}
 	if max(b.records.size, len(b.value)) <= maxTileKept {
 		if other := place.Swap(b); other != nil {
+			other.records = nil // Other origins may take it.
 			tileBuffers.Put(other)
 		}
 	}

@@ -2,6 +2,7 @@ package origins_test
 
 import (
 	"bytes"
+	"errors"
 	"runtime"
 	"sync"
 	"testing"
@@ -70,5 +71,40 @@ func BenchmarkOldRecord(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		_, err := o.FoundRequest(records[i%len(records)].Index)
 		logtest.Must(b, err)
+	}
+}
+
+// The buffers are shared by all the origins of a process.
+func TestNoRecordComesFromOtherOrigins(t *testing.T) {
+	open := func(sites int) (*origins.Origins, apply.Record) {
+		s, recent, requests := newStory(t), wal.Dir(t.TempDir()), wal.Dir(t.TempDir())
+		s.sites = sites
+		s.slice(s.fresh(bundle.Width)...)
+		o, err := origins.Open(s.Policy(), recent, requests)
+		logtest.Must(t, err)
+		logtest.Must(t, errors.Join(o.Append(0, s.slices...), o.Close()))
+		o, err = origins.Open(s.Policy(), recent, requests)
+		logtest.Must(t, err)
+		t.Cleanup(func() { logtest.Must(t, o.Close()) })
+		return o, s.slices[0].Change.Records[9]
+	}
+	one, first := open(0)
+	other, second := open(1000)
+	for _, c := range []struct {
+		*origins.Origins
+		want apply.Record
+	}{{one, first}, {other, second}} {
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				for range 5000 {
+					if got, err := c.FoundRequest(c.want.Index); err != nil || got.ID != c.want.ID {
+						t.Errorf("got the request %v, %v; want %v", got.ID, err, c.want.ID)
+						return
+					}
+				}
+			})
+		}
+		readers.Wait()
 	}
 }
