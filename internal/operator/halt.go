@@ -62,6 +62,7 @@ func (o *Operator) readHalt() error {
 	resumed := resume.Time.Truncate(time.Second).Add(time.Second)
 	time.Sleep(min(time.Until(resumed), time.Second))
 	if again, err := datadir.Halted(o.config.Data); err != nil || again != "" {
+		_ = o.trail().AddHalt(again) // With the same reason as before, it would get no line.
 		return o.readHalt()
 	}
 	o.halt.Store(&haltState{resumed: resumed})

@@ -153,6 +153,22 @@ func TestAHaltWithNoLineStillVoidsChecksIfItsFileIsDeleted(t *testing.T) {
 	}
 }
 
+func TestAHaltThatIsMadeAgainWithinASecondGetsItsLine(t *testing.T) {
+	p := policytest.NewCA(policy.Policy{}).Policy
+	c := configure(t, p)
+	logtest.Must(t, datadir.Halt(c.Data, "a drill"))
+	r := openHaltRig(t, c, p)
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	logtest.Must(t, datadir.Resume(c.Data))
+	read := make(chan error)
+	go func() { read <- r.readHalt() }()
+	time.Sleep(time.Second / 4)
+	logtest.Must(t, errors.Join(datadir.Halt(c.Data, "a drill"), <-read, r.readHalt()))
+	if last, err := r.trail().Last(trail.Halt, trail.Resume); err != nil || last.Event != trail.Halt || r.halted() == "" {
+		t.Errorf("it is halted for %q, and its trail ends with %q, %v", r.halted(), last.Event, err)
+	}
+}
+
 func TestADoorStopsOnlyIfHaltsLeaveNoQuorum(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	for _, c := range []struct {
