@@ -43,18 +43,18 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 var timedProgram = flag.String("lantern", "", "the program that BenchmarkInterfaces times; by default it is built")
 
 // BenchmarkInterfaces times what users call beside an ACME order, against real operators. It reports the callers' waits,
-// and the CPU that operator 1, which they all call, spends on each. Give it -benchtime 1x. The large log needs 6 GB of disk.
+// and the CPU that operator 1, which they all call, spends on each. Give it -benchtime 1x. The large log needs 6 GB of disk,
+// and a program that can read its made-up history.
 func BenchmarkInterfaces(b *testing.B) {
 	for _, log := range []struct {
 		name               string
 		operators, entries int
-	}{{"small", 7, 100}, {"large", 4, 250_000}} {
+	}{{"small", 7, 0}, {"large", 4, 250_000}} {
 		b.Run(log.name, func(b *testing.B) {
 			u := newUsers(b, log.operators, log.entries)
 			for _, names := range []int{1, 100} {
@@ -78,7 +78,9 @@ func BenchmarkInterfaces(b *testing.B) {
 					u.time(b, "renewal-crowd", 30_000, 2000, u.renewalInfo)
 				})
 			}
-			u.time(b, "mirror", 1, 1, func() error { return u.mirror(b) })
+			if log.entries > 0 {
+				u.time(b, "mirror", 1, 1, func() error { return u.mirror(b) })
+			}
 		})
 	}
 }
@@ -91,13 +93,17 @@ type users struct {
 	native     *client.Client
 	account    crypto.Signer // may have any name under owner.test
 	acme       *acmeclient.Account
-	history    *window.Signed
+	batches    []mtc.Subtree
 	thumbprint string
 }
 
 func newUsers(b *testing.B, operators, entries int) *users {
-	s, err := scenario.Parse(fmt.Appendf(nil, "[consortium]\nperiod = '1h'\noperators = %d\nhistory = 8\nhistory_entries = %d\nhistory_keys = %s",
-		operators, entries, "['p256', 'p256', 'p256', 'p256', 'rsa2048', 'rsa2048', 'ml-dsa-44', 'ml-dsa-44', 'ml-dsa-44']"))
+	text := fmt.Appendf(nil, "[consortium]\nperiod = '1h'\noperators = %d\n", operators)
+	if entries > 0 {
+		const keys = "['p256', 'p256', 'p256', 'p256', 'rsa2048', 'rsa2048', 'ml-dsa-44', 'ml-dsa-44', 'ml-dsa-44']"
+		text = fmt.Appendf(text, "history = 8\nhistory_entries = %d\nhistory_keys = %s", entries, keys)
+	}
+	s, err := scenario.Parse(text)
 	logtest.Must(b, err)
 	u := &users{ctx: b.Context(), http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}, account: issuertest.NewKey()}
 	u.Rig, err = rig.Start(u.ctx, s, rig.Options{Options: cluster.Options{Dir: b.TempDir(), Start: time.Now().Truncate(time.Second), Lantern: *timedProgram}})
@@ -115,10 +121,15 @@ func newUsers(b *testing.B, operators, entries int) *users {
 	logtest.Must(b, err)
 	u.acme, err = door.Register(u.ctx, u.account)
 	logtest.Must(b, err)
+	if entries == 0 { // The crowd of the first benchmarks fills these.
+		u.batches = []mtc.Subtree{{Start: mtc.DenseStart(0), End: mtc.DenseStart(0) + 1000}}
+		return u
+	}
 	log, err := logclient.New(u.Operator(1).URL, u.Policy, u.http)
 	logtest.Must(b, err)
-	u.history, err = log.Window(u.ctx, u.FirstBatch-1)
+	newest, err := log.Window(u.ctx, u.FirstBatch-1)
 	logtest.Must(b, err)
+	u.batches = newest.Batches
 	return u
 }
 
@@ -219,7 +230,7 @@ func isCertificateOf(der []byte, index uint64) error {
 }
 
 func (u *users) anyEntry() uint64 {
-	batch := u.history.Batches[mathrand.N(len(u.history.Batches))]
+	batch := u.batches[mathrand.N(len(u.batches))]
 	return batch.Start + mathrand.N(batch.Size())
 }
 

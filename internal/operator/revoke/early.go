@@ -42,7 +42,7 @@ func (q *inquiry) isRevoked(index uint64) (bool, error) {
 	if revoked.HasIndex(index) || !revoked.HasKeys() {
 		return revoked.HasIndex(index), nil
 	}
-	if _, closed := q.closedBatch(index); closed && q.slices.RulesOut(index, revoked) {
+	if _, err := q.locate(index); err == nil && q.slices.RulesOut(index, revoked) {
 		return false, nil
 	}
 	// A record has the whole key, which its negated point takes. The entry has only a hash, and costs a whole bundle.
