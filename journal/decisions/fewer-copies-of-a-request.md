@@ -66,3 +66,20 @@ It lacks its passes until its request is copied. A door that has lost its disk m
 | Small memtables again | 288 MiB, and an option | `BenchmarkOrders` then writes 5,046 bytes and not 3,477, for the same CPU |
 
 The wrong guess was that the copies were much of the core's CPU. Removing over half of the bytes removed a tenth of it. What is left is flat: the largest parts are Pebble's skip list and the syncs, at about 3% of a core each, and then the parcels' signatures and the observations' compression.
+
+## Again, for the bytes that are kept
+
+They still miss 500, and [the keys' fingerprints](the-other-interfaces.md#renewal-information) have added six. We took one operator's evidence from a run of `reissue.toml` at 95 a second, 2,310 certificates at 407 bytes each, and compressed it again.
+
+| Bytes a certificate, in frames of | 100 lines | 1,000 | The whole file |
+|---|---|---|---|
+| As it is | 299 | 226 | 207 |
+| With no account on the line that ties an order to its request | 274 | 218 | 203 |
+| Nor the request's ID, which the order and the key give | 236 | 181 | 166 |
+| Nor the key | 198 | 143 | 128 |
+
+zstd's best level gave the same, to 5 bytes.
+
+- **Dropping fields does not reach the target.** Only the account can go without changing what `lantern observations` or the documented line says, and it is 25 bytes. It also stays the only word of whom a yes was for, if that rests on the operator's own seal.
+- **The frames are what stands in the way.** Each sync ends one, and an order's ID and account come again seconds later, in another. Writing a closed batch's evidence again as one stream would save up to 165 of its 372 bytes, and meet the target.
+  That is a new mechanism, which replaces synced evidence while late entries still add to it. At 3,100 a second it also needs a window of some megabytes, where readers now hold 128 KiB. It would save 14 GB an operator at 84 million, and write each byte once more. It was not built.
