@@ -118,6 +118,7 @@ func TestASnapshotLeavesNoLapsedParcelAndEverySettledOnesName(t *testing.T) {
 
 func TestARestartTakesUpOnlyTheHeadsThatAreStillOfUse(t *testing.T) {
 	c := newCast(t, hourly, 4)
+	c.op(2).stalls = is[*Prune] // A real log drops only whole files.
 	for range snapshotEvery + 1 {
 		c.op(1).issue()
 	}
