@@ -44,7 +44,7 @@ func (o *Operator) openACME() (err error) {
 		Rate: pollsPerCore * pace.Cores(), CAAIdentities: o.config.Validation.CAAIdentities, URLs: o.config.Validation.ACMEURLs,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuing: o.issuing, Issuer: acmeIssuer{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
 		Checked: checked, Proven: o.noteProven, Halted: o.stoppedByHalts, Now: o.parts.Now, Logger: o.log,
-		ClockError: func(now time.Time) time.Duration { return clockError(o.view(), now) },
+		ClockError: func(now time.Time) time.Duration { return clockError(o.lastInTouch.Load(), now) },
 	})
 	if err == nil {
 		o.metrics.MustRegister(o.acmeServer.Collectors()...)

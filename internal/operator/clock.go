@@ -11,11 +11,14 @@ import (
 const farOff = 5 * time.Minute
 
 // clockError returns what must be added to this operator's clock, if all the peers of a quorum show that it is far off.
-// Otherwise it returns zero. It goes by their clocks, and not by the offsets, which are stale just after a jump.
+// Otherwise, or with no recent view, it returns zero. It goes by their clocks, and not by the offsets, which are stale just after a jump.
 func clockError(v *slicehost.View, now time.Time) time.Duration {
+	if v == nil || time.Since(v.At) >= stall {
+		return 0
+	}
 	var behind, ahead []time.Duration
 	for _, p := range v.Peers {
-		switch lag := p.Clock.Add(time.Since(v.At)).Sub(now); {
+		switch lag := p.Clock.Sub(now); {
 		case !p.Up:
 		case lag > farOff:
 			behind = append(behind, lag)

@@ -53,7 +53,9 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 		Dir: o.dir, Disk: o.parts.Disk, Store: o.store, Start: start, Owing: o.upgrade.Owing(), Self: o.number, Keys: o.keys,
 		Desk: o.newEndorser, Network: o.link, Keep: o.evidence.keep, Now: o.parts.Now, Logger: o.log,
 		Stepped: func(v *slicehost.View, answers []slicer.Answer) {
-			o.standing.Store(v)
+			if o.standing.Store(v); v.Up.Len() >= v.Policy.Quorum {
+				o.lastInTouch.Store(v)
+			}
 			o.issuing.Hear(answers)
 		},
 		Equip: func(t *slicedriver.Tools) {
