@@ -54,6 +54,7 @@ For today's product, read the [known issues](../../docs/reference/known-issues.m
 - [Beside two liars, two key changes at once still closed the account](acme/a-doors-own-promise-did-not-wait.md)
 - [A download at a door that was catching up got 503](acme/a-download-at-another-door-was-not-repeated.md)
 - [A held poll outlived its order](acme/a-held-poll-outlived-its-order.md)
+- [A door whose clock had jumped spoilt nonces for all doors](acme/a-jumped-clock-spoilt-nonces.md)
 - [A late denial ended the next search for an order](acme/a-late-denial-ended-the-next-search.md)
 - [A door that was leaving promised an order](acme/a-leaving-door-promised-an-order.md)
 - [A liar stopped the others repeating a deactivation](acme/a-liar-crowded-out-reminders.md)
