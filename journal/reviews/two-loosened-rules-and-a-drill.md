@@ -9,3 +9,10 @@ A model that wrote none of the three changes compared each with its promise and 
 | d5f4be68 had the witness drill wait for the first window | The drill had found a wrong answer: before that window, `audit --witnesses` passed with no cosignature. The wait hid it | [The audit is fixed](../decisions/outside-witnesses.md), and the wait is gone. `TestWitnessesAreDemandedBeforeTheFirstWindowToo` does not depend on timing |
 
 No recorded run has an empty seat, so the first rule's test gives a policy of seven a quorum of six.
+
+## A model in the simulator was wrong
+
+From 0d8e1524, which prunes parcels sooner, seed 815220024 with `--amend --revoke` left an order short. Five operators had written its parcel until slice 71. A later proposal listed it again, and they wrote it once more, until slice 17.
+The simulator's write-ahead log went by the last copy, and so hid the parcel from slice 32 on. The real one keeps each copy for its own time, and drops segments only from the oldest.
+
+The model now goes by the longest, as it already did for requests. `TestASecondCopyDoesNotShortenAnEntrysLife` shows that of the real log. The product did not change.

@@ -170,7 +170,8 @@ type writtenAt struct {
 
 // noteParcel takes one that is being written.
 func (l *life) noteParcel(c *seal.Parcel, until uint64) {
-	l.run.until[writtenAt{operator: l.number, parcel: c.Name}] = until
+	whole := writtenAt{operator: l.number, parcel: c.Name}
+	l.run.until[whole] = max(l.run.until[whole], until) // A second copy does not shorten the life of the first.
 	for _, it := range c.Items {
 		at := writtenAt{operator: l.number, request: it.ID}
 		l.run.until[at] = max(l.run.until[at], until)

@@ -110,6 +110,21 @@ func TestReplayErrorStopsOpen(t *testing.T) {
 	}
 }
 
+// A parcel that a proposal lists after it was settled is written again, for that slice alone.
+func TestASecondCopyDoesNotShortenAnEntrysLife(t *testing.T) {
+	disk := newDisk(0)
+	log := open(t, disk)
+	commit(t, log, 71, 1)
+	commit(t, log, 72, 2)
+	commit(t, log, 17, 1)
+	commit(t, log, 73, 3)
+	must(t, log.Prune(71))
+	for _, log := range []*wal.Log{log, open(t, disk, 1, 2, 1, 3)} {
+		_, err := log.Read(key(1))
+		must(t, err)
+	}
+}
+
 func TestPrune(t *testing.T) {
 	disk := newDisk(0)
 	log := open(t, disk)
