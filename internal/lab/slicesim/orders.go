@@ -220,9 +220,5 @@ func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Re
 
 // settle takes the core's last word on an order.
 func (l *life) settle(s *site, a slicer.Answer) {
-	var refusals []order.OperatorResult
-	for _, no := range a.Reasons {
-		refusals = append(refusals, order.OperatorResult(no))
-	}
-	l.atOrders(func() { l.orderer.Settle(s.placed.ID, refusals) })
+	l.atOrders(func() { l.orderer.Settle(s.placed.ID, a.Reasons) })
 }
