@@ -19,6 +19,8 @@ import (
 const (
 	// leastPace is the connections a second, for each core, with which a server that sheds begins again.
 	leastPace = 16
+	// saved is how many seconds of unused connections it keeps. Clients that were dropped together come back together.
+	saved = 5
 	// leastQueued is the shortest that the kernel's queue is.
 	leastQueued = 16
 	// shedding is how long it goes on so after it last kept clients out, and how far back it looks for its pace.
@@ -56,7 +58,7 @@ func (v *valve) take() bool {
 }
 
 // look is called after each followPause, and also returns how long the kernel's queue may be. The server learns of a connection only some calls later, so when it has
-// room again it gets no more than twice its late pace. It saves up a second of that at most.
+// room again it gets no more than twice its late pace.
 func (v *valve) look(now time.Time, busy bool) (_ portState, backlog int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -67,7 +69,7 @@ func (v *valve) look(now time.Time, busy bool) (_ portState, backlog int) {
 		v.began, v.credit = now, rate
 	}
 	spent := v.credit <= 0
-	if v.credit = min(v.credit+rate*since, rate); busy {
+	if v.credit = min(v.credit+rate*since, saved*rate); busy {
 		v.credit = min(v.credit, 0)
 	}
 	if busy || spent {

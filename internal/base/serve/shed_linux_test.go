@@ -113,6 +113,24 @@ func TestAValveOpensAtTwiceItsPaceUntilNobodyWaits(t *testing.T) {
 	}
 }
 
+// Clients that were dropped together repeat their SYNs together, and the gaps soon exceed their patience.
+func TestAValveWithRoomAgainTakesTheClientsThatComeBackTogether(t *testing.T) {
+	var v valve
+	now := time.Now()
+	v.look(now, true)
+	for range 5 * time.Second / followPause {
+		now = now.Add(followPause)
+		v.look(now, false)
+	}
+	taken := 1
+	for v.take() {
+		taken++
+	}
+	if due := 4 * leastPace * pace.Cores(); taken < due {
+		t.Errorf("after five quiet seconds it took %d, where %d are due", taken, due)
+	}
+}
+
 func TestAServerThatHasLongBeenBusyRefusesConnections(t *testing.T) {
 	t.Parallel()
 	var busy, unsure atomic.Bool
