@@ -14,6 +14,8 @@ import (
 type Service struct {
 	// Aside is why it has stepped aside, or "".
 	Aside string
+	// Stopping says that it has stepped aside to exit.
+	Stopping bool
 	// Unsure says that it is cut off, and so cannot tell whether the others have all stepped aside too.
 	Unsure bool
 	// Instead are the doors at which a new order is better off, as far as it knows.

@@ -27,7 +27,7 @@ func (c *core) Service() Service {
 		staying = context.Background()
 	}
 	if c.Closed() != nil || staying.Err() != nil {
-		return Service{Aside: "it is closed", Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
+		return Service{Aside: "it is closed", Stopping: c.stopping.Load(), Instead: c.desk.Up() &^ operators(c.door), Staying: staying}
 	}
 	return Service{Instead: policy.Set(c.withRoom.Load()), Staying: staying}
 }

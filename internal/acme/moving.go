@@ -29,8 +29,14 @@ func followsRedirects(agent string) bool {
 // movable is for the calls that begin something, and may do so at any door.
 func (s *Server) movable(h func(*call) (response, error)) func(*call) (response, error) {
 	return func(c *call) (response, error) {
-		// One at this door's own URL was sent by another door. It stays, or it could go round them all.
-		if !c.shared || !followsRedirects(c.UserAgent()) || strings.EqualFold(hostOf(c.Host), hostOf(s.base())) {
+		if !c.shared || !followsRedirects(c.UserAgent()) {
+			return h(c)
+		}
+		// One at this door's own URL was sent by another door. It stays, or it could go round them all, unless this door is about to exit.
+		if strings.EqualFold(hostOf(c.Host), hostOf(s.base())) {
+			if service := s.Issuer.Service(); service.Stopping && service.Instead != 0 {
+				return response{}, s.toOtherDoor(c)
+			}
 			return h(c)
 		}
 		staying := s.Issuer.Service().Staying

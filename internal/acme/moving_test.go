@@ -196,6 +196,18 @@ func TestACallThatAnotherDoorHasSentIsNotSentOn(t *testing.T) {
 	})
 }
 
+// It would exit without waiting for that order.
+func TestAStoppingDoorSendsOnACallThatAnotherHasSent(t *testing.T) {
+	byName(t, Config{}, func(w *world, dns *sharedDNS) {
+		signed := must(dns.owner().Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))
+		dns.stepAside(0, time.Hour)
+		w.stopping.Store(true)
+		if got := w.serveAs(w.ctx, caddy.Agent, doorURL(1)+pathNewOrder, signed, 0); got != http.StatusTemporaryRedirect {
+			t.Errorf("it got %d", got)
+		}
+	})
+}
+
 func TestADoorThatIsAboutToStepAsideSendsOnAnOrderThatItsDiskCannotTake(t *testing.T) {
 	byName(t, Config{}, func(w *world, dns *sharedDNS) {
 		signed := must(dns.owner().Sign(w.ctx, sharedName+pathNewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}}))

@@ -68,6 +68,7 @@ type world struct {
 	unindexed                         atomic.Pointer[error]           // and every look-up by order
 	unproved                          atomic.Pointer[error]           // and every path in the log
 	staying                           atomic.Pointer[context.Context] // door 1's, if it is set
+	stopping                          atomic.Bool                     // any door that has stepped aside
 	withRoom                          atomic.Uint64                   // a policy.Set: the peers to which an unfit door can send orders
 	full                              atomic.Bool                     // every disk, for orders
 	damaged                           atomic.Pointer[string]          // the folder whose next write of orders meets damage

@@ -87,7 +87,7 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 	var s acme.Service
 	switch {
 	case stopping:
-		s.Aside = whyStopping
+		s.Aside, s.Stopping = whyStopping, true
 	case !(v.Policy.Members() | v.Policy.At(max(v.Batch, v.Policy.OpenBatch(now))).Members()).Has(r.self):
 		s.Aside, serving = whyLeft, cmp.Or(serving, v.Policy.Members()) // They tell it no more whether they serve.
 	case !r.started:
