@@ -53,6 +53,7 @@ Those two were measured only together, and with the whole mix: 95% at ten times.
 - We meant to delete the valve. It is the only refusal that is free.
 - A process that is short of CPU cannot shut its port in time: the kernel had queued thousands before it looked. Only the kernel's own limit holds.
 - We first counted refusals to tell a flood. They peak as a burst's minute ends, so a model at 2.5 times shed for good. It now counts arrivals.
+- The port first saved up one second of unused connections. Clients that were dropped together repeat their SYNs together, at 19 s and then at 35, so 111 calls of [the outside check](../reviews/promises-checked-through-one-name.md) timed out at doors that had room again. It now saves five.
 - We thought that a queue which is never left full would end the resets. [It did not](../bugs/doors/closing-the-names-port-reset-clients.md).
 
 ## What is left

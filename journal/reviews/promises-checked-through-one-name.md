@@ -20,8 +20,8 @@ The first five were in d5f4be68. No run showed a forged certificate, a second he
 | 2 | A door whose clock had jumped by an hour refused good nonces as too old, and gave out nonces that sound doors refused | 8 of 3,150 owners | Fixed in 9d3d94c1. `alone` passes on the seed that failed |
 | 3 | A finalize that came just after the third halt was sent round with a reason that was not the halt | None | Changed in 20e8228e. No rule checks that reason |
 | 4 | In an overload, held calls were told `this operator is stopping` by operators that were not | None | Fixed |
-| 5 | A door that is stopping takes an order at its own URL after its 10 s of notice, and exits without it. A door that had just woken from a pause had sent the client there | One order in six stories | Open. The manual says that a stop does not wait for such orders, so the story counts them and does not fail |
-| 6 | In the overload, revocations at the name got no answer within lego's 30 s. Earlier builds gave such calls 503 after 25 to 26 s | Seven calls, in one story | Open, and not traced. It fails `call/failed`, so no story has passed in its present form |
+| 5 | A door that is stopping takes an order at its own URL after its 10 s of notice, and exits without it. A door that had just woken from a pause had sent the client there | One order in six stories | Fixed for calls that another door has sent: `TestAStoppingDoorSendsOnACallThatAnotherHasSent`. The story still only counts such orders |
+| 6 | In the overload, revocations at the name got no answer within lego's 30 s. Earlier builds gave such calls 503 after 25 to 26 s | Seven calls, in one story | Their times fit SYNs that [a door with room dropped again](../decisions/refusing-in-words.md#what-failed-and-wrong-guesses). That is fixed, and the story then passed on the same seed, once. A longer flood can still shed a revocation at the name |
 
 ## The promises
 
