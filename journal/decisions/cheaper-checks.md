@@ -63,4 +63,4 @@ It ran in turn with 9b210092, for 30 s at 620 a second. The lab's nodes had it t
 | The median wait, s | 3.97, 4.17, 3.78 | 8.80, 3.93, 8.21 |
 
 The cores may gain 6%, and the sum gains nothing. The last run with it also broke `P4/unsettled`, which was not traced. The long waits may be the host's, or one thread may suffer more from a host that takes it away.
-**It is not kept.** Try it again on a quiet host, once workers are under 0.8 cores.
+**It is not kept.** On a quieter host it [made the wait longer too](squaring-by-transforms.md#one-processor-for-a-light-load-again).

@@ -20,7 +20,7 @@ Zen 3 does two of those a cycle, which gives about 0.8 ms. The rest is probably 
 
 ## Options
 
-All are counts on paper. None is built.
+All are counts on paper. None is built: [Fourier transforms](squaring-by-transforms.md) took the kernel's place, and gained 5%.
 
 | Option | Instructions for a square | Gain, of all CPU on that machine |
 |---|---|---|
@@ -30,4 +30,4 @@ All are counts on paper. None is built.
 | Test no account's key, which the Baseline Requirements allow | | 12%, but the manual promises that test |
 | The door sends checkpoints of the exponentiation, and each operator checks a random combination | | Most of it, but a prime modulus has a known group order, so a lying door gets through with a chance of about 1 in 256 at each operator. It is also a borrowed check |
 
-[One processor for a light load](cheaper-checks.md#one-processor-for-a-light-load) was judged on a host that was short of CPU. With 9% in switches, it is worth timing again here.
+[One processor for a light load](cheaper-checks.md#one-processor-for-a-light-load) was judged on a host that was short of CPU. With 9% in switches, it was [timed again here](squaring-by-transforms.md#one-processor-for-a-light-load-again), and made the wait longer.

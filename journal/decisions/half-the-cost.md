@@ -1,6 +1,6 @@
 # Half the cost of a certificate
 
-**The latest figures are [at the end](#the-second-half-at-3334669e): 0.77 of the CPU, 10.2 kB written, and half of the lab.** The rest is the first half of the work.
+**The latest figures are [at the end](#the-second-half-at-3334669e): 0.77 of the CPU, 10.2 kB written, and half of the lab.** The rest is the first half of the work. [A later kernel](squaring-by-transforms.md) took the CPU to 0.73.
 
 The target is half of dae14858's CPU, 10 kB written to disk in place of 33, and half of the lab's own CPU, with no longer a wait. **All three are missed.**
 This round left the ACME handlers and `base/serve` alone, since they were being rewritten.
