@@ -2,7 +2,7 @@
 
 **Problem.** Only orders had been timed. Renewal information is called far more often: 84 million certificates, every six hours, are about 4,000 calls a second.
 
-**It cost 640 µs and 170 kB of reading a call once any key was listed, which in a real CA is always. It now costs about 110 µs and 1.5 kB.** Nothing else was far from its floor, or slower than dae14858 beyond the noise.
+**It cost about 650 µs and 170 kB of reading a call once any key was listed, which in a real CA is always. It now costs about 110 µs and 1.5 kB.** Nothing else was far from its floor, or slower than dae14858 beyond the noise.
 
 ## How it was measured
 
@@ -22,12 +22,13 @@ dae14858 cannot read the made-up history, so d5f4be68 stands in for it there. Ea
 | 50 at once with 100 names, CPU | 38 ms | 29 ms | 23 ms | 15 ms: three look-ups and a visit for each name |
 | A download by ACME, 1 name; 100 | 0.65; 0.82 ms | 0.71; 0.86 ms | 0.55; 0.72 ms | 0.2 ms: two signatures and 13 kB |
 | 100 of those at once, CPU | 248; 284 µs | 244; 308 µs | 218; 270 µs | 100 µs: a P-256 check, the system calls, base64 |
-| Any old certificate by the native API: wait; CPU | 0.26 s | | 0.36, 0.42 s; 1.6, 1.7 ms | 0.3 ms: one tile and one bundle |
-| Renewal information: wait | 0.35, 0.32 s | 0.23, 0.20 s | 0.26 to 0.33 s | One round trip to a quorum |
+| Any old certificate by the native API: wait; CPU | 0.26 s | | 0.36, 0.42, 0.12 s; 1.6, 1.7, 1.4 ms | 0.3 ms: one tile and one bundle |
+| Renewal information: wait | 0.35, 0.32 s | 0.23, 0.20 s | 0.23 to 0.33 s | One round trip to a quorum |
 | 2,000 at once, CPU: with no key listed | 95 µs | 83 µs | 78, 80 µs | 30 µs: one HTTP call |
-| With a key listed | 212 µs | 139 µs | **105, 112 µs; d5f4be68: 640** | 35 µs: and one read |
+| With a key listed | 212 µs | 139 µs | **105, 112, 103 µs; d5f4be68: 640, 672** | 35 µs: and one read |
 | A mirror's copy of 2 million: time; its CPU | 2.71 s; 2.9 s, three times each | | 2.71 to 2.72 s; 2.8 to 2.9 s | 2.5 s: the source's 32 MiB a second for history |
 
+With a key listed, the 2,000 callers got 6,000 to 7,400 answers a second, which their own wait for the pulses bounds. d5f4be68 gave 3,600 and 3,800.
 The mirrors of both builds copied from the same new operator, in turn. A mirror with all seven as sources has seven times that share, and then needs 1.4 µs of CPU an entry.
 
 ## Renewal information
