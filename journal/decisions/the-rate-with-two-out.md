@@ -3,4 +3,97 @@
 ## The questions for more machines
 
 **Why do five operators of 16 cores issue 2,437 a second, when seven issue 3,100? And what does dae14858 issue on the very same machines, kept awake?**
-One machine of 32 cores carries only a fraction of that. The least that answers both is two machines of eight cores for each operator, and seven for the owners, in runs of about two minutes.
+One machine of 32 cores carries only a fraction of that. The least that answers both is two machines of eight cores for each operator, and seven for the owners, in runs of a few minutes.
+
+## The answers
+
+- **The outage was not the cause. The close in its middle was.** Five operators hold 3,100 a second until then, with little to spare. After a close, owners ask for their compact certificates, and each such call cost a core a tile of garbage.
+- **With that mended, they issued 3,017 and 3,085 a second with two out, of 3,100 that were offered.** That is just short of the target, and the slowest machine's CPU sets it.
+- **That is about 1.4 times dae14858, and not twice.** On these machines and with this lab, dae14858 holds 2,200 a second with two out, and gives way above that. Its 1,547 was the rate that it had been offered.
+
+These are all the runs, in the order in which they were made, once each on the same 21 virtual AMD EPYC machines, none replaced. They took about 180 core-hours. The layout and the load are those of [the long runs](where-the-time-goes.md#the-long-runs-for-3334669e).
+The lab was d5f4be68's for every build. dae14858 has no shared name, so its owners used the doors' own URLs, and the lab moved them. Ours used the name. Rates are entries in the log while two were out, from 10 s into the outage. Run 1 has the lab's figure.
+
+| | Build | Offered | Seconds of load; with two out | Before the close | After it | All the outage |
+|---|---|---|---|---|---|---|
+| 1 | d5f4be68, on [machines that were set up wrongly](#wrong-guesses-and-mistakes) | 3,100 | 120; 110 | | | 1,216 |
+| 2 | dae14858, likewise | 2,000 | 100; 80 | | | 969 |
+| 3 | d5f4be68 | 3,100 | 100; 80 | | | 3,056 |
+| 4 | dae14858 | 2,300 | 100; 80 | | | 2,150 |
+| 5 | d5f4be68 | 3,100 | 400; 300 | 3,074 | **2,548** | 2,802 |
+| 6 | dae14858 | 2,700 | 140; 120 | 2,377 | **1,032** | 1,645 |
+| 7 | 797bc8a5 with the first form of the mend | 3,100 | 220; 200 | 3,138 | 3,063 | 3,098 |
+| 8 | dae14858 | 2,300 | 220; 200 | 2,207 | 2,063 | 2,130 |
+| 9 | 035cf2d1, which has the mend | 3,100 | 400; 300 | 3,089 | **2,949** | 3,017 |
+| 10 | dae14858 | 2,200 | 400; 300 | 2,248 | 2,205 | **2,226** |
+| 11 | eb373286, with [a trial at two cores](#more-memory-for-the-collector) | 3,100 | 400; 300 | 3,104 | 3,067 | **3,085** |
+
+Runs 5 and 9 are alike, but for the mend and about 30 other commits, so the mend's gain is not quite by itself. Short runs flatter a build, since their first batch is small. The lab's own figures for the outage are 2,787, 2,997 and 3,055 in runs 5, 9 and 11.
+Run 11 also has the doors' new refusals. It issued 2,840 and 2,760 a second for 40 s while the two caught up, which took them 40 and 48 s.
+It still missed 12,100 first runs of 1,240,000: 1,202 got 503 at newOrder, and the rest timed out at a challenge or finalize. The run ended 25 s after its load, which probably cut off most of those. The lab was up to 1.3 s late. No run lasted 20 minutes.
+Runs 3, 5, 7 and 9 had some more gauges. From run 3 on, ours were built without cgo, as releases are, and dae14858 with it. From run 5 on, `somaxconn` was that of `deploy/sysctl.conf`.
+Two more starts were given up within seconds: one for a port that was still in use, and one for machines that disagreed on its time. dae14858's judge had not finished when its runs were stopped, so **its losses and waits are not known.**
+
+## What bound
+
+**An operator is full at 3,100.** The earlier 6.4 of 16 cores was with seven doors, and left out all that is not the product. This is run 9, for the five that stayed up:
+
+| Of 16 cores | The core | Workers | Sites | Tunnels and the kernel | Taken by the host | Idle |
+|---|---|---|---|---|---|---|
+| The least; the most | 2.4; 3.2 | 4.9; 5.5 | 1.4; 1.6 | 1.7; 1.9 | 1.0; 1.1 | 2.9; 4.4 |
+
+The same work took 2.4 cores at two of the cores' machines, and 3.2 at two others. Those had 0.9 of eight idle after the close. With two out every name and seal needs all five, so they set the pace.
+
+**After the close, every 30 s, a core's allocation rose from 350 to over 800 MB a second,** and its CPU from 3.1 cores to 4.5. Its ACME answers fell by half, and 5,000 calls waited for their turn.
+The lab's owners ask for their compact certificates in groups, which keep in step. A status needs its entry's record, which is one of 256 in a compressed tile. So each that missed the cache allocated the tile twice, and pushed out a tile of new entries, which downloads need.
+A core collects about once for each 900 MB. Orders then took 10 s, where they had taken 6, and the doors' forecasts admitted fewer.
+
+**The mend** reads an old tile into memory that is used again, and copies out the one record. Tiles that were read are kept apart from those that were written, which costs up to 64 MiB more.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkOldRecord`, with tiles of 40 kB and a small heap: µs, three times in turn | 50, 49, 52 | 31, 30, 30 |
+| Its garbage, in kB | 67 | 7 |
+| A core's allocation in the worst 5 s after the close, in MB a second | 918 | 639 |
+| Issued a second after the close | 2,548 | 2,949 |
+| Small accounts' calls that got 503 | 2,210 | 178 |
+
+The first form kept 32 such tiles, and about half of the statuses missed them. The second keeps 128, and pools the compressed bytes. The two were not compared in like runs.
+A miss still reads and decompresses a whole tile. At first the pool, which a process shares, kept a buffer's records, so two logs in one test could get each other's. It now drops them. Records that are compressed a few at a time would end that, at a cost in disk and another change of format.
+
+## What did not bind
+
+| | What we saw at 3,100, with two out |
+|---|---|
+| The line, and each door's room | It was nearly always empty, with room for 6,000 to 10,000 names |
+| The forecast | Until the close, about 5,000 orders were under way at a door, and 8,000 to 9,000 might be. It binds only once orders take over 9 s |
+| Room to finalize | Once, after run 5's close, it stayed shut for about 10 s at one door, with 2.4 cores idle. Its window is the seals of the last 5 s, and a close gives none for 4. Runs 7 and 9 did not repeat that |
+| Sockets | First visits used 6,000 to 8,000 of 29,500. Those for silent sites were full, with 3,000 waiting |
+| One host's window | Now and then a fast host's fell to under 100, with 2,000 to 3,000 names waiting for some seconds. Its answers had gone from about 10 ms to 50, probably by our own machine's delay |
+| Dead leaders | Two slices in seven take 1.7 s and not 1. To pass over them sooner would save an order about 0.1 s by our estimate, and no CPU, so it was not tried |
+| The close itself | 4 s with no entry. The next slices make most of that up |
+
+Beyond that the profiles are flat, and we found no cut worth over 1% of an operator. Of a worker, system calls have 20%, handshakes 17% and signatures 17%.
+
+### More memory for the collector
+
+The collector takes about 15% of a core, which is at its aim of 2,560 MiB. In run 11, two cores had an aim of 3,328. Each is compared with one that had used as much CPU in run 9.
+
+| Operators | The collector's share, with the usual aim; with the larger | The core's memory, in MiB |
+|---|---|---|
+| 2 and 7 | 14.5%; 11.4% | 2,567; 3,180 |
+| 6 and 4 | 15.0%; 13.1% | 2,455; 3,109 |
+
+That is under a tenth of one core for 600 MiB, so the aim stays.
+
+## Clients that came late to a dead operator
+
+The long run had 799 of those. Run 1 showed the same, and runs with less overload did not. The operator that was cut off got no call for the directory for 25 s, and then 300 to 1,500 a second, while a door that was up fell from 460 to about 100.
+The doors that were up had begun to shed connections, and the name's health checks wait in the same queue. With under 40% of the addresses healthy, the DNS lists them all, the dead ones too. That chain is inferred from the counts: the checks were not logged.
+Doors have since come to refuse an overload in words, and shed only a flood. In a flood with two out it can still happen.
+
+## Wrong guesses and mistakes
+
+- We expected a limit to hold orders back while cores stood idle, since only 6.4 were known to be in use. The idle time had never been measured. `measure.py` now counts the loops that keep a core awake as idle.
+- **Those loops must share a scheduling group with the programs.** In runs 1 and 2 they were started from another session, so Linux gave their group half of the CPU, whatever their priority. Set `kernel.sched_autogroup_enabled=0` before they start.
+- Run 3 suggested that nothing was wrong. Only a first batch of 600,000 entries showed the fall.

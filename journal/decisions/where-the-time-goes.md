@@ -174,7 +174,7 @@ Each ran once, through the name, with the mix of `reissue.toml` and a close in t
 ## The long runs, for 3334669e
 
 **With 16 cores an operator holds 2,300 a second with two out. It issues 3,100 while all seven are up, and 2,437 with two out, so that target is missed.**
-Each ran once, through the name, for 20 minutes. For the five around the close, operator 3 was cut off and operator 1 had no power. An operator had its core and one worker on one machine, and three workers on another.
+[The cause of that fall](the-rate-with-two-out.md) was found later. Each ran once, through the name, for 20 minutes. For the five around the close, operator 3 was cut off and operator 1 had no power. An operator had its core and one worker on one machine, and three workers on another.
 All machines were new, were kept awake, and had their parts by number. None was replaced. Nothing between the two rates ran with this code.
 
 | | 2,300 a second | 3,100 a second | Target |
@@ -229,6 +229,7 @@ All machines were new, were kept awake, and had their parts by number. None was 
 All the runs for this question, with those of [overload](overload-at-full-size.md#the-second-answer) and [one URL](one-url-at-full-size.md#the-third-answer), took about 570 core-hours.
 
 ```sh
+sysctl kernel.sched_autogroup_enabled=0
 taskset -c $each_core chrt -i 0 $busy_loop &
 scenarios/measure.py play --bin bin --out out/$host --data /var/tmp/run --here $host --start $start --set load.one_name=true \
   --rate 2300 --length 1200 --outage 300 --drain 240 --linger 200 --at-others 3 --cores $seven --beside $seven_more --load $seven_others
