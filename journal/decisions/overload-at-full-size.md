@@ -95,3 +95,30 @@ A first run, at de79b75d, offered 150, 190, 230, 270 and 320 a second for a minu
 ## The third question for more machines
 
 **Why did orders become invalid through the CA's fault, and where does the missing quarter of the rate go?** The machines are those of the first answer, with the operators' logs, metrics and profiles kept.
+
+## The third answer
+
+**The rate is met, narrowly at ten times. Small accounts recover, and providers do not.** The invalid orders had [expired](../bugs/acme/an-expired-order-blamed-absent-operators.md), and [the causes of the lost rate](refusing-in-words.md) have their own file.
+These are all the runs of the chosen design, with seed 1 and `idle_for`. Operators had one core, on machines of two for three times (`--scale 0.085` to `0.09`) and of four for ten (`0.115`).
+
+| | Three times | | Ten times | | |
+|---|---|---|---|---|---|
+| Code | 84156e42, before a rebase | 84156e42 | With a flood at 3, not 2.75 | 84156e42 | With the port's five saved seconds |
+| Batches before | 19,928; 20,253 | 18,654; 18,166 | 25,173; 24,455 | 24,871; 24,294 | 24,528; 25,036 |
+| During | 21,809; 19,908 | 18,129; 18,565 | 23,701; 23,603 | 21,148; 23,715 | 23,827; 22,513 |
+| Of the best two, where 90% is due | 100% | 100% | 94% | **91%** | 93% of those before. We ended it there |
+| Small accounts that came from a minute after: median; p99 | 6.5; 18.4 s | 6.9 s; spoilt | 6.4; 17.5 s | 6.9; 18.9 s | |
+| Such providers: their wait, at the median | **161 s** | **196 s** | **Not served by the end** | **Likewise** | |
+| Of that, in their own queues | 153 s | 189 s | All | All | |
+| Orders lost for want of a nonce | 53 | 122 | 609 | 657 | |
+| Orders that expired with the short batches | 145 | 104 | Not counted | 235 | |
+| An operator's memory, at most | 832 MiB | 826 MiB | 865 MiB | 855 MiB | |
+
+On the second column's machines, d5f4be68 with `idle_for` kept 73%, and lost 210 orders for want of a nonce.
+
+- **`recovered_p99` still misses,** since it counts providers. They keep all that they could not order: at three times that is about five minutes of the consortium's whole rate, so no door could clear it in one.
+  Their wait at a door's `newOrder` had a p99 of 7 to 10 s.
+- Both tenfold reports have `P4/stranded` for the batch that was open when the lab stopped, as in the first answer.
+- **Both threefold runs were tainted by the run before,** on the same machines and with the same keys. In the first, the owners began 32 s before the old operators had ended. The report has `P5/wrong-bytes` for another policy, and `P2/two-heads` for a log of 137,554 entries.
+  This run had 137,367, so we take that log for the earlier run's. We did not compare its head.
+  In the second, the old owners ran for 13 s against the new sites, and left their responses there. The 323 good orders that were rejected ten minutes later have the serials of those seconds. Stop every part of a run before the next begins.
