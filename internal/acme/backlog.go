@@ -51,7 +51,7 @@ func (b *backlog) expect() {
 	b.readied.Add(time.Now(), 1)
 }
 
-// join returns the place of an order that has been given to the core.
+// join returns the place of an order that has been given to the slicer.
 func (b *backlog) join(p order.PasserCount) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()

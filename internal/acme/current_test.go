@@ -21,7 +21,7 @@ import (
 
 func (w *world) Current(context.Context) error { return w.Closed() }
 
-func (c *core) Service() Service {
+func (c *machine) Service() Service {
 	staying := *cmp.Or(c.staying.Load(), new(context.Background()))
 	if c.door != 1 {
 		staying = context.Background()
@@ -32,7 +32,7 @@ func (c *core) Service() Service {
 	return Service{Instead: policy.Set(c.withRoom.Load()), Staying: staying}
 }
 
-// fallBehind has every core catch up, until the result is called.
+// fallBehind has every slicer catch up, until the result is called.
 func (w *world) fallBehind() (catchUp func()) {
 	w.desk.set(func() { w.desk.closed, w.desk.catchingUp = &api.RetryError{Reason: "it is behind"}, true })
 	return func() { w.desk.set(func() { w.desk.closed, w.desk.catchingUp = nil, false }) }

@@ -51,7 +51,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	return out, err
 }
 
-// pack gives the core an order's request, if its account may have that.
+// pack gives the slicer an order's request, if its account may have that.
 func (s *Server) pack(c *call, o *order.Order, r *request.Request, paid *bill) (*issuance.Record, error) {
 	if s.hasLeft() {
 		return nil, errLeft()

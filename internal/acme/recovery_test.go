@@ -92,7 +92,7 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 		a := w.owner()
 		late, never := w.finalized(a, "a.test"), w.finalized(a, "b.test")
 		w.nextBatch()
-		time.Sleep(time.Minute) // The cores have done.
+		time.Sleep(time.Minute) // The slicers have done.
 		signed := map[request.ID]*api.Status{}
 		for _, o := range []*acmeclient.Order{late, never} {
 			signed[o.Request] = w.statuses[o.Request]

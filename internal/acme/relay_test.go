@@ -104,7 +104,7 @@ func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
 	})
 }
 
-func TestACallThatHasWaitedForItsCoreWaitsForItToCatchUp(t *testing.T) {
+func TestACallThatHasWaitedForItsSlicerWaitsForItToCatchUp(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		k := &worker{world: w}
 		a := k.as(w.owner())

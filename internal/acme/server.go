@@ -31,7 +31,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// An Issuer is the operator's core, with its log.
+// An Issuer is the operator's slicer, with its log.
 type Issuer interface {
 	// Acknowledged counts an order that a signed slice has, as the desk does other requests. It does not block.
 	Acknowledged()
@@ -153,7 +153,7 @@ func NewServer(o Options) (*Server, error) {
 	return s, nil
 }
 
-// Run gives the core the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
+// Run gives the slicer the orders that the last run left there, and wakes held polls until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
 	var resuming sync.WaitGroup
 	resuming.Go(func() { s.resumeOrders(ctx) })

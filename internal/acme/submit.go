@@ -14,7 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A finalized order has one record, in [Options.Issuing], until the core's last word on it, whatever becomes of the call.
+// A finalized order has one record, in [Options.Issuing], until the slicer's last word on it, whatever becomes of the call.
 // Its request is also on disk, as [order.Order.Unsent], and only a start reads that.
 
 // resumeOrders goes on with the finalized orders that the last run left.

@@ -94,7 +94,7 @@ type world struct {
 	windows  []*window.Signed
 	unsliced []policytest.Subject
 	changed  chan struct{}
-	refusals int // of the next tries of a core
+	refusals int // of the next tries of a slicer
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
 	// ownStatuses has an *api.Status, by operator, that it finds in place of any other.
@@ -182,7 +182,7 @@ func (w *world) start(n int) {
 	run := must(runner.Open(runner.Options{
 		Endings: log, End: log.end, Current: log.current, Signed: log.signed,
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)}, Keys: keys, Held: w.held,
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&core{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Logged: (&machine{world: w, door: n}).Logged, Entered: w.entered, HasEntry: func(id request.ID) bool { return w.statusOf(id) != nil && w.unindexed.Load() == nil }, Now: now, Logger: logger,
 		Doubted: func() policy.Set { return policy.Set(w.doubted.Load()) },
 		Send: func(to int, packet []byte) {
 			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {
@@ -198,7 +198,7 @@ func (w *world) start(n int) {
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	issuer := &core{world: w, door: n, life: ctx, running: &running}
+	issuer := &machine{world: w, door: n, life: ctx, running: &running}
 	s := must(NewServer(Options{
 		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
 		Accounts: run.Accounts, Orders: run.Orders, Issuing: issuer.attached(), Issuer: issuer,

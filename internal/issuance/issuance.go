@@ -1,7 +1,7 @@
 // Package issuance has a front door's one record of each request that is on its way into the log.
 //
-// A [Table] owns the records. The core stores no request, and starts again after a failed write, so the table gives
-// each of its lives every open one. It takes the core's answers, and is where the doors read how far a request has come.
+// A [Table] owns the records. The slicer stores no request, and starts again after a failed write, so the table gives
+// each of its lives every open one. It takes the slicer's answers, and is where the doors read how far a request has come.
 // None of it is on disk: an order is resumed from its store, and any other request is sent again by its owner.
 package issuance
 
@@ -17,8 +17,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A Core has the methods of [slicer.Core].
-type Core interface {
+// A Slicer has the methods of [slicer.Machine].
+type Slicer interface {
 	Submit(*request.Request, policy.Set)
 	Passed(request.ID, policy.Set)
 	Withdraw(request.ID)
@@ -33,9 +33,9 @@ type Table struct {
 	mu       sync.Mutex
 	open     map[request.ID]*Record
 	rejected map[request.ID]*Record // orders, whose owners may yet ask why
-	host     func(func(Core))       // nil while the core is closed
+	host     func(func(Slicer))     // nil while the slicer is closed
 
-	// The core's loop takes only this lock.
+	// The slicer's loop takes only this lock.
 	answersMu sync.Mutex
 	answers   []slicer.Answer
 	stepped   chan struct{}
@@ -62,12 +62,12 @@ type listener struct {
 	told slicer.Stage // Only Deliver touches it.
 }
 
-// New returns a table with no core.
+// New returns a table with no slicer.
 func New() *Table {
 	return &Table{open: map[request.ID]*Record{}, rejected: map[request.ID]*Record{}, stepped: make(chan struct{}, 1)}
 }
 
-// Issue has the core pursue a request until its final answer, or until all who gave it have withdrawn.
+// Issue has the slicer pursue a request until its final answer, or until all who gave it have withdrawn.
 // After withdraw, news may get one more answer.
 func (t *Table) Issue(id request.ID, r *request.Request, passers policy.Set, news Listener) (withdraw func()) {
 	t.mu.Lock()
@@ -103,7 +103,7 @@ func (t *Table) Finalize(id request.ID, r *request.Request, signer []byte, passe
 		record.signer, record.latest.Reasons = signer, nil
 		if len(record.listeners) == 1 { // Otherwise an upgrade is settling the copy that an earlier release accepted.
 			record.request = r
-			t.do(func(c Core) { c.Withdraw(id) })
+			t.do(func(c Slicer) { c.Withdraw(id) })
 		}
 	}
 	t.submit(record, passers)
@@ -116,7 +116,7 @@ func (t *Table) Passed(id request.ID, passers policy.Set) {
 	defer t.mu.Unlock()
 	if record := t.open[id]; record != nil && passers&^record.passers != 0 {
 		record.passers |= passers
-		t.do(func(c Core) { c.Passed(id, passers) })
+		t.do(func(c Slicer) { c.Passed(id, passers) })
 	}
 }
 
@@ -150,9 +150,9 @@ func (r *Record) Progress() (slicer.Answer, <-chan struct{}) {
 	return r.latest, r.changed
 }
 
-// Attach gives every open request to a new life of the core. With nil, it says that one has ended.
-// host runs functions on the core, in order, and never blocks.
-func (t *Table) Attach(host func(func(Core))) {
+// Attach gives every open request to a new life of the slicer. With nil, it says that one has ended.
+// host runs functions on the slicer, in order, and never blocks.
+func (t *Table) Attach(host func(func(Slicer))) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.host = host
@@ -162,7 +162,7 @@ func (t *Table) Attach(host func(func(Core))) {
 	t.Hear(nil)
 }
 
-// Hear queues the answers of one of the core's steps.
+// Hear queues the answers of one of the slicer's steps.
 func (t *Table) Hear(answers []slicer.Answer) {
 	t.answersMu.Lock()
 	t.answers = append(t.answers, answers...)
@@ -170,7 +170,7 @@ func (t *Table) Hear(answers []slicer.Answer) {
 	pace.Wake(t.stepped)
 }
 
-// Stepped has a token once the core has taken a step, opened or closed. Deliver is then due.
+// Stepped has a token once the slicer has taken a step, opened or closed. Deliver is then due.
 func (t *Table) Stepped() <-chan struct{} { return t.stepped }
 
 // Deliver records the queued answers, and gives them to their listeners with no lock held. It is for one goroutine.
@@ -201,12 +201,12 @@ func (t *Table) note(a slicer.Answer) (_ []*listener, changed chan struct{}) {
 	if record == nil {
 		return nil, nil
 	}
-	// A new life of the core begins again, and a new copy of an order may meet new noes.
+	// A new life of the slicer begins again, and a new copy of an order may meet new noes.
 	if last := record.latest.Stage; a.Stage.Follows(last) || last == slicer.Opposed {
 		record.latest, changed, record.changed = a, record.changed, nil
 	}
 	if a.Stage.Final() {
-		t.end(a.ID) // It may have been submitted again since the core ended it.
+		t.end(a.ID) // It may have been submitted again since the slicer ended it.
 	}
 	if a.Stage == slicer.Rejected && record.finalized {
 		t.rejected[a.ID] = record
@@ -235,16 +235,16 @@ func (t *Table) listen(record *Record, news Listener) *listener {
 func (t *Table) submit(record *Record, more policy.Set) {
 	record.passers |= more
 	r, passers := record.request, record.passers
-	t.do(func(c Core) { c.Submit(r, passers) })
+	t.do(func(c Slicer) { c.Submit(r, passers) })
 }
 
 func (t *Table) end(id request.ID) {
 	t.open[id].request = nil
 	delete(t.open, id)
-	t.do(func(c Core) { c.Withdraw(id) })
+	t.do(func(c Slicer) { c.Withdraw(id) })
 }
 
-func (t *Table) do(f func(Core)) {
+func (t *Table) do(f func(Slicer)) {
 	if t.host != nil {
 		t.host(f)
 	}

@@ -17,15 +17,15 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-func TestARecordOutlivesTheCoreAndServesEachCallerOnce(t *testing.T) {
+func TestARecordOutlivesTheSlicerAndServesEachCallerOnce(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	ts, it := New(), sealtest.Item(p, 1, 0)
-	reopen := func() *slicer.Core {
-		core, err := slicer.Restore(slicer.Config{Policy: p, Self: 1, Keys: message.NewKeyring(1), Boot: 1, Log: slog.New(slog.DiscardHandler)}, time.Now(), nil)
+	reopen := func() *slicer.Machine {
+		machine, err := slicer.Restore(slicer.Config{Policy: p, Self: 1, Keys: message.NewKeyring(1), Boot: 1, Log: slog.New(slog.DiscardHandler)}, time.Now(), nil)
 		logtest.Must(t, err)
 		ts.Attach(nil)
-		ts.Attach(func(f func(Core)) { f(core) })
-		return core
+		ts.Attach(func(f func(Slicer)) { f(machine) })
+		return machine
 	}
 	var heard [3][]slicer.Stage
 	issue := func(caller int) func() {
@@ -41,9 +41,9 @@ func TestARecordOutlivesTheCoreAndServesEachCallerOnce(t *testing.T) {
 	withdraw := issue(1)
 	reopen()
 	answer(slicer.Sealed, slicer.Included)
-	core := reopen()
-	if withdraw(); core.Summary().Held.Requests != 1 {
-		t.Fatal("the new core lacks a request that a caller still wants")
+	machine := reopen()
+	if withdraw(); machine.Summary().Held.Requests != 1 {
+		t.Fatal("the new slicer lacks a request that a caller still wants")
 	}
 	issue(2)
 	answer(slicer.Sealed, slicer.Complete)
@@ -51,7 +51,7 @@ func TestARecordOutlivesTheCoreAndServesEachCallerOnce(t *testing.T) {
 	if !slices.Equal(heard[0], all) || !slices.Equal(heard[1], all[:2]) || !slices.Equal(heard[2], all[1:]) {
 		t.Errorf("the callers heard %v", heard)
 	}
-	if issue(0)(); len(ts.open) > 0 || core.Summary().Held.Requests > 0 {
+	if issue(0)(); len(ts.open) > 0 || machine.Summary().Held.Requests > 0 {
 		t.Error("a request that nobody wants is kept")
 	}
 }
@@ -73,7 +73,7 @@ func TestACallerHearsThatASealWasVoided(t *testing.T) {
 	}
 }
 
-// oneRequest is a core that, like the real one, keeps the first copy of a request.
+// oneRequest is a slicer that, like the real one, keeps the first copy of a request.
 type oneRequest struct{ has *request.Request }
 
 func (c *oneRequest) Submit(r *request.Request, _ policy.Set) { c.has = cmp.Or(c.has, r) }
@@ -82,8 +82,8 @@ func (c *oneRequest) Withdraw(request.ID)                     { c.has = nil }
 
 func TestAnOrderHasOneRecordHoweverOftenItIsFinalized(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	ts, it, core := New(), sealtest.Item(p, 1, 0), new(oneRequest)
-	ts.Attach(func(f func(Core)) { f(core) })
+	ts, it, machine := New(), sealtest.Item(p, 1, 0), new(oneRequest)
+	ts.Attach(func(f func(Slicer)) { f(machine) })
 	var heard [][2]slicer.Stage
 	finalize := func(signer []byte) (*request.Request, *Record) {
 		r := new(*it.Request)
@@ -100,12 +100,12 @@ func TestAnOrderHasOneRecordHoweverOftenItIsFinalized(t *testing.T) {
 	refuse(slicer.Opposed)
 	for _, signer := range [][]byte{[]byte("old"), nil} {
 		_, again := finalize(signer)
-		if latest, _ := again.Progress(); again != record || core.has != first || len(latest.Reasons) != 1 || !pace.IsClosed(changed) {
+		if latest, _ := again.Progress(); again != record || machine.has != first || len(latest.Reasons) != 1 || !pace.IsClosed(changed) {
 			t.Fatalf("a repeat by %q has started the order again", signer)
 		}
 	}
 	second, _ := finalize([]byte("new"))
-	if latest, _ := record.Progress(); core.has != second || len(latest.Reasons) > 0 {
+	if latest, _ := record.Progress(); machine.has != second || len(latest.Reasons) > 0 {
 		t.Fatal("the copy from a newer key has no new start")
 	}
 	refuse(slicer.Opposed)
@@ -114,7 +114,7 @@ func TestAnOrderHasOneRecordHoweverOftenItIsFinalized(t *testing.T) {
 	}
 	refuse(slicer.Rejected)
 	ts.Prune(it.ID.Batch())
-	if _, again := finalize([]byte("newest")); again != record || ts.Order(it.ID) != record || core.has != nil {
+	if _, again := finalize([]byte("newest")); again != record || ts.Order(it.ID) != record || machine.has != nil {
 		t.Error("a rejected order was forgotten, or is pursued again")
 	}
 	if ts.Prune(it.ID.Batch() + 1); ts.Order(it.ID) != nil {
@@ -127,8 +127,8 @@ func TestAnOrderHasOneRecordHoweverOftenItIsFinalized(t *testing.T) {
 
 func TestAFinalizeLeavesTheCopyThatAnUpgradeIsSettling(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
-	ts, it, core, deaf := New(), sealtest.Item(p, 1, 0), new(oneRequest), func(slicer.Stage, slicer.Answer) {}
-	ts.Attach(func(f func(Core)) { f(core) })
+	ts, it, machine, deaf := New(), sealtest.Item(p, 1, 0), new(oneRequest), func(slicer.Stage, slicer.Answer) {}
+	ts.Attach(func(f func(Slicer)) { f(machine) })
 	withdraw := ts.Issue(it.ID, it.Request, p.Members(), deaf)
 	if ts.Order(it.ID) != nil {
 		t.Error("a request that no client has finalized passes for an order")
@@ -136,7 +136,7 @@ func TestAFinalizeLeavesTheCopyThatAnUpgradeIsSettling(t *testing.T) {
 	for _, signer := range []string{"old", "new"} {
 		ts.Finalize(it.ID, new(*it.Request), []byte(signer), p.Members(), func() Listener { return deaf })
 	}
-	if withdraw(); core.has != it.Request || ts.Order(it.ID) == nil {
+	if withdraw(); machine.has != it.Request || ts.Order(it.ID) == nil {
 		t.Error("the first copy was replaced or withdrawn")
 	}
 }

@@ -32,7 +32,7 @@ type membership struct {
 
 	recalled  atomic.Pointer[window.Chain] // what the others' public interfaces have proved
 	unpledged atomic.Pointer[error]        // why the key files lack the policy in force
-	// submitted is a preview of what the amendment that the core offers would make.
+	// submitted is a preview of what the amendment that the slicer offers would make.
 	submitted atomic.Pointer[policy.Policy]
 }
 
@@ -74,14 +74,14 @@ func (o *Operator) applyPolicy() error {
 	if view.Policy.Revision() > newest.Revision() {
 		newest = view.Policy
 	} else if h := o.host.Load(); h != nil && h.View().Policy.Revision() < newest.Revision() {
-		h.Do(func(c *slicer.Core) { c.Learn(chain) })
+		h.Do(func(c *slicer.Machine) { c.Learn(chain) })
 	}
 	if err := o.recordAmendments(chain.Policy()); err != nil {
 		o.log.Error("cannot record an amendment yet", "error", err)
 	}
 	o.validator.Published(published)
 	o.pledge(o.store.Chain().Policy().At(published))
-	// The core recovers on the word of the given policy's operators, so keys that this
+	// The slicer recovers on the word of the given policy's operators, so keys that this
 	// policy has replaced must not get to speak for their operators.
 	peersFrom := max(published, m.given.First())
 	inForce, roster := newest.At(published), slicer.Roster(newest, peersFrom)
@@ -146,7 +146,7 @@ func (o *Operator) lacksKeys() bool {
 	return !view.Recovering && inForce.Members().Has(o.number) && !o.keys.Serves(inForce)
 }
 
-// checkAgent returns an error while an agent fails to sign with the key that is in force. The core stays closed
+// checkAgent returns an error while an agent fails to sign with the key that is in force. The slicer stays closed
 // meanwhile, or it would say yes to entries that then wait for its signature.
 func (o *Operator) checkAgent() error {
 	me := o.Newest().At(o.store.Count()).Operator(o.number)
@@ -161,7 +161,7 @@ func (o *Operator) checkAgent() error {
 	return nil
 }
 
-// describeOffer returns what the amendment that the core offers would change, or nil. The core
+// describeOffer returns what the amendment that the slicer offers would change, or nil. The slicer
 // has it from its disk after a restart.
 func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {
 	if a == nil || !o.parts.Now().Before(a.Expires()) {
@@ -198,7 +198,7 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 		return err
 	}
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
-		if !h.Ask(ctx, func(c *slicer.Core) { refusal = c.Amend(a) }) {
+		if !h.Ask(ctx, func(c *slicer.Machine) { refusal = c.Amend(a) }) {
 			return slicehost.ErrCatchingUp()
 		}
 	}

@@ -41,15 +41,15 @@ func open(t *testing.T, c *config.Config) *Operator {
 	return o
 }
 
-// runCore runs the core of a log that began in format 3, with no peers.
-func runCore(t *testing.T, o *Operator) *slicehost.Host {
-	if o.acme == nil { // The core asks it of orders and accounts.
+// runSlicer runs the slicer of a log that began in format 3, with no peers.
+func runSlicer(t *testing.T, o *Operator) *slicehost.Host {
+	if o.acme == nil { // The slicer asks it of orders and accounts.
 		logtest.Must(t, o.openACME())
 	}
 	var running sync.WaitGroup
-	running.Go(func() { _ = o.runCore(t.Context(), nil) })
+	running.Go(func() { _ = o.runSlicer(t.Context(), nil) })
 	t.Cleanup(running.Wait)
-	logtest.Eventually(t, "the core is open", func() bool { return o.host.Load() != nil })
+	logtest.Eventually(t, "the slicer is open", func() bool { return o.host.Load() != nil })
 	return o.host.Load()
 }
 
@@ -63,14 +63,14 @@ func TestEvictedKeysCannotEndARecoveryThatTheLogKnowsBetter(t *testing.T) {
 			logtest.Must(t, o.store.Stage(ca.Window, nil))
 			logtest.Must(t, o.store.Publish(ca.View()[0]))
 		}
-		h := runCore(t, o)
-		h.Ask(t.Context(), func(c *slicer.Core) {
+		h := runSlicer(t, o)
+		h.Ask(t.Context(), func(c *slicer.Machine) {
 			for _, from := range []int{4, 5, 6, 7} {
 				c.Receive(from, &message.Message{Body: &message.Pulse{Next: 1, Echo: message.Stamp{Boot: c.Boot, Serial: 1}}})
 			}
 		})
 		var recovering bool
-		if h.Ask(t.Context(), func(c *slicer.Core) { recovering = c.Summary().Recovering }); recovering != evicted {
+		if h.Ask(t.Context(), func(c *slicer.Machine) { recovering = c.Summary().Recovering }); recovering != evicted {
 			t.Errorf("operators 6 and 7 are evicted: %t; after their answers and two more it is recovering: %t", evicted, !evicted)
 		}
 	}

@@ -26,9 +26,9 @@ const (
 	presencePause = 100 * time.Millisecond
 	// notice is how long a door says that it has no room before it may step aside for that.
 	notice = 2 * time.Second
-	// blip is longer than a core takes to open again and hear its peers.
+	// blip is longer than a slicer takes to open again and hear its peers.
 	blip = time.Second
-	// stall is how long a core may take no step. It sends no pulse meanwhile, so none is echoed.
+	// stall is how long a slicer may take no step. It sends no pulse meanwhile, so none is echoed.
 	stall = 5 * time.Second
 	// drainTime bounds the wait for orders under way at a stop. The units' TimeoutStopSec must cover it.
 	drainTime = 20 * time.Second
@@ -94,7 +94,7 @@ func (r *asideRule) look(now time.Time, v *slicehost.View, unfit string, stoppin
 		s.Aside = whyStarting
 	case cutOff && (r.last.Aside != "" || now.Sub(r.cutOffAt) >= blip):
 		s.Aside, s.Unsure, r.apartAt = whyCutOff, true, now
-		if now.Sub(v.At) >= stall { // The fault is its core's own.
+		if now.Sub(v.At) >= stall { // The fault is its slicer's own.
 			s.Aside, s.Unsure = cmp.Or(unfit, whyCutOff), false
 		}
 	case unfit != "" && serving.Len() >= v.Policy.Quorum && now.Sub(r.unfitAt) >= notice:

@@ -41,8 +41,8 @@ func TestWhenADoorStepsAside(t *testing.T) {
 		"cut off with a liar":          {[]step{{peers: "-sssss"}, {lasts: blip, peers: "s-----", unfit: full}}, whyCutOff, "34567"},
 		"hearing its peers again":      {[]step{well, {lasts: blip, peers: "------", unfit: full}, {peers: "ss----", unfit: full}}, full, "23"},
 		"back with too few":            {[]step{well, {lasts: blip, peers: "------", unfit: full}, {lasts: blip, peers: "ss----", unfit: full}}, "", ""},
-		"its core opens again":         {[]step{well, {lasts: blip / 2, peers: "------", unfit: full, recovering: true}}, "", "234567"},
-		"its core is stuck":            {[]step{well, {lasts: blip, peers: "ssssss", stalled: true}}, whyCutOff, "234567"},
+		"its slicer opens again":       {[]step{well, {lasts: blip / 2, peers: "------", unfit: full, recovering: true}}, "", "234567"},
+		"its slicer is stuck":          {[]step{well, {lasts: blip, peers: "ssssss", stalled: true}}, whyCutOff, "234567"},
 	} {
 		var (
 			rule = asideRule{self: 1}
@@ -83,7 +83,7 @@ func TestADoorThatHasLeftStaysAside(t *testing.T) {
 	}
 }
 
-func TestOnlyACoreThatLongTakesNoStepOnASoundDiskIsLeftToTheWatchdog(t *testing.T) {
+func TestOnlyASlicerThatLongTakesNoStepOnASoundDiskIsLeftToTheWatchdog(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
 	for still, hangs := range map[time.Duration]bool{healthPatience: false, 2 * deadlock: true} {

@@ -9,11 +9,11 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 )
 
-// copyGrace is how long the log's follower leaves a new batch to the core.
+// copyGrace is how long the log's follower leaves a new batch to the slicer.
 const copyGrace = 2 * time.Second
 
 // headerAnyAge asks for whatever log an operator has, though it has not caught up. Its recovery may wait
-// for a peer whose core cannot start without the log. Anyone may send it, and misleads only themselves.
+// for a peer whose slicer cannot start without the log. Anyone may send it, and misleads only themselves.
 const headerAnyAge = "Lantern-Any-Age"
 
 // followLog copies from the other operators whatever batches this one did not compute itself.

@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// In an upgraded log its core starts only after the copy, and the others may need its pulse to recover.
+// In an upgraded log its slicer starts only after the copy, and the others may need its pulse to recover.
 func TestAnEmptyOperatorCopiesTheLogOfPeersThatHaveNotRecovered(t *testing.T) {
 	var others http.Handler
 	var template policy.Policy

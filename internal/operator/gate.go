@@ -40,10 +40,10 @@ func (o *Operator) inTouchSince() time.Time {
 func (o *Operator) confirm(ctx context.Context, withSignatures bool) error {
 	var barrier uint64
 	h, err := o.ready()
-	if err != nil || !h.Ask(ctx, func(c *slicer.Core) { barrier = c.Barrier() }) {
+	if err != nil || !h.Ask(ctx, func(c *slicer.Machine) { barrier = c.Barrier() }) {
 		return slicehost.ErrCatchingUp()
 	}
-	// A core that is opened again confirms no barrier of its last life.
+	// A slicer that is opened again confirms no barrier of its last life.
 	if pace.When(ctx, o.confirmed.wait, func() bool { return h.View().Confirmed >= barrier || o.host.Load() != h }); h.View().Confirmed < barrier {
 		return &api.RetryError{Reason: "too few operators are reachable to tell whether this one has missed anything", After: time.Second}
 	}

@@ -35,7 +35,7 @@ func cutOffOperator(t *testing.T) *Operator {
 	}
 	p, _ := policytest.New(template, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
-	runCore(t, o).Do(func(c *slicer.Core) {
+	runSlicer(t, o).Do(func(c *slicer.Machine) {
 		for from := 2; from <= 4; from++ {
 			c.Receive(from, &message.Message{Body: &message.Pulse{Next: 1, Echo: message.Stamp{Boot: c.Boot, Serial: 1}}})
 		}
@@ -105,7 +105,7 @@ func TestEveryRouteProvesItselfOrPassesTheGate(t *testing.T) {
 func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
 	o := cutOffOperator(t)
 	var following sync.WaitGroup
-	following.Go(func() { _ = o.followCore(t.Context()) })
+	following.Go(func() { _ = o.followSlicer(t.Context()) })
 	t.Cleanup(following.Wait)
 	p, h := o.policy, o.host.Load()
 	body := &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: p.Start.Add(p.Tick())}
@@ -121,7 +121,7 @@ func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
 		logtest.Must(t, errors.Join(err, unsigned))
 		precommits, signed = append(precommits, vote), signed.Merge(signature)
 	}
-	h.Do(func(c *slicer.Core) {
+	h.Do(func(c *slicer.Machine) {
 		c.Receive(2, &message.Message{Body: body})
 		c.Receive(2, &message.Message{Body: precommits, Raw: message.Join(message.SliceVotes, precommits.Marshal())})
 		for from := 2; from <= 4; from++ {
@@ -134,6 +134,6 @@ func TestTheGateWaitsForTheSignaturesOfAStoredSlice(t *testing.T) {
 	if o.Current(ctx) == nil {
 		t.Error("it passes with no signatures but its own")
 	}
-	h.Do(func(c *slicer.Core) { c.Receive(2, &message.Message{Body: signed}) })
+	h.Do(func(c *slicer.Machine) { c.Receive(2, &message.Message{Body: signed}) })
 	logtest.Eventually(t, "it passes", func() bool { return o.Current(t.Context()) == nil })
 }

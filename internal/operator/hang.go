@@ -14,11 +14,11 @@ import (
 
 const (
 	probePause = 2 * time.Second
-	// slowSync holds up a step of the core for so long that its peers count it as down.
+	// slowSync holds up a step of the slicer for so long that its peers count it as down.
 	slowSync = 2 * time.Second
 )
 
-// A diskProbe finds a disk that hangs. That gives no error, and may keep all work from the core, whose steps are timed.
+// A diskProbe finds a disk that hangs. That gives no error, and may keep all work from the slicer, whose steps are timed.
 type diskProbe struct {
 	began atomic.Pointer[time.Time]
 	slow  atomic.Int64 // writes in a row
@@ -49,7 +49,7 @@ func (p *diskProbe) hangs() bool {
 	return began != nil && time.Since(*began) > healthPatience
 }
 
-// deadlock is how long the core may take no step, or the locks give no health, before only a restart can help.
+// deadlock is how long the slicer may take no step, or the locks give no health, before only a restart can help.
 const deadlock = time.Minute
 
 // hangs is for the watchdog. A restart would not mend a disk that hangs, and meanwhile the operator still serves its log.

@@ -21,7 +21,7 @@ import (
 // healthInterval is how often the operator's health is taken. Anyone can ask for it.
 const healthInterval = 50 * time.Millisecond
 
-// healthPatience is how long a step of the core, or a lock, may take. A sync can hang for good.
+// healthPatience is how long a step of the slicer, or a lock, may take. A sync can hang for good.
 const healthPatience = 10 * time.Second
 
 // stuck is what is failing then.
@@ -71,7 +71,7 @@ func (o *Operator) Health() api.Health {
 
 func (o *Operator) currentHealth() api.Health {
 	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Forgetful: true, Published: o.store.Count()}
-	o.describeCore(&health)
+	o.describeSlicer(&health)
 	health.Release, health.Halted = version.String(), o.halted()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.evidence.all()), o.config.Validation.Allowances(o.policy)
@@ -94,7 +94,7 @@ func (o *Operator) currentHealth() api.Health {
 	return health
 }
 
-func (o *Operator) describeCore(health *api.Health) {
+func (o *Operator) describeSlicer(health *api.Health) {
 	h := o.host.Load()
 	if h == nil {
 		return
@@ -162,7 +162,7 @@ func (o *Operator) describeFailing(health *api.Health) {
 	}
 }
 
-// settling is how long the accounts may take to hear from peers that the core hears again.
+// settling is how long the accounts may take to hear from peers that the slicer hears again.
 const settling = 5 * time.Second
 
 // A spell is a run of looks that have all found something so. It is safe for concurrent use.

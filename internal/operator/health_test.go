@@ -80,7 +80,7 @@ func TestAPeerThatCanEndorseNothingIsNoSpare(t *testing.T) {
 	serial := uint64(1)
 	logtest.Eventually(t, "it counts those that have room or have yet to say, and not the third", func() bool {
 		serial++
-		o.host.Load().Ask(t.Context(), func(c *slicer.Core) {
+		o.host.Load().Ask(t.Context(), func(c *slicer.Machine) {
 			for from, load := range map[int]message.Load{2: {Room: 1, Disk: 1}, 3: {}, 4: {Disk: 1, Unable: true}} {
 				c.Receive(from, &message.Message{Body: &message.Pulse{Next: 1, Echo: message.Stamp{Boot: c.Boot, Serial: serial}, Load: load}})
 			}
@@ -90,7 +90,7 @@ func TestAPeerThatCanEndorseNothingIsNoSpare(t *testing.T) {
 	})
 }
 
-func TestADiskThatHangsIsFailingThoughTheCoreIsIdle(t *testing.T) {
+func TestADiskThatHangsIsFailingThoughTheSlicerIsIdle(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
 	runAccounts(t, o)
@@ -110,7 +110,7 @@ func TestADiskThatHangsIsFailingThoughTheCoreIsIdle(t *testing.T) {
 	})
 }
 
-func TestADoorWhoseCoreHangsIsClosed(t *testing.T) {
+func TestADoorWhoseSlicerHangsIsClosed(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
 	for age, closed := range map[time.Duration]bool{0: false, 2 * healthPatience: true} {

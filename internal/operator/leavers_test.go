@@ -75,8 +75,8 @@ func (h answeredBy) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-// Its core never opens, since peers do not tell a leaver where slices begin.
-func TestALeaverSignsWithoutItsCoreOnlyIfItHasNoDecisions(t *testing.T) {
+// Its slicer never opens, since peers do not tell a leaver where slices begin.
+func TestALeaverSignsWithoutItsSlicerOnlyIfItHasNoDecisions(t *testing.T) {
 	o := afterLeaving(t, logtest.New(t), 1)
 	unsigned := func() int {
 		logtest.Must(t, o.signMissedNow(t.Context()))

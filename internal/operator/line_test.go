@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// idleOperator has been opened on an empty disk, and never run. Its core knows of so many windows.
+// idleOperator has been opened on an empty disk, and never run. Its slicer knows of so many windows.
 func idleOperator(t *testing.T, p *policy.Policy, resolver string, windows uint64) *Operator {
 	c := configure(t, p.At(0))
 	c.Validation.Resolver = resolver
@@ -45,7 +45,7 @@ func runAccounts(t *testing.T, o *Operator) {
 	logtest.Eventually(t, "the accounts are open", func() bool { return !o.acme.Accounts.Unreadable() })
 }
 
-func TestAnOperatorWhoseCoreHasStoppedSaysWhatItHasPublished(t *testing.T) {
+func TestAnOperatorWhoseSlicerHasStoppedSaysWhatItHasPublished(t *testing.T) {
 	p, keys := policytest.New(policy.Policy{}, 4)
 	o, author := idleOperator(t, p, "127.0.0.1:1", 0), &history.Author{Policy: p, Keys: keys}
 	bundles := author.Next(0)

@@ -86,7 +86,7 @@ func (o *Operator) reading() (_ slicehost.Reading, ok bool) {
 	}
 	r := slicehost.Read(o.store, o.view, index)
 	r.OldestOrder = func() uint64 { return o.acme.Orders.OldestLive() }
-	return r, o.origins.Load() == index // The view may be of a later life of the core.
+	return r, o.origins.Load() == index // The view may be of a later life of the slicer.
 }
 
 // explain turns the failure of a read into one for a client.

@@ -16,7 +16,7 @@ import (
 )
 
 // signMissed signs the live windows that were published without this operator, as
-// its log fills. The core signs only the newest, and a standalone certificate that is
+// its log fills. The slicer signs only the newest, and a standalone certificate that is
 // made from the public log needs its validators' signatures on its own window.
 func (o *Operator) signMissed(ctx context.Context) error {
 	for pace.For(ctx, min(o.policy.Period/4, time.Second)) {
@@ -28,15 +28,15 @@ func (o *Operator) signMissed(ctx context.Context) error {
 	return nil
 }
 
-// signMissedNow keeps to the sign-once rule: it signs only what the core's synced
+// signMissedNow keeps to the sign-once rule: it signs only what the slicer's synced
 // decision has already fixed, by the chain of hashes behind it. One that has left has no
 // peers and decides no more, so it goes by what a quorum has signed since, unless its
 // last decision is against that.
 func (o *Operator) signMissedNow(ctx context.Context) error {
 	view, latest := o.view(), o.store.Latest()
-	if view.At.IsZero() { // The core is closed. On an empty disk a leaver's never opens, for want of peers.
+	if view.At.IsZero() { // The slicer is closed. On an empty disk a leaver's never opens, for want of peers.
 		if decisions, err := os.ReadDir(o.dir.WAL); len(decisions) > 0 || err != nil {
-			return nil //nolint:nilerr // The core reports that.
+			return nil //nolint:nilerr // The slicer reports that.
 		}
 	}
 	p, head, left := view.Policy, view.Window, o.hasLeft(latest)
@@ -77,7 +77,7 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 	return nil
 }
 
-// contradicts reports whether a window is against the last that the core has decided.
+// contradicts reports whether a window is against the last that the slicer has decided.
 func contradicts(own *slicehost.View, w *window.Window) bool {
 	switch last := own.Window; {
 	case own.Head != nil && w.Format == window.Format3 && own.Head.AgreesWith(w) != nil:

@@ -31,7 +31,7 @@ type Validator interface {
 	Submit(validate.Job)
 }
 
-// A Link carries each of the core's messages to a peer.
+// A Link carries each of the slicer's messages to a peer.
 type Link interface {
 	Send(to int, c peer.Class, msg []byte)
 	SendLazy(to int, load func() []byte)

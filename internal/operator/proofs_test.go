@@ -45,7 +45,7 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 	}
 }
 
-func TestDoorRestsOnlyIfItHasNoCoreToLeave(t *testing.T) {
+func TestDoorRestsOnlyIfItHasNoSlicerToLeave(t *testing.T) {
 	o := open(t, configure(t, policytest.NewCA(policy.Policy{}).Policy))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for cores, want := range map[int]time.Duration{2: 0, 1: time.Millisecond} {

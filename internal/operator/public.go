@@ -142,7 +142,7 @@ func (o *Operator) logHasCaughtUp() bool {
 	if !v.Recovering {
 		return v.Windows == 0 || latest != nil && latest.Number+1 >= v.Windows
 	}
-	// No core runs until the pledges, and an operator that is behind must copy the log before it can give its own.
+	// No slicer runs until the pledges, and an operator that is behind must copy the log before it can give its own.
 	return latest != nil && latest.Format != window.Format3 && !o.hasStarted() &&
 		(o.upgrade.LogIsCurrent() || o.policy.OpenBatch(o.parts.Now()) == latest.Number+1)
 }

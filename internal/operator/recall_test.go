@@ -122,12 +122,12 @@ func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
 	logtest.Must(t, missed.openACME())
-	go func() { done <- missed.runCore(ctx, nil) }()
-	go func() { done <- missed.followCore(ctx) }()
+	go func() { done <- missed.runSlicer(ctx, nil) }()
+	go func() { done <- missed.followSlicer(ctx) }()
 	go func() { done <- missed.recallAmendments(ctx) }()
 	go func() { done <- missed.followPolicy(ctx) }()
 	defer func() { stop(); <-done; <-done; <-done; <-done }()
-	logtest.Eventually(t, "the core knows the amendment", func() bool { return missed.Summary().Policy.Revision() == 1 })
+	logtest.Eventually(t, "the slicer knows the amendment", func() bool { return missed.Summary().Policy.Revision() == 1 })
 }
 
 func TestAnOperatorThatCannotStartNamesAnother(t *testing.T) {

@@ -28,11 +28,11 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-func TestTheDeskOutlivesTheCore(t *testing.T) {
+func TestTheDeskOutlivesTheSlicer(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	o := open(t, configure(t, p))
 	closed := o.view()
-	o.follow(runCore(t, o).View(), closed)
+	o.follow(runSlicer(t, o).View(), closed)
 	if _, err := o.desk.Submit(t.Context(), []*request.Request{sealtest.Item(p, 1, 0).Request}); !errors.As(err, new(*api.RetryError)) {
 		t.Errorf("it answers %v", err)
 	}
@@ -94,11 +94,11 @@ func TestAnOperatorIsForgetfulUntilItHasTheAccounts(t *testing.T) {
 	o := idleOperator(t, p, "127.0.0.1:1", 0)
 	runAccounts(t, o)
 	hearOfNoNotice(t, o)
-	var core *slicehost.Host
-	t.Run("its core runs and stops", func(t *testing.T) { core = runCore(t, o) })
-	core.View().Forgetful = false
-	if o.host.Store(core); core.Forgetful() || !o.currentHealth().Forgetful {
-		t.Errorf("its core is forgetful: %t, and it says %+v", core.Forgetful(), o.currentHealth())
+	var machine *slicehost.Host
+	t.Run("its slicer runs and stops", func(t *testing.T) { machine = runSlicer(t, o) })
+	machine.View().Forgetful = false
+	if o.host.Store(machine); machine.Forgetful() || !o.currentHealth().Forgetful {
+		t.Errorf("its slicer is forgetful: %t, and it says %+v", machine.Forgetful(), o.currentHealth())
 	}
 }
 

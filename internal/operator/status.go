@@ -22,7 +22,7 @@ const (
 func (o *Operator) Evidence() [][]byte { return o.evidence.served() }
 
 // inPublicTurn calls f once one of the cores that look-ups share is free, unless the call ends first. However
-// many callers there are, they then wait parked, and not in the run queue ahead of the core's loop.
+// many callers there are, they then wait parked, and not in the run queue ahead of the slicer's loop.
 func (o *Operator) inPublicTurn(ctx context.Context, f func()) error {
 	if o.lookups.Do(ctx, serve.SourceOf(ctx), f) != nil {
 		return &api.RetryError{Reason: "the call was cancelled"}

@@ -131,7 +131,7 @@ func TestAnOrdersLookUpDoesNotWaitForThePublics(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	o := open(t, configure(t, p))
 	o.lookups = source.NewTurns(1)
-	runCore(t, o)
+	runSlicer(t, o)
 	logtest.Must(t, o.inPublicTurn(t.Context(), func() {
 		if _, err := o.Logged(t.Context(), request.ID{}); !errors.As(err, new(*api.RetryError)) {
 			t.Errorf("with no peers it says %v", err)

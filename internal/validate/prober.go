@@ -32,7 +32,7 @@ type Prober struct {
 	sockets  int
 	resolver *resolver.Client
 	sites    *challenge.Client
-	caa      atomic.Pointer[caa.Checker]
+	caa      atomic.Pointer[caa.Authorizer]
 	firsts   firsts
 	canary   *canary
 	large    largeAnswers

@@ -63,7 +63,7 @@ func (s *Orders) Remembered(o *order.Order) *order.Order {
 	return o
 }
 
-// TakeUnsent yields, once, the orders whose requests the last run left in the core. Those that have
+// TakeUnsent yields, once, the orders whose requests the last run left in the slicer. Those that have
 // no stamp come only when the disk is known not to be old, since they may have had one since.
 func (s *Orders) TakeUnsent(ctx context.Context) iter.Seq[*order.Order] {
 	return func(yield func(*order.Order) bool) {

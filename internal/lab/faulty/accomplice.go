@@ -30,7 +30,7 @@ func (a *accomplice) Now() time.Time                   { return a.now() }
 func (a *accomplice) After(d time.Duration, do func()) { time.AfterFunc(d, do) }
 func (a *accomplice) Ask(to int, packet []byte)        { a.link.Send(to, peer.Native, packet) }
 
-// Send also sees the proposals that the liar makes in its turn before its core can.
+// Send also sees the proposals that the liar makes in its turn before its slicer can.
 func (a *accomplice) Send(to int, raw []byte) {
 	if c := liar.ProposalOf(a.newest(), a.self, raw); c != nil {
 		members := a.newest().At(c.Batch).Operators
@@ -52,7 +52,7 @@ func (a *accomplice) Submit(requests []*request.Request) {
 	go a.door.ServeHTTP(httptest.NewRecorder(), call)
 }
 
-// A lyingLink gives the core's messages to the liar.
+// A lyingLink gives the slicer's messages to the liar.
 type lyingLink struct {
 	operator.Link
 	liar *liar.Script

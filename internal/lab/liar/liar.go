@@ -1,5 +1,5 @@
 // Package liar turns an honest operator into a lying one, from the outside. A [Liar] stands between
-// the real core and its peers, and holds the operator's keys, so its lies are properly signed.
+// the real slicer and its peers, and holds the operator's keys, so its lies are properly signed.
 //
 // It does no I/O, and reads no clock. The simulator draws a liar's [Tricks] from its seed, and
 // a [Script] takes them from a scenario, for a real process.
@@ -139,7 +139,7 @@ func (l *Liar) signer(batch uint64) seal.Signer {
 	return l.world.Signer(l.world.Policy().At(batch), l.self)
 }
 
-// Outgoing takes what the liar's core means to send to a peer, and sends what the liar likes. It may change m.
+// Outgoing takes what the liar's slicer means to send to a peer, and sends what the liar likes. It may change m.
 func (l *Liar) Outgoing(to int, m *message.Message) {
 	l.remember(m)
 	raw := l.rewrite(to, m)
@@ -190,7 +190,7 @@ func (l *Liar) rewrite(to int, m *message.Message) []byte {
 	return m.Raw
 }
 
-// Incoming lets the liar answer a peer behind the back of its core, which gets m unchanged.
+// Incoming lets the liar answer a peer behind the back of its slicer, which gets m unchanged.
 func (l *Liar) Incoming(from int, m *message.Message) {
 	l.remember(m)
 	switch b := m.Body.(type) {

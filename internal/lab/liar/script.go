@@ -39,7 +39,7 @@ type Operator interface {
 	Now() time.Time
 	// After calls do on any goroutine.
 	After(d time.Duration, do func())
-	// The rest do not block. Send takes a message of the core, and Ask a packet of package native.
+	// The rest do not block. Send takes a message of the slicer, and Ask a packet of package native.
 	// Submit has the operator's front door ask all to check some requests.
 	Send(to int, raw []byte)
 	Ask(to int, packet []byte)
@@ -138,7 +138,7 @@ func (s *Script) Verdict(batch uint64) (v request.Verdict, lying, silent bool) {
 	return request.Verdict{}, false, false
 }
 
-// Outgoing takes what the operator's core means to send to a peer.
+// Outgoing takes what the operator's slicer means to send to a peer.
 func (s *Script) Outgoing(to int, raw []byte) {
 	m, err := message.ParseSliced(s.operator.Policy(), raw)
 	if err != nil {
@@ -170,7 +170,7 @@ func (s *Script) follow(m *message.Message) {
 	}
 }
 
-// Incoming takes what has come from a peer, and reports whether the operator's core should have it too.
+// Incoming takes what has come from a peer, and reports whether the operator's slicer should have it too.
 // It is spared the other liar's junk.
 func (s *Script) Incoming(from int, raw []byte) (pass bool) {
 	m, err := message.ParseSliced(s.operator.Policy(), raw)

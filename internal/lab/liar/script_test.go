@@ -61,7 +61,7 @@ func (b *bench) endorsement(parcel seal.Ref, operator int) *seal.Endorsement {
 	return seal.Endorse(b.Policy(), parcel, operator, seal.Bitmap{}.With(0), 0, b.Now(), sealtest.Signer(b.Policy(), operator))
 }
 
-// honest returns what the operator's core sends each peer in a slice that it leads.
+// honest returns what the operator's slicer sends each peer in a slice that it leads.
 func (b *bench) honest() [][]byte {
 	p, sign := b.Policy(), sealtest.Signer(b.Policy(), 2)
 	own := seal.Pack(p, 2, 0, 0, b.parcel.Items, sign)

@@ -52,7 +52,7 @@ func (r *run) administer() {
 	for _, a := range offers {
 		if l := pick(r, r.processes...).life; l != nil {
 			l.post(func() {
-				if l.core.Amend(a) != nil {
+				if l.machine.Amend(a) != nil {
 					r.count("amendments refused")
 				}
 			})
@@ -109,7 +109,7 @@ func (r *run) loseKeys(operator int) {
 	}, 0)
 }
 
-// notePolicy takes the policy that a core has come to, before it acts on it.
+// notePolicy takes the policy that a slicer has come to, before it acts on it.
 func (r *run) notePolicy(p *policy.Policy) {
 	switch {
 	case p == r.newest || r.newest.Extends(p):
@@ -157,7 +157,7 @@ func (r *run) noteChain(at *process) {
 func (r *run) copyChain() {
 	for _, p := range r.processes {
 		if l := p.life; l != nil && r.chain != nil && l.summary.Policy.Members()&r.newest.Members()&r.honest()&^only(p.number) == 0 {
-			l.post(func() { l.core.Learn(r.chain) })
+			l.post(func() { l.machine.Learn(r.chain) })
 		}
 	}
 	r.after(20*time.Second, r.copyChain)

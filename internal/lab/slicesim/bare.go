@@ -26,7 +26,7 @@ func (r *run) planBare() {
 	}
 }
 
-// snapshotEvery is how many slices lie between the snapshots of a core that keeps up.
+// snapshotEvery is how many slices lie between the snapshots of a slicer that keeps up.
 const snapshotEvery = 32
 
 // hideSnapshot lets an operator decide such a slice with only the healed, and tell nobody.

@@ -15,13 +15,13 @@ import (
 const (
 	// parcelCost is what each of the run's parcels, which are small, counts for.
 	parcelCost = 24 << 10
-	// maxHeads is the most heads that a core may keep, however many slices there have been.
+	// maxHeads is the most heads that a slicer may keep, however many slices there have been.
 	maxHeads = 128
 	// maxUnpruned is for how many slices the write-ahead log may keep what nothing needs.
 	maxUnpruned = 50
 )
 
-// auditMemory checks what a core holds after a step.
+// auditMemory checks what a slicer holds after a step.
 func (r *run) auditMemory(l *life) {
 	for door := range r.everyone.All() {
 		if bytes := l.summary.Unsettled[door]; bytes > slicer.Budget+r.sealedBy[door]*parcelCost {

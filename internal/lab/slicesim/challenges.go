@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// These are the checks on what operators do with a real order, before the core has it and beside that.
+// These are the checks on what operators do with a real order, before the slicer has it and beside that.
 
 // auditCheck checks that an operator tries only what an order's own door asks for, while the order is in date and if it is as old as it says.
 func (l *life) auditCheck(s *site, c order.Check) {

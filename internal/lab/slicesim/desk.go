@@ -157,7 +157,7 @@ func (d desk) Keep(door int, it seal.Item) (possible bool) {
 	f := d.fileOf(s)
 	f.keptOrder = it.KeptOrder(it.Request.OrderID(d.run.policy), door)
 	d.run.byOrder[f.keptOrder.Order], d.unsynced[s.order] = s.order, f
-	_ = d.Sync() // The core asks again.
+	_ = d.Sync() // The slicer asks again.
 	return true
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A pursuit is one request at one front door, which asks every operator to check it,
-// and gives it to each life of its core until that has a final answer.
+// and gives it to each life of its slicer until that has a final answer.
 type pursuit struct {
 	site *site
 	door *process
@@ -19,10 +19,10 @@ type pursuit struct {
 	calling *life // that holds a call of its client
 	passers policy.Set
 	quorum  time.Duration // since when a quorum has passed it; 0 if not yet
-	began   time.Duration // when a core first had it; 0 if none has
-	stamp   uint64        // the latest that a core has reported
+	began   time.Duration // when a slicer first had it; 0 if none has
+	stamp   uint64        // the latest that a slicer has reported
 
-	byNoes bool // the door's own check has ended it, and not its core
+	byNoes bool // the door's own check has ended it, and not its slicer
 	done   bool // the owner has a final answer, or has left
 	answer *slicer.Answer
 	took   time.Duration
@@ -55,7 +55,7 @@ func (u *pursuit) withdraw() {
 	if l := u.door.life; !u.done && l != nil {
 		l.run.count("requests withdrawn")
 		u.done = true
-		l.post(func() { l.core.Withdraw(u.site.id) })
+		l.post(func() { l.machine.Withdraw(u.site.id) })
 	}
 }
 
@@ -98,24 +98,24 @@ func (l *life) gather(u *pursuit) {
 	}
 }
 
-// give submits a request to the core, or tells that of more passes.
+// give submits a request to the slicer, or tells that of more passes.
 func (l *life) give(u *pursuit, passers policy.Set) {
 	r, s := l.run, u.site
 	switch {
 	case u.life == l && passers&^u.passers != 0:
-		l.post(func() { l.core.Passed(s.id, passers) })
+		l.post(func() { l.machine.Passed(s.id, passers) })
 	case u.life != l:
 		r.tracef("%d submits %v, passed by %v", l.number, s, passers)
 		if u.life = l; u.began == 0 {
 			u.began = r.now
 		}
 		q := s.Request
-		l.post(func() { l.core.Submit(q, passers) })
+		l.post(func() { l.machine.Submit(q, passers) })
 	}
 	u.passers = passers
 }
 
-// answered takes a core's answer to the owner.
+// answered takes a slicer's answer to the owner.
 func (l *life) answered(a slicer.Answer) {
 	r, u := l.run, l.pursuits[a.ID]
 	r.tracef("%d answers %.16v: stage %v, stamp %d, entry %+v, missing %v, %v", l.number, a.ID, a.Stage, a.Stamp, a.Entry, a.Missing, a.Reasons)

@@ -12,7 +12,7 @@ type gate struct {
 	read func()
 }
 
-func (l *life) afterBarrier(read func()) { l.gates = append(l.gates, gate{l.core.Barrier(), read}) }
+func (l *life) afterBarrier(read func()) { l.gates = append(l.gates, gate{l.machine.Barrier(), read}) }
 
 // passGates does the reads that are due. One is always waiting, to renew the lease on accounts and to check that the barrier keeps its promise.
 func (l *life) passGates() {

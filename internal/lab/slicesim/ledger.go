@@ -121,7 +121,7 @@ func (l *ledger) state() *apply.State {
 	return l.slices[len(l.slices)-1].After
 }
 
-// auditDecided takes a slice that an operator is about to append. A liar's core is honest code too.
+// auditDecided takes a slice that an operator is about to append. A liar's slicer is honest code too.
 func (r *run) auditDecided(p *process, step slicer.Step) {
 	head := step.After.Head()
 	if s := r.slice(head.Number); s != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A traitor runs an honest core behind a liar, and is that one's [liar.World].
+// A traitor runs an honest slicer behind a liar, and is that one's [liar.World].
 // Traitors share their keys, and know the true log.
 type traitor struct {
 	*process
@@ -59,7 +59,7 @@ func frame(kind message.Kind, body interface{ Marshal() []byte }) []byte {
 	return message.Join(kind, body.Marshal())
 }
 
-// send takes what the traitor's core sends.
+// send takes what the traitor's slicer sends.
 func (a *traitor) send(to int, raw []byte) {
 	if m, err := message.ParseSliced(a.run.newest, raw); err == nil {
 		a.run.overhear(raw)
@@ -113,7 +113,7 @@ func (a *traitor) Played(trick liar.Tricks) {
 }
 
 // haunt has retired keys contradict an honest vote. The message was checked under the earlier
-// policy, as if it had waited in an operator's queue while the core moved on.
+// policy, as if it had waited in an operator's queue while the slicer moved on.
 func (r *run) haunt(through int, genuine *agree.Vote) {
 	p := r.newest.At(genuine.Batch)
 	for ghost := range (p.Left() | p.Rekeyed()).All() {
@@ -123,7 +123,7 @@ func (r *run) haunt(through int, genuine *agree.Vote) {
 		m, err := message.DecodeSliced(p.Previous(), r.verifier, frame(message.SliceVotes, agree.Votes{&v}))
 		if l := pick(r, r.processes...).life; err == nil && l != nil && l.number != through && l.summary.Policy.Extends(p) {
 			r.count("votes by retired keys")
-			l.post(func() { l.core.Receive(through, m) })
+			l.post(func() { l.machine.Receive(through, m) })
 		}
 	}
 }

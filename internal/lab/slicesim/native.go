@@ -102,7 +102,7 @@ func (l *life) takeNews(news native.News) {
 	case native.Rejected, native.Abandoned:
 		l.run.tracef("%d gives %v up", l.number, u.site)
 		delete(l.passed, news.ID)
-		l.post(func() { l.core.Withdraw(news.ID) })
+		l.post(func() { l.machine.Withdraw(news.ID) })
 		if u.life = nil; news.Event == native.Rejected && !u.done {
 			l.run.count("requests rejected before any parcel")
 			u.byNoes = true

@@ -14,7 +14,7 @@ import (
 
 const maxOperators = 7 + maxAmendments
 
-// The packets of the machines around the core are framed as if they were its messages, so that the same troubles befall them.
+// The packets of the machines around the slicer are framed as if they were its messages, so that the same troubles befall them.
 const (
 	nativeKind message.Kind = 59 + iota
 	orderKind
@@ -136,11 +136,11 @@ func (r *run) deliver(from, to int, raw []byte) {
 			}
 		}
 	default:
-		r.deliverToCore(from, to, raw)
+		r.deliverToSlicer(from, to, raw)
 	}
 }
 
-func (r *run) deliverToCore(from, to int, raw []byte) {
+func (r *run) deliverToSlicer(from, to int, raw []byte) {
 	r.atPeer(from, to, func(l *life) {
 		m, err := message.DecodeSliced(l.summary.Policy, r.verifier, raw)
 		if err != nil {
@@ -157,7 +157,7 @@ func (r *run) deliverToCore(from, to int, raw []byte) {
 			if m.Kind == message.SlicePulse {
 				l.heard = l.heard.With(from)
 			}
-			l.core.Receive(from, m)
+			l.machine.Receive(from, m)
 		})
 	})
 }
@@ -176,7 +176,7 @@ func (r *run) hangUp(from *process) {
 	for to := range (r.subset() & from.peers &^ only(from.number)).All() {
 		path := r.paths[from.number][to]
 		r.after(max(path.latency, path.last[peer.Control]-r.now), func() {
-			r.atPeer(from.number, to, func(l *life) { l.post(func() { l.core.Disconnected(from.number) }) })
+			r.atPeer(from.number, to, func(l *life) { l.post(func() { l.machine.Disconnected(from.number) }) })
 		})
 	}
 }

@@ -79,20 +79,20 @@ func (l *life) place(h *subscriber, key []byte, names int, then func(*site)) {
 	})
 }
 
-// poll is one call of a client at its order's door. The door itself keeps a finalized order in its core.
+// poll is one call of a client at its order's door. The door itself keeps a finalized order in its slicer.
 func (l *life) poll(u *pursuit) {
 	r, s := l.run, u.site
 	o, err := l.findOrder(s, false)
 	if err != nil && !errors.Is(err, order.ErrUnknown) {
 		return
 	}
-	inCore := err == nil && len(o.Unsent) > 0
-	if inCore {
+	inSlicer := err == nil && len(o.Unsent) > 0
+	if inSlicer {
 		l.give(u, l.orderer.Passers(o.ID))
 	}
 	switch {
-	case u.calling == l, inCore && (r.signerOf(s, s.Request) == s.subscriber.key || len(s.entries) > 0):
-	case inCore: // The client finalizes again, with its new key.
+	case u.calling == l, inSlicer && (r.signerOf(s, s.Request) == s.subscriber.key || len(s.entries) > 0):
+	case inSlicer: // The client finalizes again, with its new key.
 		l.call(u)
 	case u.began != 0 && (err != nil || !o.IsOwn()) && u.resumed != l:
 		l.finalizeAgain(u)
@@ -187,7 +187,7 @@ func (l *life) finalize(u *pursuit, o *order.Order, key *accountKey, a *account.
 	}
 	if u.life == l { // The new copy takes the place of the old.
 		u.life = nil
-		l.post(func() { l.core.Withdraw(s.id) })
+		l.post(func() { l.machine.Withdraw(s.id) })
 	}
 	l.give(u, l.orderer.Passers(o.ID))
 	if l.honest() && l.forgotAt == 0 && r.OneIn(4) { // The client races itself, with another key.
@@ -218,7 +218,7 @@ func (r *run) signOrder(s *site, key *accountKey, proof order.Proof) *request.Re
 	return s.order.placed.Request(s.Key, proof.Marshal(r.policy))
 }
 
-// settle takes the core's last word on an order.
+// settle takes the slicer's last word on an order.
 func (l *life) settle(s *site, a slicer.Answer) {
 	l.atOrders(func() { l.orderer.Settle(s.placed.ID, a.Reasons) })
 }

@@ -59,13 +59,13 @@ type life struct {
 	*process
 	orderRunner
 	accountRunner
-	core      *slicer.Core
+	machine   *slicer.Machine
 	summary   slicer.Summary // after the last step
 	wal       *wal.Log
 	inherited uint64 // the log's size when its recovery ended
 	startedIn uint64 // and its open batch
 	born      time.Duration
-	lacking   uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real core
+	lacking   uint64 // the slice up to which a stand-in must fetch the index, or 0 for a real slicer
 	native    *native.Machine
 	passed    map[request.ID]policy.Set // what that has found fit to issue
 
@@ -122,24 +122,24 @@ func (p *process) start() {
 		p.shed()
 	}
 	c := slicer.Config{Policy: p.given(), Start: r.start, Owing: p.owing(), Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.Uint64() | 2, Log: p.logger()}
-	core, log, err := slicedriver.Open(c, p.disk, p.clock())
+	machine, log, err := slicedriver.Open(c, p.disk, p.clock())
 	if err != nil {
 		p.fail(err)
 		return
 	}
 	var lacking uint64
-	if needed := core.Summary().Stored; r.Bare && p.indexed < needed {
+	if needed := machine.Summary().Stored; r.Bare && p.indexed < needed {
 		r.count("stand-ins")
-		lacking, c.StandsFor = needed, core
-		core, _ = slicer.Restore(c, p.clock(), nil) // It fails only on a write.
+		lacking, c.StandsFor = needed, machine
+		machine, _ = slicer.Restore(c, p.clock(), nil) // It fails only on a write.
 	}
 	if p.doubted == math.MaxUint64 {
 		p.doubted = r.proposed + 1
 	}
 	if p.chain != nil {
-		core.Learn(p.chain)
+		machine.Learn(p.chain)
 	}
-	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, born: r.now, lacking: lacking, written: map[string]bool{}}
+	p.life = &life{process: p, machine: machine, summary: machine.Summary(), wal: log, born: r.now, lacking: lacking, written: map[string]bool{}}
 	p.life.native, p.life.passed = native.New(p.number, native.World{}), map[request.ID]policy.Set{}
 	p.life.examined = map[examination]time.Time{}
 	if !r.noAccounts {
@@ -188,7 +188,7 @@ func (p *process) cutPower(down time.Duration) {
 	p.stop(down)
 }
 
-// fail handles an error from the core as the operator does. Only a fault that
+// fail handles an error from the slicer as the operator does. Only a fault that
 // the run has injected may cause one.
 func (p *process) fail(err error) {
 	r := p.run
@@ -237,13 +237,13 @@ func (l *life) step() {
 	inputs := l.inbox
 	l.inbox = nil
 	l.stepped = l.clock()
-	l.core.Tick(l.stepped)
+	l.machine.Tick(l.stepped)
 	for _, input := range inputs {
 		input()
 	}
-	ready := l.core.Advance()
+	ready := l.machine.Advance()
 	recovering := l.summary.Recovering
-	if l.summary = l.core.Summary(); recovering && l.summary.Head != nil {
+	if l.summary = l.machine.Summary(); recovering && l.summary.Head != nil {
 		l.inherited, l.startedIn = l.summary.Head.Size, l.summary.Batch
 	}
 	r.notePolicy(l.summary.Policy)

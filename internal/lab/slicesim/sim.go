@@ -1,4 +1,4 @@
-// Package slicesim runs a whole consortium from one seed: the real core of package slicer, its real driver,
+// Package slicesim runs a whole consortium from one seed: the real slicer of package slicer, its real driver,
 // the real machines for orders and accounts and the real write-ahead log, on a fake clock, network and disk.
 //
 // A run has two parts. In the storm, owners ask for certificates while faults strike and up
@@ -9,7 +9,7 @@
 //
 //	plan.go         what the seed decides before the run
 //	process.go      an operator's process: start, step, crash
-//	world.go        what a core acts on; stores.go and desk.go have what its tasks use
+//	world.go        what a slicer acts on; stores.go and desk.go have what its tasks use
 //	network.go      delay, loss, reordering and cuts
 //	faults.go       the faults, and the moments at which they strike; outage.go has the long ones
 //	bare.go         the faults that matter only to the last operator of a quorum
@@ -20,7 +20,7 @@
 //
 // Clients, doors and liars:
 //
-//	owners.go       requests and their sites; doors.go takes them to a core
+//	owners.go       requests and their sites; doors.go takes them to a slicer
 //	revoke.go       revocations of requests and keys
 //	subscribers.go  owners with ACME accounts; orders.go has their orders, and visits.go their later polls
 //	endings.go      their key changes and deactivations, and thieves with their keys
@@ -32,8 +32,8 @@
 //
 //	audit.go        on what operators say and sign; yeses.go and votes.go have more
 //	ledger.go       on each slice; reference.go says what it must have
-//	answers.go      on what cores tell owners
-//	challenges.go   on real orders, before the core has them
+//	answers.go      on what slicers tell owners
+//	challenges.go   on real orders, before the slicer has them
 //	accountkeys.go  on account keys
 //	statuses.go     on the statuses of orders and authorizations
 //	gate.go         on what a door reads after a barrier

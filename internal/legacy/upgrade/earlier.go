@@ -15,7 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// The tags that matter in an earlier release's write-ahead log. It has none above tagDecided, and the core's none below.
+// The tags that matter in an earlier release's write-ahead log. It has none above tagDecided, and the slicer's none below.
 const (
 	tagRecord  = 2
 	tagVotes   = 6
@@ -26,7 +26,7 @@ const (
 // An earlier is the write-ahead log of an earlier release, open for reading. Nil is an empty one.
 type earlier struct {
 	log   *wal.Log
-	moved bool // out of the core's way
+	moved bool // out of the slicer's way
 
 	policy  *policy.Policy // the newest that it or the public log has
 	decided *window.Signed // the last, with the signatures that are known; nil if there is none

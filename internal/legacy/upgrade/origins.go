@@ -13,12 +13,12 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// Origins adds the entries of formats 1 and 2 to the core's index.
+// Origins adds the entries of formats 1 and 2 to the slicer's index.
 func (u *Upgrade) Origins(sliced slicedriver.Origins) slicedriver.Origins {
 	return &origins{sliced, u, sync.OnceValues(u.reentered)}
 }
 
-// origins takes any failure of the archive for a gap: that mends itself, and must not stop the core.
+// origins takes any failure of the archive for a gap: that mends itself, and must not stop the slicer.
 type origins struct {
 	slicedriver.Origins
 	upgrade   *Upgrade

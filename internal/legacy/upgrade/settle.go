@@ -32,7 +32,7 @@ func (u *Upgrade) settle(ctx context.Context, held *holdings, issuer Issuer, val
 	}
 }
 
-// offer gives the core an amendment that this operator had taken. It refuses one that a window has recorded.
+// offer gives the slicer an amendment that this operator had taken. It refuses one that a window has recorded.
 func (u *Upgrade) offer(ctx context.Context, issuer Issuer, encoded []byte) {
 	if a, err := policy.ParseAmendment(encoded); err == nil {
 		pace.Poll(ctx, retryPause, func() bool { return !errors.As(issuer.Amend(ctx, a), new(*api.RetryError)) })

@@ -20,7 +20,7 @@ import (
 // Held returns the stamp that a held request has in a batch. While that cannot be told it is
 // one that has yet to come, with which a request is neither endorsed nor rejected.
 //
-// The core's index answers only for the batches from a request's stamp on, and an item counts only in that
+// The slicer's index answers only for the batches from a request's stamp on, and an item counts only in that
 // batch and the next. So the stamp follows the open batch, until the request is spent.
 func (u *Upgrade) Held(id request.ID, batch uint64) (stamp uint64, held bool) {
 	h, err := u.owed(id)

@@ -110,7 +110,7 @@ func (u *Upgrade) start(ctx context.Context) error {
 	return nil
 }
 
-// begin learns slice 0, clears the write-ahead log's folder for the core, and stores what it has learnt.
+// begin learns slice 0, clears the write-ahead log's folder for the slicer, and stores what it has learnt.
 func (u *Upgrade) begin(ctx context.Context, old *earlier) (*word, error) {
 	agreed, err := u.agree(ctx, old)
 	if err != nil {

@@ -73,7 +73,7 @@ type Keys interface {
 	Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error)
 }
 
-// An Issuer is the operator's core.
+// An Issuer is the operator's slicer.
 type Issuer interface {
 	Issue(r *request.Request, passers policy.Set, news func(slicer.Answer)) (withdraw func())
 	Amend(context.Context, *policy.Amendment) error

@@ -76,7 +76,7 @@ func (d *Desk) greet(e frontdoor.Entry) frontdoor.Greeting {
 	return g
 }
 
-// logged returns nil if the log does not have a request, or cannot tell. The core will not enter one twice.
+// logged returns nil if the log does not have a request, or cannot tell. The slicer will not enter one twice.
 func (d *Desk) logged(ctx context.Context, id request.ID) *api.Status {
 	if status, err := d.operator.Logged(ctx, id); err == nil {
 		return status.Lean()

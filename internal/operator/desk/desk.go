@@ -155,7 +155,7 @@ func (d *Desk) Run(ctx context.Context) error {
 	return nil
 }
 
-// Update takes where the core stands, or the zero value if it has closed.
+// Update takes where the slicer stands, or the zero value if it has closed.
 func (d *Desk) Update(s slicer.Summary) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

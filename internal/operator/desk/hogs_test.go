@@ -151,7 +151,7 @@ func TestShortLivedRequestsHaveTurnsAsOthersFinish(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 			if got := len(locked(o, &o.checked)); got != want {
-				t.Errorf("if the core gets them %v, %d have turns in a second", stage, got)
+				t.Errorf("if the slicer gets them %v, %d have turns in a second", stage, got)
 			}
 		})
 	}

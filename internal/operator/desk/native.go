@@ -38,7 +38,7 @@ type admitted struct {
 	logged       bool // the log had it already, which outranks any noes
 	seats        seats
 
-	withdraw func() // once the core has it; only for runMachine
+	withdraw func() // once the slicer has it; only for runMachine
 }
 
 // step calls f with the lock, and then acts on the machine's news. Only in a step may the machine be changed.

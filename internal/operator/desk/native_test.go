@@ -62,7 +62,7 @@ func TestACallWaitsForTheVerdicts(t *testing.T) {
 			}
 			o.want(o.call(o.t.Context(), time.Minute, o.entries("a")), want, 0)
 			if o.wantChecked("after three calls", "a"); len(o.cases)+len(locked(o, &o.issued)) > 0 {
-				o.t.Error("the desk or the core still has the request")
+				o.t.Error("the desk or the slicer still has the request")
 			}
 		})
 	}

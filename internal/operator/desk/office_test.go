@@ -48,7 +48,7 @@ type office struct {
 	queued  string // a name whose host has a queue
 	silent  bool   // no operator gives a verdict
 	verdict request.Verdict
-	stage   slicer.Stage // to which the core takes a request
+	stage   slicer.Stage // to which the slicer takes a request
 	issued  map[request.ID]func(slicer.Answer)
 	log     map[request.ID]*api.Status
 
@@ -165,7 +165,7 @@ func (o *office) Issue(r *request.Request, _ policy.Set, news func(slicer.Answer
 	}
 }
 
-// reach has the core take a request to a stage.
+// reach has the slicer take a request to a stage.
 func (o *office) reach(id request.ID, stage slicer.Stage) {
 	o.lock.Lock()
 	if stage == slicer.Included || stage == slicer.Complete {

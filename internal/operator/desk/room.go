@@ -39,7 +39,7 @@ func (c *checks) doorsLike(doors int) int {
 	return doors
 }
 
-// Load returns what the core's pulses are to tell each front door.
+// Load returns what the slicer's pulses are to tell each front door.
 //
 // While the validator has no queue, a name that still waits after a span is waiting for its
 // own site or name servers. Anyone can order such names, so they take no room. Nor, ever, do those at a host that throttles.

@@ -199,7 +199,7 @@ func TestARevocationNamesEveryOldEntry(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, one := w.issue("owner", "site", "a.test")
 		two := w.Enter(site)
-		w.want(naming(w.revocation("site", site, one), one), "") // The core adds one that is so new.
+		w.want(naming(w.revocation("site", site, one), one), "") // The slicer adds one that is so new.
 		for range 2 * w.Policy.Lifetime {
 			w.wantTogether(one, two)
 			w.next()

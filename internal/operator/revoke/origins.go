@@ -15,7 +15,7 @@ import (
 
 // Origins are the two stores that say which request an entry was made for.
 type Origins struct {
-	// Slices returns the store of format 3, or nil while the core is closed.
+	// Slices returns the store of format 3, or nil while the slicer is closed.
 	Slices func() *origins.Origins
 	// Archive has formats 1 and 2. It is not used if the log was founded in format 3.
 	Archive *archive.Archive
@@ -80,7 +80,7 @@ func (t *tracer) issuanceOf(index uint64) (*issuance, error) {
 	batch, closed := t.closedBatch(index)
 	if !closed || batch >= archive.End(t.window) {
 		record, err := t.slices.RequestOf(index)
-		if errors.Is(err, origins.ErrGap) || errors.Is(err, origins.ErrNotFound) { // The log is ahead of the core.
+		if errors.Is(err, origins.ErrGap) || errors.Is(err, origins.ErrNotFound) { // The log is ahead of the slicer.
 			return nil, fmt.Errorf("%w: %w", logstore.ErrNotYet, err)
 		} else if err != nil {
 			return nil, err

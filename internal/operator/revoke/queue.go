@@ -20,8 +20,8 @@ func (t task) isUnwanted() bool { return t.need() == validate.Unwanted }
 
 // queues has each door's tasks. The doors take turns at one core, so that a liar delays only its own.
 type queues struct {
-	core   chan struct{} // holds a token during a try
-	byDoor [policy.MaxOperator + 1]queue
+	machine chan struct{} // holds a token during a try
+	byDoor  [policy.MaxOperator + 1]queue
 }
 
 type queue struct {
@@ -31,7 +31,7 @@ type queue struct {
 }
 
 func newQueues() *queues {
-	qs := &queues{core: make(chan struct{}, 1)}
+	qs := &queues{machine: make(chan struct{}, 1)}
 	for door := range qs.byDoor {
 		qs.byDoor[door].wake = make(chan struct{}, 1)
 	}
@@ -79,8 +79,8 @@ func (qs *queues) serve(ctx context.Context, q *queue, failed func(error)) {
 			}
 		}
 		waiting = slices.DeleteFunc(slices.Concat(waiting, q.take()), func(t task) bool {
-			qs.core <- struct{}{}
-			defer func() { <-qs.core }()
+			qs.machine <- struct{}{}
+			defer func() { <-qs.machine }()
 			if ctx.Err() != nil || t.isUnwanted() {
 				return true
 			}

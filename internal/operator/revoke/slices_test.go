@@ -94,7 +94,7 @@ func TestWithoutInstantAnOriginShowsAtTheClose(t *testing.T) {
 	})
 }
 
-func TestAClosedCoreDeniesNothing(t *testing.T) {
+func TestAClosedSlicerDeniesNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, index := w.issue("owner", "site", "a.test")
 		r := w.revocation("owner", site, index)

@@ -16,7 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The core revokes a request's other entries with those that a list names, unless they are
+// The slicer revokes a request's other entries with those that a list names, unless they are
 // thousands, or their records are lost or have yet to be copied. So once one
 // entry of a request is revoked, anyone may have the rest revoked. Each operator looks for them
 // at its start and after every window or revocation, so the duty follows from the log alone.

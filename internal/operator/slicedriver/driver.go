@@ -1,4 +1,4 @@
-// Package slicedriver carries out what a [slicer.Core] asks for: it opens a core from its
+// Package slicedriver carries out what a [slicer.Machine] asks for: it opens a slicer from its
 // disk, applies each Ready in the one order that is safe, and performs tasks. It starts no
 // goroutine and reads no clock, so the operator and the simulator both run it.
 package slicedriver
@@ -16,21 +16,21 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Open starts a core from its write-ahead log, which the caller must close. Nothing on a
-// disk says that it is not an old copy, so the core then recovers from its peers.
-func Open(c slicer.Config, fs wal.FS, clock time.Time) (*slicer.Core, *wal.Log, error) {
+// Open starts a slicer from its write-ahead log, which the caller must close. Nothing on a
+// disk says that it is not an old copy, so the slicer then recovers from its peers.
+func Open(c slicer.Config, fs wal.FS, clock time.Time) (*slicer.Machine, *wal.Log, error) {
 	writes, log, err := read(fs, c.Policy)
 	if err != nil {
 		return nil, nil, err
 	}
-	core, err := slicer.Restore(c, clock, writes)
+	machine, err := slicer.Restore(c, clock, writes)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
-	return core, log, nil
+	return machine, log, nil
 }
 
-// Check fails with [wal.ErrDamaged] if no core could start from a write-ahead log. It changes nothing.
+// Check fails with [wal.ErrDamaged] if no slicer could start from a write-ahead log. It changes nothing.
 func Check(dir string, p *policy.Policy) error {
 	return wal.Inspect(dir, func(fs wal.FS) error {
 		_, log, err := read(fs, p)
@@ -56,7 +56,7 @@ func read(fs wal.FS, p *policy.Policy) (writes []slicer.Write, _ *wal.Log, _ err
 	return writes, log, nil
 }
 
-// A World is what a core acts on. Only Commit may block.
+// A World is what a slicer acts on. Only Commit may block.
 type World interface {
 	// Commit returns once the entries are synced.
 	Commit([]wal.Entry) error
@@ -69,7 +69,7 @@ type World interface {
 }
 
 // Apply carries out a Ready. Its writes are synced before anything is begun that may
-// rest on them. After an error the core must not be used again.
+// rest on them. After an error the slicer must not be used again.
 func Apply(r slicer.Ready, w World) error {
 	if r.Err != nil {
 		return r.Err
@@ -118,7 +118,7 @@ func ClassOf(raw []byte) peer.Class {
 func entries(writes []slicer.Write) []wal.Entry {
 	list := make([]wal.Entry, len(writes))
 	for i, w := range writes {
-		kind, _, _ := message.Split(w.Raw) // The core has framed or parsed it.
+		kind, _, _ := message.Split(w.Raw) // The slicer has framed or parsed it.
 		list[i] = wal.Entry{Batch: w.Until, Key: w.Name, Tag: uint8(kind), Data: w.Raw}
 	}
 	return list

@@ -141,7 +141,7 @@ func TestAnEndorserThatLacksAnEndingSaysNoYesThatRestsOnAnAccount(t *testing.T) 
 	e.expect("a revocation by its certificate's key", sealtest.Revocation(e.policy, 0, 0, 256, false), "yes")
 }
 
-func TestAForgedEndingIsCheckedOnASharedCore(t *testing.T) {
+func TestAForgedEndingIsCheckedOnASharedSlicer(t *testing.T) {
 	e, forged, taken, released := newEndorser(t), sealtest.Deactivation(5, 5), 0, 0
 	forged.Signed = sealtest.Deactivation(5, 6).Signed
 	e.TakeCore = func() func() { taken++; return func() { released++ } }

@@ -9,7 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// Perform does a task, and fills in its results. It does not touch the core.
+// Perform does a task, and fills in its results. It does not touch the slicer.
 func (with Tools) Perform(task slicer.Task) (err error) {
 	switch t := task.(type) {
 	case *slicer.Prepare:

@@ -57,7 +57,7 @@ type Log interface {
 	Close(w *window.Window, before mtc.Edge, revoked *revocation.List) error
 	// Cosign keeps a quorum's signatures on a head. If that closes a batch which the log has
 	// published, it adds them to the window. Those that no view needs yet may be synced only by
-	// the next Publish: the core has them on its own disk, and gives them again after a start.
+	// the next Publish: the slicer has them on its own disk, and gives them again after a start.
 	Cosign(*window.SignedSlice) error
 	// Publish serves the window of a closed batch.
 	Publish(*window.Signed) error

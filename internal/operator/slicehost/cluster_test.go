@@ -183,7 +183,7 @@ func (c *cluster) open(number int) error {
 func (n *node) Store() *logstore.Store { return n.store }
 
 func (n *node) Submit(passers policy.Set, requests ...*request.Request) {
-	n.Do(func(c *slicer.Core) {
+	n.Do(func(c *slicer.Machine) {
 		for _, r := range requests {
 			c.Submit(r, passers)
 		}

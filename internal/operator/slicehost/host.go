@@ -1,4 +1,4 @@
-// Package slicehost runs a [slicer.Core] on real files. It has the goroutines and the clock, and
+// Package slicehost runs a [slicer.Machine] on real files. It has the goroutines and the clock, and
 // puts the public log, the open batch and the origins behind package slicedriver, which decides
 // the order of all that is done.
 //
@@ -48,7 +48,7 @@ type Config struct {
 	// Desk returns that for one task. It takes one of cores for each long computation.
 	Desk    func(_ slicer.Task, cores *semaphore.Weighted) slicedriver.Desk
 	Network Network
-	// Stepped follows each step of the core, with the news of submitted requests. It must not block.
+	// Stepped follows each step of the slicer, with the news of submitted requests. It must not block.
 	Stepped func(*View, []slicer.Answer)
 	// Keep stores a proof that an operator lied.
 	Keep func(evidence []byte)
@@ -70,14 +70,14 @@ var (
 	_ peer.Handler = (*Host)(nil)
 )
 
-// A Host is one life of a core. After a failed write nobody knows what is on the disk, so
+// A Host is one life of a slicer. After a failed write nobody knows what is on the disk, so
 // Run ends, and the next Host starts as after a crash. Its methods are safe for concurrent use.
 type Host struct {
 	config Config
 	ctx    context.Context // ends with Run
 	end    context.CancelCauseFunc
 
-	core      *slicer.Core // only the loop touches it
+	machine   *slicer.Machine // only the loop touches it
 	view      atomic.Pointer[View]
 	wal       *wal.Log
 	store     *logstore.Store
@@ -87,7 +87,7 @@ type Host struct {
 	endingsDB *kv.DB
 	tools     slicedriver.Tools
 	verifier  *memo
-	// lacking is the slice that the origins must reach before the core can be restored, or zero if they have.
+	// lacking is the slice that the origins must reach before the slicer can be restored, or zero if they have.
 	lacking        uint64
 	lackingEndings uint64        // how many the log had by then
 	mended         chan struct{} // closed once the log has all that the origins have
@@ -136,10 +136,10 @@ func (h *Host) openStores() (err error) {
 	if err = h.openEndings(); err != nil {
 		return err
 	}
-	indexed := make(chan error, 1) // After a minute at full load, the origins and the core each take about a second.
+	indexed := make(chan error, 1) // After a minute at full load, the origins and the slicer each take about a second.
 	go func() { indexed <- h.discardIfDamaged(h.openOrigins()) }()
 	config := slicer.Config{Policy: h.store.Policy(), Start: c.Start, Owing: c.Owing, Self: c.Self, Keys: memoKeys{c.Keys, h.verifier, c.Self}, Boot: rand.Uint64() | 1, Log: c.Logger}
-	h.core, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now())
+	h.machine, h.wal, err = slicedriver.Open(config, wal.DirOn(c.Disk, c.Dir.WAL), c.Now())
 	if err = cmp.Or(<-indexed, err); err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (h *Host) openOrigins() (err error) {
 	return err
 }
 
-// Run runs the core until ctx ends, when it returns nil, or until the core stops. It waits for every task.
+// Run runs the slicer until ctx ends, when it returns nil, or until the slicer stops. It waits for every task.
 func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.end(nil) })()
 	h.jobs.Go(func() {
@@ -205,26 +205,26 @@ func (h *Host) takeCore() (release func()) {
 // Origins returns the index of requests, for reading. That still works once Run has ended.
 func (h *Host) Origins() *origins.Origins { return h.origins }
 
-// policy returns the newest that the core knows.
+// policy returns the newest that the slicer knows.
 func (h *Host) policy() *policy.Policy { return h.View().Policy }
 
-// calls are the functions that wait for the core.
+// calls are the functions that wait for the slicer.
 type calls struct {
 	mu      sync.Mutex
-	waiting []func(*slicer.Core)
+	waiting []func(*slicer.Machine)
 	ready   chan struct{} // holds a token if any may wait
 }
 
-func (c *calls) take() (taken []func(*slicer.Core)) {
+func (c *calls) take() (taken []func(*slicer.Machine)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	taken, c.waiting = c.waiting, nil
 	return taken
 }
 
-// Do has f called with the core, between two of its steps and in the order of the calls, unless Run ends
+// Do has f called with the slicer, between two of its steps and in the order of the calls, unless Run ends
 // first. It never blocks.
-func (h *Host) Do(f func(*slicer.Core)) {
+func (h *Host) Do(f func(*slicer.Machine)) {
 	h.calls.mu.Lock()
 	defer h.calls.mu.Unlock()
 	if h.calls.waiting = append(h.calls.waiting, f); len(h.calls.waiting) == 1 {
@@ -235,11 +235,11 @@ func (h *Host) Do(f func(*slicer.Core)) {
 }
 
 // Ask is Do, and waits until f has been called and what it wrote is synced. It reports whether that was so.
-func (h *Host) Ask(ctx context.Context, f func(*slicer.Core)) bool {
+func (h *Host) Ask(ctx context.Context, f func(*slicer.Machine)) bool {
 	done := make(chan struct{})
-	h.Do(func(c *slicer.Core) {
+	h.Do(func(c *slicer.Machine) {
 		f(c)
-		h.Do(func(*slicer.Core) { close(done) })
+		h.Do(func(*slicer.Machine) { close(done) })
 	})
 	select {
 	case <-done:

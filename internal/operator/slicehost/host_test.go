@@ -118,7 +118,7 @@ func (o *owner) rely(on ...int) {
 	}
 }
 
-func TestSevenCoresIssue(t *testing.T) {
+func TestSevenSlicersIssue(t *testing.T) {
 	inCluster(t, func(t *testing.T, o *owner) {
 		ofSeven := o.obtain(1, 300)
 		o.obtain(4, 1)
@@ -243,7 +243,7 @@ func (o *owner) passSnapshot() {
 	}
 }
 
-func TestALostLogIsMadeAgainBeforeTheCoreSigns(t *testing.T) {
+func TestALostLogIsMadeAgainBeforeTheSlicerSigns(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		o := &owner{cluster: newCluster(t, 4*period)}

@@ -21,11 +21,11 @@ import (
 const (
 	// queueLength is enough for what peers send during a slow sync.
 	queueLength = 512
-	// callPause gathers calls, so that the core does not take a step for each request.
+	// callPause gathers calls, so that the slicer does not take a step for each request.
 	callPause = 2 * time.Millisecond
 )
 
-// loop gives the core all that came during its last step, so that one sync serves it all.
+// loop gives the slicer all that came during its last step, so that one sync serves it all.
 func (h *Host) loop() error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -40,7 +40,7 @@ func (h *Host) loop() error {
 		case input = <-h.urgent:
 		case input = <-h.bulk:
 		}
-		h.core.Tick(h.config.Now())
+		h.machine.Tick(h.config.Now())
 		input()
 		for _, queue := range []chan func(){h.urgent, h.bulk} {
 			for range len(queue) {
@@ -48,14 +48,14 @@ func (h *Host) loop() error {
 			}
 		}
 		for _, call := range h.calls.take() {
-			call(h.core)
+			call(h.machine)
 		}
 		if now := h.store.Chain(); now != chain {
 			chain = now
-			h.core.Learn(chain)
+			h.machine.Learn(chain)
 		}
-		h.core.Tick(h.config.Now())
-		ready := h.core.Advance()
+		h.machine.Tick(h.config.Now())
+		ready := h.machine.Advance()
 		timer.Reset(ready.Wait)
 		if err := slicedriver.Apply(ready, world{h}); err != nil {
 			return err
@@ -94,7 +94,7 @@ func (h *Host) Receive(from int, raw []byte) {
 	if message.IsBulk(raw) {
 		queue = h.bulk
 	}
-	h.postMessage(stream{from, queue}, int64(len(raw)), func() { h.core.Receive(from, m) })
+	h.postMessage(stream{from, queue}, int64(len(raw)), func() { h.machine.Receive(from, m) })
 }
 
 // postMessage is post for a message of that size. It waits while its stream has its fill.
@@ -110,7 +110,7 @@ func (h *Host) postMessage(from stream, size int64, input func()) {
 }
 
 // Disconnected implements [peer.Handler].
-func (h *Host) Disconnected(peer int) { h.post(h.urgent, func() { h.core.Disconnected(peer) }) }
+func (h *Host) Disconnected(peer int) { h.post(h.urgent, func() { h.machine.Disconnected(peer) }) }
 
 // world is the [slicedriver.World].
 type world struct{ *Host }
@@ -160,11 +160,11 @@ func (w world) Start(task slicer.Task) {
 			defer w.cores.Release(1)
 		}
 		err := tools.Perform(task)
-		w.post(w.urgent, func() { w.core.Done(task, err) })
+		w.post(w.urgent, func() { w.machine.Done(task, err) })
 	})
 }
 
-// A mortalDesk stops waiting for its disks when the core's life ends. The next life can vote and sign without them.
+// A mortalDesk stops waiting for its disks when the slicer's life ends. The next life can vote and sign without them.
 type mortalDesk struct {
 	slicedriver.Desk
 	life context.Context

@@ -40,7 +40,7 @@ func TestOnePeerQueuesOnlySoManyBytes(t *testing.T) {
 	})
 }
 
-func TestOnlyWellSignedMessagesReachTheCore(t *testing.T) {
+func TestOnlyWellSignedMessagesReachTheSlicer(t *testing.T) {
 	ca := afterOneSlice()
 	var logged bytes.Buffer
 	h := &Host{ctx: t.Context(), urgent: make(chan func(), 2), verifier: newMemo(message.NewVerifier())}
@@ -59,7 +59,7 @@ func TestOnlyWellSignedMessagesReachTheCore(t *testing.T) {
 	}
 }
 
-func TestSigningDoesNotWaitForTheCoresThatClientsUse(t *testing.T) {
+func TestSigningDoesNotWaitForTheSlicersThatClientsUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &Host{ctx: t.Context(), urgent: make(chan func(), 2), cores: semaphore.NewWeighted(1), mended: make(chan struct{})}
 		close(h.mended)

@@ -52,7 +52,7 @@ func (m *memo) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Sign
 	return m.once(func() bool { return m.SliceVerifier.CosignedSlice(p, head, s) }, []byte{1}, known[:], signed.Marshal())
 }
 
-// memoKeys are keys whose checks, which the core makes on its loop, go by the memo.
+// memoKeys are keys whose checks, which the slicer makes on its loop, go by the memo.
 type memoKeys struct {
 	message.Keyring
 	memo *memo

@@ -12,16 +12,16 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
 
-// standInIfBehind puts a stand-in in the core's place if the origins are older than the core, which would
+// standInIfBehind puts a stand-in in the slicer's place if the origins are older than the slicer, which would
 // endorse by an index that lacks entries and revocations. The stand-in starts from nothing, and catches
 // up as a newcomer does. It has no keys and no write-ahead log, so the operator forgets no promise.
 func (h *Host) standInIfBehind(config slicer.Config) (err error) {
 	last, _ := h.origins.Last()
-	if needed := h.core.Summary().Stored; last < needed {
+	if needed := h.machine.Summary().Stored; last < needed {
 		h.config.Logger.Warn("the index of requests is lost or old; fetching it from the peers", "has_slice", last, "had_slice", needed)
-		h.lacking, config.StandsFor = needed, h.core
-		h.lackingEndings = h.core.Summary().Endings.Count
-		h.core, err = slicer.Restore(config, h.config.Now(), nil)
+		h.lacking, config.StandsFor = needed, h.machine
+		h.lackingEndings = h.machine.Summary().Endings.Count
+		h.machine, err = slicer.Restore(config, h.config.Now(), nil)
 	}
 	return err
 }
@@ -69,7 +69,7 @@ func (h *Host) mend() error {
 }
 
 // awaitMending reports whether the log was mended before Run ended. Until then nothing may be signed. The
-// core runs meanwhile, since the peers that have the windows may need its word before they serve them.
+// slicer runs meanwhile, since the peers that have the windows may need its word before they serve them.
 func (h *Host) awaitMending() bool {
 	select {
 	case <-h.mended:

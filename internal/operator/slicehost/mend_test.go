@@ -140,7 +140,7 @@ func TestAWriteAheadLogWithoutItsSnapshotIsDamaged(t *testing.T) {
 	})
 }
 
-func TestAStoppedCoreDoesNotWaitForAnotherStoresDisk(t *testing.T) {
+func TestAStoppedSlicerDoesNotWaitForAnotherStoresDisk(t *testing.T) {
 	inCluster(t, func(_ *testing.T, o *owner) {
 		o.obtain(1, 1)
 		mended := make(chan struct{})

@@ -19,7 +19,7 @@ import (
 )
 
 // The log begins in format 2, with no instant certificates. An amendment then brings those, and draft 9.
-func TestCoresGoOnFromFormat2AndAreAmended(t *testing.T) {
+func TestSlicersGoOnFromFormat2AndAreAmended(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const earlier = 2
@@ -33,7 +33,7 @@ func TestCoresGoOnFromFormat2AndAreAmended(t *testing.T) {
 			logtest.Must(t, history.Plant(source, filepath.Join(o.dirs[number], "log")))
 			o.start(number)
 		}
-		o.node(3).Do(func(c *slicer.Core) {
+		o.node(3).Do(func(c *slicer.Machine) {
 			if err := c.Amend(policytest.Amendment(o.policy, policytest.Instant(true), policytest.FollowDraft(mtc.Draft9))); err != nil {
 				t.Error(err)
 			}

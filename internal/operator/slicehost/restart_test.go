@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// BenchmarkRestart opens a core's stores at their fullest: after 3,100 ACME orders a second, just before the fifth snapshot lets the write-ahead
+// BenchmarkRestart opens a slicer's stores at their fullest: after 3,100 ACME orders a second, just before the fifth snapshot lets the write-ahead
 // log be pruned. Keys and proofs have the sizes of scenarios/reissue.toml. A stop writes nothing, so it is as good as a crash. It needs 9 GB of disk.
 func BenchmarkRestart(b *testing.B) {
 	const slices, rate, up = 156, 3100, 5

@@ -56,7 +56,7 @@ func Read(store *logstore.Store, view func() *View, index *origins.Origins) Read
 	return Reading{store: store, latest: store.Latest(), view: view(), origins: index}
 }
 
-// Describe returns nothing if no slice has the request. What is final is given even while the core is recovering.
+// Describe returns nothing if no slice has the request. What is final is given even while the slicer is recovering.
 func (r Reading) Describe(id request.ID) (*api.Status, error) {
 	found, err := r.origins.FindOld(r.view.Policy, id)
 	return r.describe(id, found, err)
@@ -94,7 +94,7 @@ func (r Reading) Absence(id request.ID) error {
 	return api.ErrUnknown
 }
 
-// isBehind allows for a log that follows the peers' public ports, and so can pass a core that is cut off.
+// isBehind allows for a log that follows the peers' public ports, and so can pass a slicer that is cut off.
 func (r Reading) isBehind() bool {
 	return r.view.Recovering || r.latest != nil && r.latest.Format == window.Format3 && r.view.Stored < r.latest.Closing.Number
 }

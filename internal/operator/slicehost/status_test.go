@@ -60,7 +60,7 @@ func TestACertificateOnceGivenIsAlwaysGiven(t *testing.T) {
 		}
 		o.stop(1)
 		if got, err := door.status(id); err != nil || !bytes.Equal(got.Certificate, compact.Certificate) {
-			t.Errorf("while its core is closed, the door says %v", err)
+			t.Errorf("while its slicer is closed, the door says %v", err)
 		}
 	})
 }
@@ -95,7 +95,7 @@ func TestAnOperatorThatIsCutOffRulesNothingOut(t *testing.T) {
 		_, err := o.certify(1, o.up(), r)
 		logtest.Must(t, err)
 		var barrier uint64
-		n.Ask(t.Context(), func(c *slicer.Core) { barrier = c.Barrier() })
+		n.Ask(t.Context(), func(c *slicer.Machine) { barrier = c.Barrier() })
 		o.atEachStep.Store(new(func(number int) {
 			if number == 7 && n.View().Confirmed >= barrier {
 				if found, _ := n.Origins().Find(r.ID(o.policy)); found.Entries == nil {
@@ -103,7 +103,7 @@ func TestAnOperatorThatIsCutOffRulesNothingOut(t *testing.T) {
 				}
 			}
 		}))
-		o.await("its log has passed its core", func() bool { return n.store.Latest() != nil })
+		o.await("its log has passed its slicer", func() bool { return n.store.Latest() != nil })
 		if _, err := n.status(r.ID(o.policy)); !errors.As(err, new(*api.RetryError)) {
 			t.Errorf("it says %v", err)
 		}
@@ -128,7 +128,7 @@ func TestTheCertificateIsOfAnEntryWithAStandaloneForm(t *testing.T) {
 	})
 }
 
-func TestADoorClosesWithItsCoreThoughATaskStillWaits(t *testing.T) {
+func TestADoorClosesWithItsSlicerThoughATaskStillWaits(t *testing.T) {
 	inCluster(t, func(_ *testing.T, o *owner) {
 		o.obtain(1, 1)
 		mended := make(chan struct{})

@@ -9,7 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 )
 
-// A View is where the core stood after a step. Only its field given changes.
+// A View is where the slicer stood after a step. Only its field given changes.
 type View struct {
 	slicer.Summary
 	At time.Time
@@ -79,7 +79,7 @@ func (h *Host) look() {
 }
 
 func (h *Host) summarize() slicer.Summary {
-	s := h.core.Summary()
+	s := h.machine.Summary()
 	select {
 	case <-h.mended:
 		s.Recovering = s.Recovering || h.lacking > 0
@@ -93,10 +93,10 @@ func (v *View) hasQuorum() bool {
 	return (v.Up & v.Policy.At(v.Batch).Members()).Len() >= v.Policy.Quorum
 }
 
-// Apart returns for how long the core has been in touch with less than a quorum.
+// Apart returns for how long the slicer has been in touch with less than a quorum.
 func (v *View) Apart() time.Duration { return v.At.Sub(cmp.Or(v.apartAt, v.At)) }
 
-// Closed returns an *api.RetryError while the core can get nothing issued.
+// Closed returns an *api.RetryError while the slicer can get nothing issued.
 func (v *View) Closed() error {
 	switch {
 	case v.Recovering, v.Behind:
@@ -109,7 +109,7 @@ func (v *View) Closed() error {
 	return nil
 }
 
-// ErrCatchingUp returns the answer to clients while a core is recovering or not open.
+// ErrCatchingUp returns the answer to clients while a slicer is recovering or not open.
 func ErrCatchingUp() error {
 	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
 }

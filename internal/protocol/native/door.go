@@ -29,7 +29,7 @@ type stage uint8
 
 const (
 	checking stage = iota
-	issuing        // the core has it, and says how it ends
+	issuing        // the slicer has it, and says how it ends
 	included
 )
 
@@ -239,7 +239,7 @@ func (m *Machine) schedule(in *inquiry) {
 	heap.Fix(&m.timers, in.index)
 }
 
-// Issued takes the core's news of a request that has passed.
+// Issued takes the slicer's news of a request that has passed.
 func (m *Machine) Issued(a slicer.Answer) {
 	in := m.inquiries[a.ID]
 	if in == nil || in.stage == checking {

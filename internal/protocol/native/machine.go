@@ -6,7 +6,7 @@
 //	door.go     a front door's wait for the answers, and for the log
 //	scouts.go   the few that it asks first about a site that may be silent
 //	report.go   what its owner is told
-//	checker.go  an operator's checks, and their results
+//	responder.go  an operator's checks, and their results
 //	message.go  what passes between the two
 //
 // It has no I/O and no clock, and is not safe for concurrent use.
@@ -68,7 +68,7 @@ type News struct {
 	Passers policy.Set
 }
 
-// A Machine is one operator's part, as a front door and as a checker.
+// A Machine is one operator's part, as a front door and as a responder.
 type Machine struct {
 	World
 	self int
@@ -79,12 +79,12 @@ type Machine struct {
 	filling [policy.MaxOperator + 1]int
 
 	door
-	checker
+	responder
 }
 
 // New returns a machine that knows of no request. Its World may be set at any time.
 func New(self int, w World) *Machine {
-	return &Machine{World: w, self: self, door: newDoor(), checker: newChecker()}
+	return &Machine{World: w, self: self, door: newDoor(), responder: newResponder()}
 }
 
 // Advance sets the time, which must not go back, and does what is due.
@@ -161,7 +161,7 @@ var peerBudget = footprint{limit.NativeChecks.Most, limit.NativeRevocations.Most
 // A cost is some of one part of a footprint.
 type cost struct{ part, bytes int }
 
-// priceOf is what a checker charges each door that asks. It leaves out the proof, which differs from door to door.
+// priceOf is what a responder charges each door that asks. It leaves out the proof, which differs from door to door.
 func priceOf(r *request.Request) cost {
 	price := costOf(r)
 	price.bytes -= len(r.Proof)

@@ -117,7 +117,7 @@ func TestTheRestHaveTwoSecondsAfterTheFifthPass(t *testing.T) {
 	b.wait(time.Millisecond)
 	b.want("after it", Passed)
 	if b.say(yes, 7); b.want("at a later pass", Passed)[0].Passers != consortium.Members() {
-		t.Error("the core is not told of all seven")
+		t.Error("the slicer is not told of all seven")
 	}
 }
 
@@ -193,7 +193,7 @@ func TestAYesMayFollowAPassingNo(t *testing.T) {
 	b.want("in the end", Failing, Passed)
 }
 
-func TestOnlyTheCoreEndsWhatItHas(t *testing.T) {
+func TestOnlyTheSlicerEndsWhatItHas(t *testing.T) {
 	listed := request.Refusal(request.BadPublicKey, 0, "listed")
 	for _, c := range []struct {
 		stage   slicer.Stage
@@ -209,7 +209,7 @@ func TestOnlyTheCoreEndsWhatItHas(t *testing.T) {
 		b.say(finalNo, 6, 7)
 		b.say(yes, 1, 2, 3, 4, 5)
 		b.say(finalNo, 5) // It has restarted, and the response is down. The log may have the entry.
-		b.want("before the core answers", Passed)
+		b.want("before the slicer answers", Passed)
 		b.reach(c.stage, c.reasons...)
 		b.want(c.stage.String(), c.want...)
 	}

@@ -32,7 +32,7 @@ const (
 	sites
 )
 
-// A sim is seven machines, of which two lie, on a network that loses, repeats and reorders. Its core
+// A sim is seven machines, of which two lie, on a network that loses, repeats and reorders. Its slicer
 // enters a request only while five operators would endorse it, and the liars never do.
 type sim struct {
 	*testing.T

@@ -9,7 +9,7 @@ import (
 
 // What a front door, which may be lying, can make an operator store and try.
 //
-// A checker charges each door for the bytes that its challenges put on the disk. An honest
+// A responder charges each door for the bytes that its challenges put on the disk. An honest
 // door must never reach that limit, or a few of its clients could shut out the rest. So it
 // keeps the same account of the orders that it places, and as that runs low it charges each
 // source more for a name: see [Machine.Scarcity].

@@ -4,10 +4,10 @@
 //
 // Every operator plays two parts. As a front door it makes orders for its
 // clients, asks all operators to try each challenge, and decides when to say
-// "valid". Nobody trusts it. As a checker it tries challenges itself, and later
+// "valid". Nobody trusts it. As a responder it tries challenges itself, and later
 // endorses the finalized order from its own results alone.
 //
-// Three links tie a certificate to its owner, and each checker tests all of them:
+// Three links tie a certificate to its owner, and each responder tests all of them:
 //
 //   - The order's ID hashes the CA, the account key, the names, the next batch,
 //     the front door and the hash of a recent window, so it cannot be dated ahead.

@@ -123,7 +123,7 @@ func (m *Machine) Finalize(id mtc.Hash, r *request.Request) error {
 	return nil
 }
 
-// Settle takes the core's last word on an order's request, with the noes if it got no entry.
+// Settle takes the slicer's last word on an order's request, with the noes if it got no entry.
 func (m *Machine) Settle(id mtc.Hash, refusals []OperatorResult) {
 	if o, err := m.order(id); err == nil {
 		if o = m.edit(o); len(o.Refusals) == 0 {

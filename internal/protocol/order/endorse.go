@@ -11,7 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// The methods in this file serve the core, when it packs or endorses an order. Nothing
+// The methods in this file serve the slicer, when it packs or endorses an order. Nothing
 // that rests on them may leave before the next Ready is on disk.
 
 // Stamp returns the stamp of an order that this operator packs, which is the given batch if it had none.
@@ -80,7 +80,7 @@ func (m *Machine) passFact(o *Order, passes Passes) verdict.Fact {
 			no := o.Results[name].Verdict
 			no.Final, no.Name = true, uint8(name)
 			return verdict.Of(no)
-		case m.checker.trials[o.ID] != nil: // as at an operator that the front door did not wait for
+		case m.responder.trials[o.ID] != nil: // as at an operator that the front door did not wait for
 			return verdict.Fact{}
 		}
 		return verdict.Of(request.Verdict{

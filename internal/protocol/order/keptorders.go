@@ -24,7 +24,7 @@ func mostKeptOrderBytes(p *policy.Policy) uint64 {
 }
 
 // Resume takes up an order that has an unsent request on the disk, after a start. It reports whether
-// this operator is its front door, and so must give that request to the core: as [Machine.Show] returns it, once that does.
+// this operator is its front door, and so must give that request to the slicer: as [Machine.Show] returns it, once that does.
 func (m *Machine) Resume(o *Order) (isDoor bool) {
 	if o = m.Remembered(o); len(o.Unsent) == 0 {
 		return false

@@ -68,7 +68,7 @@ type Config struct {
 	Storage  Storage
 	Log      Log
 	Accounts account.Keeper
-	// Up returns the operators that the core has heard from lately.
+	// Up returns the operators that the slicer has heard from lately.
 	Up func() policy.Set
 	// Doubted returns those that are not signing, or have lately passed a request and then withheld their yes.
 	Doubted func() policy.Set
@@ -127,7 +127,7 @@ type Machine struct {
 
 	door       door
 	pace       pace
-	checker    checker
+	responder  responder
 	keptOrders keptOrders
 	seeks      []*seek // oldest first
 	numbering  numbering
@@ -143,7 +143,7 @@ func New(c Config) *Machine {
 		door:       door{byOrder: map[mtc.Hash]*siblings{}, spareSearchOf: map[mtc.Hash]*spareSearch{}},
 		numbering:  newNumbering(c.Commits),
 		keptOrders: keptOrders{byOrder: map[mtc.Hash]seal.KeptOrder{}},
-		checker:    checker{trials: map[mtc.Hash]*trial{}},
+		responder:  responder{trials: map[mtc.Hash]*trial{}},
 	}
 	m.followPolicy()
 	return m
@@ -294,7 +294,7 @@ func (m *Machine) order(id mtc.Hash) (*Order, error) {
 }
 
 // ownOrder is order for one that this front door has placed. If that was cleared or lost,
-// the operator may have stored it again as a checker, with no authorizations.
+// the operator may have stored it again as a responder, with no authorizations.
 func (m *Machine) ownOrder(id mtc.Hash) (*Order, error) {
 	o, err := m.order(id)
 	if err == nil && !o.IsOwn() {

@@ -43,7 +43,7 @@ func (a Ask) With(t Terms) Ask {
 	return a
 }
 
-// An Answer is what a checker found, or that it cannot tell.
+// An Answer is what a responder found, or that it cannot tell.
 type Answer struct {
 	Authz   AuthzID
 	Tried   bool
@@ -51,7 +51,7 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// Postponed says that a checker is still trying a challenge, past its deadline, since the site's host throttles.
+// Postponed says that a responder is still trying a challenge, past its deadline, since the site's host throttles.
 type Postponed struct{ Authz AuthzID }
 
 // An Announce has a front door's newest commit number. If it has an Ask, which counts from 1, it gets a [Stored].

@@ -92,7 +92,7 @@ type Order struct {
 	// Reserved is the hash of the first subject key that the client sent. It is on
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
-	// Unsent is the request, from finalize until the core has its last word on it. Any other
+	// Unsent is the request, from finalize until the slicer has its last word on it. Any other
 	// operator has it only for a [seal.KeptOrder] that has outlasted its parcel.
 	Unsent []byte
 	// Refusals has each operator's last no to a request that got no entry.

@@ -59,7 +59,7 @@ func (m *Machine) Pace() (lateOrSilent, doubted policy.Set) {
 	return m.pace.late | m.pace.silent, m.pace.doubted
 }
 
-// up returns the operators that the core has heard from. While it is cut off or starting, that
+// up returns the operators that the slicer has heard from. While it is cut off or starting, that
 // says nothing of the others.
 func (m *Machine) up() policy.Set {
 	if up := m.Up(); up.Len() >= m.Policy.Quorum {

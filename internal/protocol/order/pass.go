@@ -12,7 +12,7 @@ import (
 // A Pass is an operator's note to itself that it saw a challenge pass: a MAC,
 // under a key that no other operator has and that outlives its disk.
 //
-// A checker gives its pass to the front door, which puts it in the request. So an
+// A responder gives its pass to the front door, which puts it in the request. So an
 // operator that has lost its disk since the
 // challenge can still say yes, on nobody's word but its own. It could not check
 // again, since the client has taken its response down.

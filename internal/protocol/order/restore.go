@@ -86,7 +86,7 @@ func (m *Machine) Confirmed() uint64 { return m.numbering.confirmed }
 // HasForgotten reports whether this front door may have lost orders of a batch, or of later ones.
 func (m *Machine) HasForgotten(batch uint64) bool { return batch < m.numbering.ForgottenBefore }
 
-// Remembered returns what counts of a stored order. Of one that is forgotten, that is what a checker would have.
+// Remembered returns what counts of a stored order. Of one that is forgotten, that is what a responder would have.
 // A finalize with no stamp has not left by this disk's word, and may have left with another key or stamp since.
 func (m *Machine) Remembered(o *Order) *Order {
 	if o == nil || !o.IsOwn() || o.Run >= m.numbering.KeptFrom {

@@ -13,12 +13,12 @@ import (
 // Each order has one turn in the line, for its first name. The names that follow are all silent.
 func TestLaterNamesLeaveRoomForOthersChallenges(t *testing.T) {
 	c := castWithCapacity(1_000_000)
-	door, checker := c.operators[1], c.operators[2]
-	// tried runs the door and one checker for some steps, and returns how many challenges that began.
+	door, responder := c.operators[1], c.operators[2]
+	// tried runs the door and one responder for some steps, and returns how many challenges that began.
 	tried := func(steps int) (count int) {
 		for range steps {
 			c.now += time.Millisecond
-			for _, link := range [][2]*player{{door, checker}, {checker, door}} {
+			for _, link := range [][2]*player{{door, responder}, {responder, door}} {
 				p, to := link[0], link[1]
 				p.machine.Tick(c.policy.Start.Add(c.now), c.now)
 				ready := p.machine.Ready()
@@ -30,7 +30,7 @@ func TestLaterNamesLeaveRoomForOthersChallenges(t *testing.T) {
 						to.machine.Receive(p.number, m.Message)
 					}
 				}
-				if p == checker {
+				if p == responder {
 					count += len(ready.Checks)
 				}
 			}

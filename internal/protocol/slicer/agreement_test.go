@@ -52,7 +52,7 @@ func TestWhichTimesAVoterTakes(t *testing.T) {
 				a.boot()
 			}
 			c.wait(time.Second)
-			c.op(2).core = nil
+			c.op(2).machine = nil
 			dated := c.founding.Start.Add(test.dated)
 			c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: dated})
 			c.op(1).submit(c.request())
@@ -66,7 +66,7 @@ func TestWhichTimesAVoterTakes(t *testing.T) {
 
 // burst submits at once more requests than one parcel has bytes for.
 func (a *actor) burst() {
-	a.event(func(c *Core) {
+	a.event(func(c *Machine) {
 		for range 2 * seal.MaxParcelSize / request.MaxProofSize {
 			r := a.request()
 			r.Proof = make([]byte, request.MaxProofSize)
@@ -89,7 +89,7 @@ func TestALeaderCannotHaveAllFetchSettledParcelsAgain(t *testing.T) {
 	c.op(1).burst()
 	c.wait(3 * time.Second)
 	next := c.op(1).summary().Applied + 1
-	c.op(int(next)%4 + 1).core = nil
+	c.op(int(next)%4 + 1).machine = nil
 	c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: next, Time: c.clock, Seals: slices.Collect(maps.Values(seals))})
 	if c.wait(3 * time.Second); len(seals) < 2 || fetched > 0 {
 		t.Errorf("%d seals were listed again, and caused %d fetches", len(seals), fetched)
@@ -112,7 +112,7 @@ func TestALeaderWithASlowClockStillLeads(t *testing.T) {
 	c := newCast(t, hourly, 4)
 	c.op(3).skew = -30 * time.Second
 	c.op(1).issue()
-	if c.op(1).issue(); c.op(1).core.voter.last[0].Round != 0 {
+	if c.op(1).issue(); c.op(1).machine.voter.last[0].Round != 0 {
 		t.Error("its round failed")
 	}
 }

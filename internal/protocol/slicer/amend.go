@@ -12,9 +12,9 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// An amender keeps the core on the right policy.
+// An amender keeps the slicer on the right policy.
 //
-// Window n records an amendment, and it is in force from batch n+2. The core takes parcels
+// Window n records an amendment, and it is in force from batch n+2. The slicer takes parcels
 // and votes only for the open batch and the next, and for those it therefore knows the keys. It
 // learns of an amendment from its own slices or, if it is behind, from a peer's chain or the log's.
 type amender struct {

@@ -28,7 +28,7 @@ func TestAHandoverReplacesAnOperatorAndAKey(t *testing.T) {
 		t.Errorf("after it, validated by %v", answer.Entry.Validators)
 	}
 	c.passClose()
-	if c.passClose(); c.op(3).core.state.Unproven() != 0 {
+	if c.passClose(); c.op(3).machine.state.Unproven() != 0 {
 		t.Error("the log has no proof that the newcomer has started")
 	}
 }
@@ -66,7 +66,7 @@ func TestALeaderCannotLeaveAnAmendmentOut(t *testing.T) {
 	c := newCast(t, instant, 4)
 	c.op(1).amend(policytest.Evict(2))
 	c.runUntil(c.founding.Close(0).Add(-time.Millisecond))
-	c.op(2).core = nil
+	c.op(2).machine = nil
 	c.propose(&apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.founding.Close(0)})
 	if c.wait(3 * time.Second); c.newest.Revision() != 1 {
 		t.Error("the close did not record it")
@@ -100,8 +100,8 @@ func TestAnAmendmentThatWasTakenIsNotReplaced(t *testing.T) {
 		}
 		c.op(1).amend(policytest.Rotate(1))
 		first := c.op(1).summary().Offered
-		c.op(1).event(func(core *Core) {
-			if c.check(core.Amend(first)); core.Amend(policytest.Amendment(c.newest, policytest.Rotate(2))) == nil {
+		c.op(1).event(func(machine *Machine) {
+			if c.check(machine.Amend(first)); machine.Amend(policytest.Amendment(c.newest, policytest.Rotate(2))) == nil {
 				t.Error("it takes a rival")
 			}
 		})

@@ -10,7 +10,7 @@ import (
 func TestOneFalseAnnouncementDoesNotOutlastItsLiar(t *testing.T) {
 	c := newCast(t, instant, 4)
 	c.op(1).issue()
-	ps := c.op(1).core.peers
+	ps := c.op(1).machine.peers
 	lie := *ps.find(3).pulse
 	lie.Synced = []message.Synced{{Number: 1 << 30}}
 	ps.hear(ps.find(3), &lie)

@@ -89,9 +89,9 @@ func TestAFloodOfFalsePagesCostsOneCheckForEachAsk(t *testing.T) {
 func withLongGap(t *testing.T) *cast {
 	c := newCast(t, policy.Policy{Instant: true, Period: time.Minute}, 7)
 	for range 6 {
-		c.op(1).event(func(core *Core) {
+		c.op(1).event(func(machine *Machine) {
 			for range pageRecords - 1 {
-				core.Submit(c.request(), c.newest.Everyone())
+				machine.Submit(c.request(), c.newest.Everyone())
 			}
 		})
 		c.wait(2 * time.Second)
@@ -152,7 +152,7 @@ func TestFewerPagesAreAskedForAtOnceWhileTheyComeLate(t *testing.T) {
 		return first
 	}
 	var b *backfill
-	c.op(7).event(func(core *Core) { b, core.backfill.ahead = core.backfill, 5 })
+	c.op(7).event(func(machine *Machine) { b, machine.backfill.ahead = machine.backfill, 5 })
 	if c.wait(10 * time.Second); !c.op(7).gap.IsEmpty() || b.ahead > 1 {
 		t.Errorf("it lacks %+v, and would ask for %d more pages at once", c.op(7).gap, b.ahead)
 	}

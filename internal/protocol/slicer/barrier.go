@@ -7,12 +7,12 @@ type report struct{ round, next uint64 }
 
 // Barrier returns a mark of the present. Once [Summary.Confirmed] has reached it, the stores
 // have every slice that a quorum had signed by now.
-func (c *Core) Barrier() uint64 { return c.peers.serial + 1 }
+func (c *Machine) Barrier() uint64 { return c.peers.serial + 1 }
 
 // confirm finds the last round of pulses since which a quorum, this operator among them, have
 // been at slices that the stores now have. They are members for the next slice that the stores lack, and
 // so share an honest one with its signers. The members of a later batch need not.
-func (c *Core) confirm() {
+func (c *Machine) confirm() {
 	ps, members := c.peers, c.newest.At(c.storer.stored.Batch()).Members()
 	reach := func(b *backing, now report) uint64 {
 		if b.awaited.next <= c.storer.stored.Number()+1 {

@@ -28,7 +28,7 @@ func TestABarrierCountsTheMembersOfTheBatchThatTheStoresAreIn(t *testing.T) {
 		return (to == 2 || to == 3) && (from != 5 || m.Kind != message.SlicePulse)
 	}
 	c.op(5).stalls = is[*Append]
-	mark := c.op(5).core.Barrier()
+	mark := c.op(5).machine.Barrier()
 	c.wait(3 * time.Second)
 	if s := c.op(5).summary(); s.Applied < signed || s.Confirmed >= mark {
 		t.Errorf("slice %d is signed, and the newcomer has decided %d, stored %d, and passed barrier %d of %d", signed, s.Applied, s.Stored, s.Confirmed, mark)

@@ -9,7 +9,7 @@ import (
 )
 
 // BenchmarkIssue reports the processor time of one operator for each certificate, at 6,400 a second
-// through seven doors. It has the core and the decoding of messages, and no store or owner's proof.
+// through seven doors. It has the slicer and the decoding of messages, and no store or owner's proof.
 func BenchmarkIssue(b *testing.B) {
 	const operators, steps, atOnce = 7, 100, 64
 	c := newCast(b, policy.Policy{Instant: true, Period: time.Hour, Capacity: 1 << 30}, operators)
@@ -19,11 +19,11 @@ func BenchmarkIssue(b *testing.B) {
 	var last request.ID
 	for b.Loop() {
 		for step := range steps {
-			c.actors[step%operators].event(func(core *Core) {
+			c.actors[step%operators].event(func(machine *Machine) {
 				for range atOnce {
 					r := c.request()
 					last = r.ID(c.founding)
-					core.Submit(r, everyone)
+					machine.Submit(r, everyone)
 				}
 			})
 			c.wait(time.Second / steps)

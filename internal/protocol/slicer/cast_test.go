@@ -18,7 +18,7 @@ import (
 )
 
 // A cast is some operators with real keys, whose messages and disks take no time. Whatever a
-// test does with it, it checks that no number gets two heads, and that no core fails.
+// test does with it, it checks that no number gets two heads, and that no slicer fails.
 type cast struct {
 	testing.TB
 	founding, newest *policy.Policy
@@ -48,16 +48,16 @@ type letter struct {
 	raw      []byte
 }
 
-// An actor is one operator: a core, which is nil while it is down, and its host.
+// An actor is one operator: a slicer, which is nil while it is down, and its host.
 type actor struct {
 	*cast
 	*disk
-	number int
-	core   *Core
-	file   *policy.Policy
-	skew   time.Duration
-	wakeAt time.Time
-	tasks  []Task
+	number  int
+	machine *Machine
+	file    *policy.Policy
+	skew    time.Duration
+	wakeAt  time.Time
+	tasks   []Task
 
 	ordersFail bool // no kept order is copied
 
@@ -122,28 +122,28 @@ func (a *actor) boot() {
 	if a.held != nil {
 		config.Owing = actorsDebt{a}
 	}
-	core, err := Restore(config, a.clock.Add(a.skew), a.wal)
+	machine, err := Restore(config, a.clock.Add(a.skew), a.wal)
 	a.check(err)
-	a.core, a.tasks, a.wakeAt = core, nil, a.clock
+	a.machine, a.tasks, a.wakeAt = machine, nil, a.clock
 }
 
 func (a *actor) crash() {
-	a.core = nil
+	a.machine = nil
 	for _, peer := range a.actors {
-		peer.event(func(c *Core) { c.Disconnected(a.number) })
+		peer.event(func(c *Machine) { c.Disconnected(a.number) })
 	}
 }
 
-func (a *actor) summary() Summary { return a.core.Summary() }
+func (a *actor) summary() Summary { return a.machine.Summary() }
 
-// event gives the core an event, and carries out its Ready.
-func (a *actor) event(do func(*Core)) {
-	if a.core == nil {
+// event gives the slicer an event, and carries out its Ready.
+func (a *actor) event(do func(*Machine)) {
+	if a.machine == nil {
 		return
 	}
-	a.core.Tick(a.clock.Add(a.skew))
-	do(a.core)
-	r := a.core.Advance()
+	a.machine.Tick(a.clock.Add(a.skew))
+	do(a.machine)
+	r := a.machine.Advance()
 	if r.Err != nil {
 		a.Fatalf("operator %d: %v", a.number, r.Err)
 	}
@@ -152,8 +152,8 @@ func (a *actor) event(do func(*Core)) {
 		a.sees(r)
 	}
 	a.wal, a.tasks, a.wakeAt = append(a.wal, r.Writes...), append(a.tasks, r.Tasks...), a.clock.Add(r.Wait)
-	if a.core.newest.Revision() > a.newest.Revision() {
-		a.newest = a.core.newest
+	if a.machine.newest.Revision() > a.newest.Revision() {
+		a.newest = a.machine.newest
 	}
 	for _, s := range r.Sends {
 		if i := slices.IndexFunc(a.wal, func(w Write) bool { return w.Name == s.Stored }); s.Raw == nil && i >= 0 {
@@ -172,15 +172,15 @@ func (a *actor) event(do func(*Core)) {
 
 func (c *cast) deliver(l letter) {
 	to := c.op(l.to)
-	if to.core == nil {
+	if to.machine == nil {
 		return
 	}
-	m, err := message.DecodeSliced(to.core.newest, c.verifier, l.raw)
-	if err != nil && to.core.newest.Revision() == c.newest.Revision() {
+	m, err := message.DecodeSliced(to.machine.newest, c.verifier, l.raw)
+	if err != nil && to.machine.newest.Revision() == c.newest.Revision() {
 		c.Fatalf("operator %d cannot read operator %d: %v", l.to, l.from, err)
 	}
 	if err == nil && (c.lose == nil || !c.lose(l.from, l.to, m)) {
-		to.event(func(core *Core) { core.Receive(l.from, m) })
+		to.event(func(machine *Machine) { machine.Receive(l.from, m) })
 	}
 }
 
@@ -199,20 +199,20 @@ func (c *cast) settle() {
 }
 
 func (a *actor) work() (worked bool) {
-	if a.core != nil && !a.wakeAt.After(a.clock) {
+	if a.machine != nil && !a.wakeAt.After(a.clock) {
 		worked = true
-		a.event(func(*Core) {})
+		a.event(func(*Machine) {})
 	}
 	tasks := a.tasks
 	a.tasks = nil
 	for _, task := range tasks {
-		if a.core == nil || a.stalls != nil && a.stalls(task) {
+		if a.machine == nil || a.stalls != nil && a.stalls(task) {
 			a.tasks = append(a.tasks, task)
 			continue
 		}
 		worked = true
 		a.perform(task)
-		a.event(func(c *Core) { c.Done(task, nil) })
+		a.event(func(c *Machine) { c.Done(task, nil) })
 	}
 	return worked
 }
@@ -226,7 +226,7 @@ func (c *cast) runUntil(end time.Time) {
 	for c.settle(); c.clock.Before(end); c.settle() {
 		c.clock = end
 		for _, a := range c.actors {
-			if a.core != nil && a.wakeAt.Before(c.clock) {
+			if a.machine != nil && a.wakeAt.Before(c.clock) {
 				c.clock = a.wakeAt
 			}
 		}
@@ -247,7 +247,7 @@ func (c *cast) order() *request.Request {
 
 // submit gives the door a request that all have passed, unless passers are given.
 func (a *actor) submit(r *request.Request, passers ...int) request.ID {
-	a.event(func(c *Core) { c.Submit(r, cmp.Or(set(passers...), a.newest.Everyone())) })
+	a.event(func(c *Machine) { c.Submit(r, cmp.Or(set(passers...), a.newest.Everyone())) })
 	return r.ID(a.founding)
 }
 

@@ -14,7 +14,7 @@ import (
 // stuckAfter is how long a replay may stand still before it is given up for a leap.
 const stuckAfter = 4 * time.Second
 
-// catchup brings the core to a head that a quorum signed without it. It walks the heads back
+// catchup brings the slicer to a head that a quorum signed without it. It walks the heads back
 // from that one, and then replays the changes forwards. Each has a hash that is known before it
 // comes, so any one honest peer is enough. What is older than a request's lifetime it leaps over.
 type catchup struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // A copier gets the endings that the table lacks, after a leap or the loss of the table: newest first, and a
-// page at a time. The table keeps how far it has come, and checks each page, so the core only asks.
+// page at a time. The table keeps how far it has come, and checks each page, so the slicer only asks.
 type copier struct {
 	*env
 	peers   *peers

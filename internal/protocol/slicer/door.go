@@ -213,7 +213,7 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 	return packed
 }
 
-// learn takes what the index has of a request. That is up to the core's last slice, or else the given one.
+// learn takes what the index has of a request. That is up to the slicer's last slice, or else the given one.
 func (d *door) learn(t *ticket, found Preparing, slice uint64) {
 	t.Stamp, t.Held, t.Signer = found.Stamp, found.Held, found.Signer
 	if t.IsEnding() && !t.granted {

@@ -127,7 +127,7 @@ func TestAnOrderEndsExactlyWhenTheBatchAfterItsStampCloses(t *testing.T) {
 		t.Errorf("the reasons are %+v", answer.Reasons)
 	}
 	c.expect(order, c.founding.Close(1).Sub(c.clock)-time.Millisecond, Opposed)
-	if answer := c.expect(order, c.op(1).core.packEvery()+time.Millisecond, Rejected); len(answer.Reasons) != 3 || answer.Stamp != 0 {
+	if answer := c.expect(order, c.op(1).machine.packEvery()+time.Millisecond, Rejected); len(answer.Reasons) != 3 || answer.Stamp != 0 {
 		t.Errorf("got %+v", answer)
 	}
 }
@@ -282,7 +282,7 @@ func TestADoorMakesFourParcelsASecondUnlessTheyAreFull(t *testing.T) {
 }
 
 func TestARequestDoesNotInheritTheWaitOfAnother(t *testing.T) {
-	s := newCast(t, instant, 7).op(1).core.sealer
+	s := newCast(t, instant, 7).op(1).machine.sealer
 	often, once := &ticket{Item: seal.Item{Request: &request.Request{}}, packs: 9}, &ticket{Item: seal.Item{Request: &request.Request{}}, packs: 1}
 	if k := s.newPack(seal.Ref{}, []*ticket{often, once}); k.wait != 2*firstWait {
 		t.Errorf("a second parcel waits %v for a silent operator", k.wait)
@@ -293,7 +293,7 @@ func TestADoorThatCannotPackForgetsWhatIsWithdrawn(t *testing.T) {
 	c := newIdleCast(t, instant, 7)
 	c.op(1).boot()
 	id := c.op(1).submit(c.request())
-	if c.op(1).event(func(core *Core) { core.Withdraw(id) }); len(c.op(1).core.door.idle) > 0 {
+	if c.op(1).event(func(machine *Machine) { machine.Withdraw(id) }); len(c.op(1).machine.door.idle) > 0 {
 		t.Error("the request is still listed")
 	}
 }

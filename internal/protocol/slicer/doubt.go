@@ -68,7 +68,7 @@ func (s *sealer) suspects() (set policy.Set) {
 	var owing policy.Set
 	for operator := range s.inForce().Members().All() {
 		wait := patientWait
-		if !s.proven.Has(operator) { // It may have been doubted before this core opened.
+		if !s.proven.Has(operator) { // It may have been doubted before this slicer opened.
 			wait = s.tick
 		}
 		if since := s.owed[operator]; !since.IsZero() && s.now.Sub(since) >= wait {

@@ -18,7 +18,7 @@ const maxUnsynced = 1 << 20
 // An env is what every part has: the configuration, the last decided slice, the time, and the next Ready.
 type env struct {
 	Config
-	state     *apply.State   // only [Core.enter] changes it
+	state     *apply.State   // only [Machine.enter] changes it
 	enteredAt time.Time      // when it last did
 	newest    *policy.Policy // it may have amendments that state has yet to reach
 	roster    policy.Set
@@ -64,7 +64,7 @@ func only(operator int) policy.Set { return policy.Set(0).With(operator) }
 // back returns n less d, or zero.
 func back(n, d uint64) uint64 { return n - min(n, d) }
 
-// due reports whether a timer has run out. If not, the core wakes when it does.
+// due reports whether a timer has run out. If not, the slicer wakes when it does.
 func (e *env) due(t time.Time) bool {
 	if e.now.Before(t) && t.Before(e.wake) {
 		e.wake = t
@@ -91,7 +91,7 @@ func (e *env) takeReady() Ready {
 	return ready
 }
 
-// fail stops the core. Nothing that it has done since the last Ready leaves.
+// fail stops the slicer. Nothing that it has done since the last Ready leaves.
 func (e *env) fail(err error) {
 	if e.ready.Err == nil {
 		e.ready.Err = err

@@ -26,16 +26,16 @@ func (c *cast) signedBy(head window.Slice, operators ...int) *window.SignedSlice
 	return signed
 }
 
-func TestACoreStopsWhenAQuorumComputedAnotherHead(t *testing.T) {
+func TestASlicerStopsWhenAQuorumComputedAnotherHead(t *testing.T) {
 	c := newCast(t, hourly, 4)
-	core, body := c.op(1).core, &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.clock}
+	machine, body := c.op(1).machine, &apply.Proposal{Rules: seal.CurrentRules, Number: 1, Time: c.clock}
 	var precommits agree.Votes
 	for operator := 2; operator <= 4; operator++ {
 		precommits = append(precommits, &agree.Vote{Operator: operator, Slice: 1, Step: agree.Precommit, Value: agree.Value{Cut: body.Name(c.founding), Window: mtc.Hash{1}}})
 	}
-	core.Receive(2, &message.Message{Body: body})
-	core.Receive(2, &message.Message{Body: precommits})
-	if r := core.Advance(); !errors.Is(r.Err, ErrDiverged) || len(r.Tasks) > 0 {
+	machine.Receive(2, &message.Message{Body: body})
+	machine.Receive(2, &message.Message{Body: precommits})
+	if r := machine.Advance(); !errors.Is(r.Err, ErrDiverged) || len(r.Tasks) > 0 {
 		t.Errorf("it starts %v, and stops with %v", r.Tasks, r.Err)
 	}
 }
@@ -46,8 +46,8 @@ func TestAForkIsKeptAsEvidenceAndNotFollowed(t *testing.T) {
 	rival := own
 	rival.Proposal[0]++
 	c.forge(4, 1, message.SliceSigned, c.signedBy(rival, 2, 3, 4))
-	if c.settle(); len(c.op(1).proofs) != 1 || *c.op(1).core.headSigner.tip().Slice != own {
-		t.Fatalf("it keeps %d proofs, and stands at %+v", len(c.op(1).proofs), c.op(1).core.headSigner.tip().Slice)
+	if c.settle(); len(c.op(1).proofs) != 1 || *c.op(1).machine.headSigner.tip().Slice != own {
+		t.Fatalf("it keeps %d proofs, and stands at %+v", len(c.op(1).proofs), c.op(1).machine.headSigner.tip().Slice)
 	}
 	if f, err := evidence.Check(c.founding, message.NewVerifier(), c.op(1).proofs[0]); err != nil || f.Operators != set(2, 3, 4) {
 		t.Errorf("the proof shows %v, %v", f, err)

@@ -68,7 +68,7 @@ func FuzzLiar(f *testing.F) {
 		for _, raw := range [][]byte{first, second} {
 			for _, a := range c.actors[:3] {
 				if m, err := message.DecodeSliced(c.founding, liar{message.NewVerifier(), true}, raw); err == nil && m.Kind != message.Amended {
-					a.event(func(core *Core) { core.Receive(4, m) })
+					a.event(func(machine *Machine) { machine.Receive(4, m) })
 				}
 			}
 		}

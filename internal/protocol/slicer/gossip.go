@@ -12,7 +12,7 @@ import (
 const (
 	maxRecalls  = 8                              // pages of the past
 	maxRecalled = maxRecalls * pageOfRecordsSize // bytes of those: one change can make a page several times that size
-	maxCopied   = 8 << 20                        // bytes from memory, each of which the core's own step copies
+	maxCopied   = 8 << 20                        // bytes from memory, each of which the slicer's own step copies
 )
 
 // gossip sends each peer a pulse a few times a second, with the votes that it seems to have
@@ -38,7 +38,7 @@ func (g *gossip) beat() {
 		g.due(g.beatAt)
 	}
 	s := g.pulse()
-	// The log need not have synced the signatures that a pulse announces, so it waits for the core's copy.
+	// The log need not have synced the signatures that a pulse announces, so it waits for the slicer's copy.
 	announces := !slices.Equal(s.Synced, g.last.Synced)
 	news := announces || s.Recovering != g.last.Recovering || s.Waiting && (!g.last.Waiting || s.Next != g.last.Next)
 	g.last = s

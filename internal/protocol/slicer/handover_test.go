@@ -153,8 +153,8 @@ func TestAChainThatRivalsThePolicyIsNotFollowed(t *testing.T) {
 	rival.passClose()
 	rival.op(1).amend(policytest.Rotate(3))
 	rival.passClose()
-	own, other := c.op(1).core.amender.chain, rival.op(1).core.amender.chain
-	if c.op(1).event(func(core *Core) { core.Learn(other) }); other.Len() != 2 || c.op(1).core.amender.chain != own {
+	own, other := c.op(1).machine.amender.chain, rival.op(1).machine.amender.chain
+	if c.op(1).event(func(machine *Machine) { machine.Learn(other) }); other.Len() != 2 || c.op(1).machine.amender.chain != own {
 		t.Errorf("it has left its chain for one of %d amendments", other.Len())
 	}
 }

@@ -159,7 +159,7 @@ func (a *actor) oldestOrder() uint64 {
 	if a.orderLife == 0 {
 		return math.MaxUint64
 	}
-	return back(a.core.state.Batch(), a.orderLife)
+	return back(a.machine.state.Batch(), a.orderLife)
 }
 
 func (a *actor) prepare(t *Prepare) {

@@ -45,7 +45,7 @@ func (a *actor) keeps(slice uint64, signers policy.Set) bool {
 	})
 }
 
-// The public log need not sync signatures on an ordinary slice, so a power cut leaves only what the core has.
+// The public log need not sync signatures on an ordinary slice, so a power cut leaves only what the slicer has.
 func TestACertificateWaitsUntilItsSignaturesAreOnAQuorumsDisks(t *testing.T) {
 	c := newCast(t, hourly, 7)
 	c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet")
@@ -84,7 +84,7 @@ func TestWithoutInstantAnotherDoorsEntryDoesNotStrandARequest(t *testing.T) {
 
 // sealAs has a door that is down pack an item, and seal it with its own yes and those of some others. It is nil if they refuse.
 func (c *cast) sealAs(door int, others policy.Set, item seal.Item) *seal.Seal {
-	p, sign, state := c.founding, sealtest.Signer(c.founding, door), c.op(1).core.state
+	p, sign, state := c.founding, sealtest.Signer(c.founding, door), c.op(1).machine.state
 	parcel := seal.Pack(p, door, state.Batch(), 0, []seal.Item{item}, sign)
 	for to := range others.All() {
 		c.forge(door, to, message.SliceParcel, parcel)
@@ -92,7 +92,7 @@ func (c *cast) sealAs(door int, others policy.Set, item seal.Item) *seal.Seal {
 	c.settle()
 	endorsements := []*seal.Endorsement{seal.Endorse(p, parcel.Ref, door, seal.Bitmap{}.With(0), state.Number(), c.clock, sign)}
 	for from := range others.All() {
-		if h := c.op(from).core.pool.byName[parcel.Name]; h != nil && h.reply != nil {
+		if h := c.op(from).machine.pool.byName[parcel.Name]; h != nil && h.reply != nil {
 			m, err := message.ParseSliced(p, h.reply)
 			c.check(err)
 			endorsements = append(endorsements, m.Body.(*message.Reply).Endorsement)
@@ -154,8 +154,8 @@ func TestOneWantCannotHaveAParcelCopiedHundredsOfTimes(t *testing.T) {
 	parcel := seal.Pack(c.founding, 4, 0, 0, items, sealtest.Signer(c.founding, 4))
 	c.forge(4, 1, message.SliceParcel, parcel)
 	c.settle()
-	c.op(1).event(func(core *Core) {
-		core.Receive(4, &message.Message{Body: slices.Repeat(message.Want{parcel.Name}, maxNames)})
+	c.op(1).event(func(machine *Machine) {
+		machine.Receive(4, &message.Message{Body: slices.Repeat(message.Want{parcel.Name}, maxNames)})
 	})
 	sent := 0
 	for _, l := range c.mail {
@@ -170,23 +170,23 @@ func TestAPeersRecallsInOneRoundAreBoundedInBytes(t *testing.T) {
 	for size, want := range map[int]int{pageOfRecordsSize: maxRecalls, 15 << 20: 3} {
 		c := newCast(t, hourly, 4)
 		c.op(1).stalls = is[*Recall]
-		c.op(1).event(func(core *Core) {
-			p, served := core.peers.find(4), 0
+		c.op(1).event(func(machine *Machine) {
+			p, served := machine.peers.find(4), 0
 			for range 2 * maxRecalls {
-				if core.gossip.serveRecall(p, &message.Recall{Kind: message.SliceChanges, From: 1, To: 1}); p.recalling {
-					core.gossip.recalled(&Recall{peer: 4, answer: make([]byte, size)})
+				if machine.gossip.serveRecall(p, &message.Recall{Kind: message.SliceChanges, From: 1, To: 1}); p.recalling {
+					machine.gossip.recalled(&Recall{peer: 4, answer: make([]byte, size)})
 					served++
 				}
 			}
 			if served != want {
 				t.Errorf("a peer gets %d pages of %d MiB in a round, want %d", served, size>>20, want)
 			}
-			core.ready = Ready{} // The pages are not messages.
+			machine.ready = Ready{} // The pages are not messages.
 		})
 	}
 }
 
-// The host gives the core all that has come before each step, so a close need never be the last slice in one.
+// The host gives the slicer all that has come before each step, so a close need never be the last slice in one.
 func TestAnAmendmentIsProvenThoughItsCloseIsPassedWithinAStep(t *testing.T) {
 	c := newCast(t, instant, 7)
 	c.op(1).amend(policytest.Rotate(1))
@@ -197,9 +197,9 @@ func TestAnAmendmentIsProvenThoughItsCloseIsPassedWithinAStep(t *testing.T) {
 	c.passClose()
 	c.op(1).issue()
 	c.wait(3 * time.Second)
-	c.op(7).event(func(core *Core) {
-		core.Receive(2, &message.Message{Body: c.op(2).windows[0].SignedSlice()})
-		core.Receive(2, &message.Message{Body: message.Changes{{Change: c.op(2).steps[2].Change}}})
+	c.op(7).event(func(machine *Machine) {
+		machine.Receive(2, &message.Message{Body: c.op(2).windows[0].SignedSlice()})
+		machine.Receive(2, &message.Message{Body: message.Changes{{Change: c.op(2).steps[2].Change}}})
 	})
 	for _, task := range c.op(7).tasks {
 		if publish, ok := task.(*Publish); ok && c.op(7).summary().Applied == 2 {

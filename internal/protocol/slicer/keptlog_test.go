@@ -67,7 +67,7 @@ func TestAnOrderThatIsCompleteInTimeIsNeverCopied(t *testing.T) {
 		c.op(1).submit(c.order())
 		c.wait(time.Second)
 	}
-	if c.wait(10 * time.Second); len(c.op(2).core.mender.keptOrders)+len(c.op(2).core.mender.parcels) > 0 {
+	if c.wait(10 * time.Second); len(c.op(2).machine.mender.keptOrders)+len(c.op(2).machine.mender.parcels) > 0 {
 		t.Error("keptOrders are left")
 	}
 }

@@ -70,9 +70,9 @@ func TestADoorWhoseClockHasSteppedDoesNotCallARequestSealed(t *testing.T) {
 		t.Fatalf("%d peers have replied", len(replies))
 	}
 	door.skew, c.lose = 0, nil
-	door.event(func(core *Core) {
-		core.Receive(2, replies[2])
-		core.Receive(3, replies[3])
+	door.event(func(machine *Machine) {
+		machine.Receive(2, replies[2])
+		machine.Receive(3, replies[3])
 	})
 	if c.last(id).Stage == Sealed {
 		t.Error("the request is called sealed, by a yes that has lapsed")

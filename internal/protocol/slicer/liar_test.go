@@ -99,7 +99,7 @@ func TestAFalseHeadOfRetiredKeysIsNotTaken(t *testing.T) {
 	forged.Proposal[0]++
 	c.forge(4, 3, message.SliceSigned, c.signedBy(forged, 1, 2, 4))
 	c.settle()
-	for _, h := range c.op(3).core.headSigner.heads {
+	for _, h := range c.op(3).machine.headSigner.heads {
 		if h.hash == forged.Hash() {
 			t.Fatal("it has taken the head")
 		}
@@ -123,9 +123,9 @@ func TestADoorCannotHaveJunkWrittenWithoutEnd(t *testing.T) {
 		serial++
 		next.Name[0], next.Name[1] = byte(serial), byte(serial>>8)
 		a.wal = nil
-		a.event(func(core *Core) { core.Receive(4, &message.Message{Body: &next}) })
+		a.event(func(machine *Machine) { machine.Receive(4, &message.Message{Body: &next}) })
 		c.settle()
-		a.core.pool.drop(func(*held) bool { return true })
+		a.machine.pool.drop(func(*held) bool { return true })
 		return len(a.wal) > 0
 	}
 	for writes() {

@@ -34,7 +34,7 @@ type Debt interface {
 	Waited(time.Duration) time.Duration
 }
 
-// A linger is for how long a core has waited for held requests.
+// A linger is for how long a slicer has waited for held requests.
 type linger struct {
 	timedAt     time.Time
 	lookAt      time.Time // for those that await a leaver
@@ -60,7 +60,7 @@ func (e *env) lingeringDate() time.Time {
 	return slices.MaxFunc([]time.Time{e.state.Earliest(), e.newest.Close(e.state.Batch()).Add(-lingerLead)}, time.Time.Compare)
 }
 
-func (c *Core) timeLinger() {
+func (c *Machine) timeLinger() {
 	l := &c.linger
 	if c.lingers() && c.peers.acts() && c.peers.reachable().Len() >= c.inForce().Quorum {
 		step := min(c.now.Sub(l.timedAt), silence)

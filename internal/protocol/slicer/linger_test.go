@@ -80,7 +80,7 @@ func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
 	c, r := upgraded(t, 3*time.Hour)
 	c.lose = func(int, int, *message.Message) bool { return c.last(r.ID(c.founding)).Stage == Sealed }
 	c.expect(c.op(1).submit(r), 3*time.Second, Sealed)
-	v := c.op(1).core.voter
+	v := c.op(1).machine.voter
 	body := &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: v.lingeringDate()}
 	if body.Seals, _ = v.listable(); len(body.Seals) == 0 {
 		t.Fatal("no seal waits")
@@ -92,14 +92,14 @@ func TestASliceThatIsDatedBackGetsNoVoteWithOldSeals(t *testing.T) {
 		if got := v.Timing(&agree.Proposal{Cut: name}); got != want || (len(seals) > 0) != (want == agree.Timely) {
 			t.Errorf("the proposal is %v, want %v, and a leader lists %d seals", got, want, len(seals))
 		}
-		c.op(1).core.Tick(c.clock.Add(staleAfter))
+		c.op(1).machine.Tick(c.clock.Add(staleAfter))
 	}
 }
 
 func TestNoLeaderEndsTheLingering(t *testing.T) {
 	c, _ := upgraded(t, time.Second)
 	c.wait(2 * time.Second)
-	v, closes := c.op(1).core.voter, c.founding.Close(0)
+	v, closes := c.op(1).machine.voter, c.founding.Close(0)
 	for _, date := range []time.Time{closes, closes.Add(-time.Millisecond)} { // No slice could follow the second.
 		body := &apply.Proposal{Rules: seal.CurrentRules, Number: v.next(), Time: date}
 		v.candidate(body.Name(c.founding)).body = body
@@ -158,8 +158,8 @@ func inLastBatch(t *testing.T, down int, passers ...int) *cast {
 	c.held = map[request.ID]bool{r.ID(c.founding): true}
 	c.op(down).crash()
 	for _, a := range c.actors {
-		if a.core != nil {
-			a.core.Start, a.core.Owing = a.core.state, actorsDebt{a}
+		if a.machine != nil {
+			a.machine.Start, a.machine.Owing = a.machine.state, actorsDebt{a}
 			a.submit(r, passers...)
 		}
 	}
@@ -204,7 +204,7 @@ func TestRestartsDoNotProlongTheWaitForALeaver(t *testing.T) {
 	c := inLastBatch(t, 3, 1, 2, 3)
 	for c.clock.Before(c.founding.Close(1).Add(maxLinger + time.Minute)) {
 		for _, number := range []int{1, 2, 4} {
-			c.op(number).core.linger = linger{} // as after a restart
+			c.op(number).machine.linger = linger{} // as after a restart
 		}
 		c.wait(time.Minute)
 	}

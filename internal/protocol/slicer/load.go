@@ -8,7 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A Load is the state of an operator's validator, disk and line. Pulses carry it, and no rule of the core reads it.
+// A Load is the state of an operator's validator, disk and line. Pulses carry it, and no rule of the slicer reads it.
 type Load struct {
 	// For is what each front door is told, this operator's own among them.
 	For map[int]message.Load
@@ -16,8 +16,8 @@ type Load struct {
 	Arrived int
 }
 
-// SetLoad sets what the next pulses say. The core keeps the map.
-func (c *Core) SetLoad(l Load) { c.peers.load = l }
+// SetLoad sets what the next pulses say. The slicer keeps the map.
+func (c *Machine) SetLoad(l Load) { c.peers.load = l }
 
 // Able returns the operators in force that are up, less any that can store no yes or have halted. One that is
 // recovering is among them, since it is worth waiting for.

@@ -20,7 +20,7 @@ const (
 	mostTried    = Budget / 16
 )
 
-// Inherit is the [Task] by which a core reaches the kept orders on its operator's disk. Its parts are done in this order.
+// Inherit is the [Task] by which a slicer reaches the kept orders on its operator's disk. Its parts are done in this order.
 type Inherit struct {
 	task
 	Policy *policy.Policy

@@ -79,7 +79,7 @@ func TestTheNextOperatorMendsTheOrderOfADeadDoor(t *testing.T) {
 	c.expectEntries(id, 3*time.Second, 1, 3)
 	c.expectEntries(id, time.Minute, 1, 3)
 	for _, a := range c.actors[2:] {
-		if len(c.answers) > 0 || len(a.core.mender.keptOrders)+len(a.core.door.tickets)+len(a.keptOrders) > 0 {
+		if len(c.answers) > 0 || len(a.machine.mender.keptOrders)+len(a.machine.door.tickets)+len(a.keptOrders) > 0 {
 			t.Errorf("operator %d holds %+v, and the answers are %v", a.number, a.summary().Held, c.answers)
 		}
 	}
@@ -184,9 +184,9 @@ func TestAHopelessRequestGetsNoEntryFromTheParcelOfOneThatGains(t *testing.T) {
 	c := newCast(t, instant, 7)
 	c.op(2).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
 	hopeless, good := c.order(), c.order()
-	c.op(1).event(func(core *Core) {
-		core.Submit(hopeless, c.founding.Members())
-		core.Submit(good, c.founding.Members())
+	c.op(1).event(func(machine *Machine) {
+		machine.Submit(hopeless, c.founding.Members())
+		machine.Submit(good, c.founding.Members())
 	})
 	c.expect(good.ID(c.founding), time.Second, Included)
 	c.op(6).refusesOnly, c.op(7).refusesOnly = hopeless.ID(c.founding), hopeless.ID(c.founding)
@@ -196,7 +196,7 @@ func TestAHopelessRequestGetsNoEntryFromTheParcelOfOneThatGains(t *testing.T) {
 
 func TestOrphansLeaveADoorHalfItsRoom(t *testing.T) {
 	c := newCast(t, instant, 7)
-	d, order := c.op(1).core.door, c.order()
+	d, order := c.op(1).machine.door, c.order()
 	d.adopt(&ticket{Item: seal.Item{Request: order, ID: order.ID(c.founding)}, epoch: -1, adopted: true})
 	if d.prepare(Budget / 4); d.busy {
 		t.Error("the door packs another's order")

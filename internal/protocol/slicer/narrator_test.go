@@ -53,7 +53,7 @@ func (a *actor) say(format string, args ...any) {
 }
 
 func (a *actor) addressees(to policy.Set) string {
-	if to == a.core.others() {
+	if to == a.machine.others() {
 		return ""
 	}
 	return fmt.Sprintf(" to %v", to)
@@ -75,7 +75,7 @@ func (c *cast) name(letter string, h mtc.Hash) string {
 
 // describe returns nothing for a pulse, and for what a proposal or a vote says too.
 func (a *actor) describe(raw []byte) string {
-	m, err := message.ParseSliced(a.core.newest, raw)
+	m, err := message.ParseSliced(a.machine.newest, raw)
 	if err != nil {
 		return ""
 	}
@@ -126,7 +126,7 @@ func (a *actor) describeBody(b *apply.Proposal) string {
 	for _, s := range b.Seals {
 		parts = append(parts, a.name("P", s.Parcel.Name))
 	}
-	if a.core.state.Closes(b.Time) {
+	if a.machine.state.Closes(b.Time) {
 		parts = append(parts, "the close")
 	}
 	if b.Amendment != nil {

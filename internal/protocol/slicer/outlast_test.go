@@ -81,7 +81,7 @@ func TestTwoLiarsTakeBoundedMemory(t *testing.T) {
 				c.forge(liar, 1, message.SliceParcel, parcel)
 				body, err := message.ParseSliced(c.founding, frame(message.SliceBody, &apply.Proposal{Rules: seal.CurrentRules, Number: 9 + serial, Time: c.clock, Seals: seals}))
 				c.check(err)
-				c.op(1).event(func(core *Core) { core.Receive(liar, body) })
+				c.op(1).event(func(machine *Machine) { machine.Receive(liar, body) })
 				c.settle()
 				c.op(1).wal, sent = nil, sent+parcel.Size
 			}

@@ -32,7 +32,7 @@ type peers struct {
 	// unheard is the first slice that cannot have been proposed before the start.
 	unheard uint64
 
-	confirmed uint64 // see [Core.Barrier]
+	confirmed uint64 // see [Machine.Barrier]
 	backing   backing
 }
 

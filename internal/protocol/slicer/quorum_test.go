@@ -48,11 +48,11 @@ func (a *actor) loseIndex() {
 func (a *actor) standIn() {
 	a.crash()
 	a.boot()
-	own := a.core
+	own := a.machine
 	a.crash()
 	a.disk = newDisk()
 	a.boot()
-	a.core.StandsFor = own
+	a.machine.StandsFor = own
 }
 
 func TestABareQuorumGoesOnAfterOneLosesItsIndex(t *testing.T) {
@@ -95,7 +95,7 @@ func TestAStandInEndsNoRecoveryAndPassesNoBarrier(t *testing.T) {
 	c.op(2).boot()
 	c.op(3).standIn()
 	c.lose = nil
-	mark := c.op(4).core.Barrier()
+	mark := c.op(4).machine.Barrier()
 	c.wait(3 * time.Second)
 	if s := c.op(4).summary(); s.Confirmed >= mark {
 		t.Errorf("operator 4 takes slice %d for the last", s.Stored)
@@ -172,7 +172,7 @@ func TestAStandInGivesAPeerItsVotesBack(t *testing.T) {
 	c.op(4).boot()
 	c.mail, c.lose = nil, func(_, _ int, m *message.Message) bool { return m.Kind != message.SlicePulse }
 	c.wait(c.founding.Tick() / 2)
-	_, all := c.op(2).core.voter.agreement.Gossip(2)
+	_, all := c.op(2).machine.voter.agreement.Gossip(2)
 	if !slices.ContainsFunc(slices.Concat(all...), func(v *agree.Vote) bool { return v.Operator == 2 && !v.Value.IsNil() }) || c.op(2).summary().Recovering {
 		t.Errorf("recovering is %t, with the votes %v", c.op(2).summary().Recovering, all)
 	}
@@ -183,9 +183,9 @@ func TestAnOperatorServesItsLoneSignatureOnlyOnceItHasRecovered(t *testing.T) {
 	c.lose = dropping(everyone, set(1), message.SliceSigned, message.SliceChanges)
 	c.op(2).submit(c.request())
 	c.wait(c.founding.Tick())
-	core := c.op(1).core
+	machine := c.op(1).machine
 	for _, recovered := range []bool{false, true} {
-		if core.peers.recovered = recovered; (core.gossip.named(signedName(c.founding, 1)) != nil) != recovered {
+		if machine.peers.recovered = recovered; (machine.gossip.named(signedName(c.founding, 1)) != nil) != recovered {
 			t.Errorf("recovered is %t, and served is not", recovered)
 		}
 	}

@@ -15,18 +15,18 @@ import (
 // one commit, before any later Ready is begun, and before anything else in this one but for what is
 // early. No endorsement, vote or use of the signing key then comes before the record of it.
 type Ready struct {
-	// Err stops the core. Nothing else in the Ready may then be done, and the
-	// core must not be used again.
+	// Err stops the slicer. Nothing else in the Ready may then be done, and the
+	// slicer must not be used again.
 	Err error
 
 	Writes  []Write
 	Sends   []Send
 	Answers []Answer
 	// Tasks may run at any later time, in any order and on any goroutine. Each
-	// then goes to [Core.Done].
+	// then goes to [Machine.Done].
 	Tasks []Task
 
-	// Wait is how long the core can do without an Advance, if no event comes.
+	// Wait is how long the slicer can do without an Advance, if no event comes.
 	Wait time.Duration
 }
 
@@ -78,7 +78,7 @@ func (s Stage) String() string {
 	return [...]string{"submitted", "opposed", "sealed", "included", "complete", "granted", "rejected", "stranded", "forgotten"}[s]
 }
 
-// An Answer is news of a request that was given to [Core.Submit].
+// An Answer is news of a request that was given to [Machine.Submit].
 type Answer struct {
 	ID    request.ID
 	Stage Stage

@@ -12,7 +12,7 @@ import (
 )
 
 // Receive takes a message from a peer, as [message.DecodeSliced] gave it.
-func (c *Core) Receive(from int, m *message.Message) {
+func (c *Machine) Receive(from int, m *message.Message) {
 	p := c.peers.find(from)
 	if p == nil || !c.isInForce(m) {
 		return
@@ -68,9 +68,9 @@ func (c *Core) Receive(from int, m *message.Message) {
 	}
 }
 
-// isInForce reports whether a message was checked against the keys that the core knows
+// isInForce reports whether a message was checked against the keys that the slicer knows
 // for its batch. It may have learned of an amendment since the check.
-func (c *Core) isInForce(m *message.Message) bool {
+func (c *Machine) isInForce(m *message.Message) bool {
 	var batch uint64
 	switch b := m.Body.(type) {
 	case *seal.Parcel:
@@ -93,7 +93,7 @@ func (c *Core) isInForce(m *message.Message) bool {
 
 // momentOf returns the slice that must be the next for a message to be of use, if there is
 // such a slice. A few signatures are of use only after their head's decision.
-func (c *Core) momentOf(m *message.Message) (slice uint64, ok bool) {
+func (c *Machine) momentOf(m *message.Message) (slice uint64, ok bool) {
 	switch b := m.Body.(type) {
 	case *apply.Proposal:
 		return b.Number, true
@@ -108,7 +108,7 @@ func (c *Core) momentOf(m *message.Message) (slice uint64, ok bool) {
 }
 
 // receiveAgreement takes a proposal or votes. Any other batch than the open one could choose other keys.
-func (c *Core) receiveAgreement(m *message.Message) {
+func (c *Machine) receiveAgreement(m *message.Message) {
 	switch b := m.Body.(type) {
 	case *agree.Proposal:
 		if b.Batch == c.state.Batch() {
@@ -121,7 +121,7 @@ func (c *Core) receiveAgreement(m *message.Message) {
 	}
 }
 
-func (c *Core) receiveSigned(from int, s *window.SignedSlice) {
+func (c *Machine) receiveSigned(from int, s *window.SignedSlice) {
 	if s.Number >= c.next() {
 		c.catchup.receiveSigned(s)
 	} else {
@@ -130,7 +130,7 @@ func (c *Core) receiveSigned(from int, s *window.SignedSlice) {
 	}
 }
 
-func (c *Core) receivePulse(p *remote, s *message.Pulse) {
+func (c *Machine) receivePulse(p *remote, s *message.Pulse) {
 	if last := p.pulse.Stamp; s.Stamp.Boot == last.Boot && s.Stamp.Serial < last.Serial {
 		return
 	}
@@ -145,7 +145,7 @@ func (c *Core) receivePulse(p *remote, s *message.Pulse) {
 }
 
 // replayPages takes the pages of the past that have been reached, unless the last is still on its way to the disk.
-func (c *Core) replayPages() {
+func (c *Machine) replayPages() {
 	for {
 		reached := c.next()
 		if len(c.storer.queue) >= maxUnstored {
@@ -159,7 +159,7 @@ func (c *Core) replayPages() {
 	}
 }
 
-func (c *Core) receiveChanges(links message.Changes, revision int) {
+func (c *Machine) receiveChanges(links message.Changes, revision int) {
 	full := len(c.storer.queue) >= maxUnstored
 	for _, link := range links {
 		if full && link.Change.Number >= c.next() {

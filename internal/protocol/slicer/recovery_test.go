@@ -27,7 +27,7 @@ func TestNothingIsSaidBeforeRecoveryEnds(t *testing.T) {
 	}
 	c.op(1).issue()
 	c.lose = nil
-	if c.wait(time.Second); c.op(7).summary().Recovering || !c.op(1).core.headSigner.tip().Signers().Has(7) {
+	if c.wait(time.Second); c.op(7).summary().Recovering || !c.op(1).machine.headSigner.tip().Signers().Has(7) {
 		t.Error("it has not recovered, and signed")
 	}
 }
@@ -47,7 +47,7 @@ func TestALostDiskGetsItsVotesBack(t *testing.T) {
 	for c.op(2).summary().Recovering {
 		c.wait(time.Millisecond)
 	}
-	if proposals, votes := c.op(2).core.voter.agreement.Gossip(2); c.op(2).summary().Applied == 0 && (len(proposals) != 1 || len(votes) < 2) {
+	if proposals, votes := c.op(2).machine.voter.agreement.Gossip(2); c.op(2).summary().Applied == 0 && (len(proposals) != 1 || len(votes) < 2) {
 		t.Errorf("it has recovered with the proposals %v and the votes %v", proposals, votes)
 	}
 	c.lose = nil
@@ -83,7 +83,7 @@ func TestNothingGrowsWithTheNumberOfSlices(t *testing.T) {
 		}
 	}
 	if held := c.op(2).summary().Held; sizes[2] > sizes[1]*11/10 || held.Heads > lateSlices+2 || held.Settled > int(c.founding.Lapse()) {
-		t.Errorf("the write-ahead log had %v writes, and the core holds %+v", sizes, held)
+		t.Errorf("the write-ahead log had %v writes, and the slicer holds %+v", sizes, held)
 	}
 
 	for _, d := range []*disk{c.op(4).disk, old} {
@@ -105,8 +105,8 @@ func TestASnapshotLeavesNoLapsedParcelAndEverySettledOnesName(t *testing.T) {
 	}
 	a := c.op(2)
 	for _, w := range a.wal {
-		if kind, _, _ := message.Split(w.Raw); kind == message.SliceParcel && w.Until < a.core.snapshot {
-			t.Fatalf("it has a parcel that lapsed with slice %d, and a snapshot of slice %d", w.Until, a.core.snapshot)
+		if kind, _, _ := message.Split(w.Raw); kind == message.SliceParcel && w.Until < a.machine.snapshot {
+			t.Fatalf("it has a parcel that lapsed with slice %d, and a snapshot of slice %d", w.Until, a.machine.snapshot)
 		}
 	}
 	settled := a.summary().Held.Settled
@@ -202,7 +202,7 @@ func TestALiarsPastIsNotTaken(t *testing.T) {
 		return false
 	}
 	c.op(4).boot()
-	if c.wait(3 * time.Second); lies != 2 || *c.op(4).core.state.Head() != *c.op(1).core.state.Head() {
+	if c.wait(3 * time.Second); lies != 2 || *c.op(4).machine.state.Head() != *c.op(1).machine.state.Head() {
 		t.Errorf("after %d lies it is at slice %d", lies, c.op(4).summary().Applied)
 	}
 }

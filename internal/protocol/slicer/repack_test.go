@@ -14,10 +14,10 @@ func TestARepackDoesNotWaitForOneThatLeftTheEntryShort(t *testing.T) {
 	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
 	id := c.op(1).submit(c.request())
 	c.expect(id, time.Second, Included)
-	c.op(1).core.door.tickets[id].seals++ // as for its last entry, which is never sealed early
+	c.op(1).machine.door.tickets[id].seals++ // as for its last entry, which is never sealed early
 	c.op(5).stalls = func(t Task) bool { return is[*Sign](t) || is[*Examine](t) }
 	c.op(6).refuses = request.Verdict{}
-	c.expect(id, c.op(1).core.shortWait()+patientWait/2, Complete)
+	c.expect(id, c.op(1).machine.shortWait()+patientWait/2, Complete)
 }
 
 // Each lying door can make three such entries.
@@ -34,7 +34,7 @@ func TestAnEntryThatGainsNothingDoesNotPutOffTheRepack(t *testing.T) {
 
 // Operator 5 missed the one head that 3 and 4 signed, and they have gone since. No quorum can do without it.
 func TestOneThatSignsAgainMayValidateTheNextEntry(t *testing.T) {
-	d := newCast(t, instant, 7).op(1).core.door
+	d := newCast(t, instant, 7).op(1).machine.door
 	for number, signers := range [][]int{{1, 2, 3, 4, 6, 7}, {1, 2, 5, 6, 7}} {
 		head := &window.SignedSlice{Slice: &window.Slice{Number: uint64(number + 1), Size: 257}}
 		for _, operator := range signers {
@@ -55,7 +55,7 @@ func TestASixthPassMendsAShortEntry(t *testing.T) {
 	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 5)
 	c.expect(id, 10*time.Second, Included)
 	c.op(6).refuses = request.Verdict{}
-	c.op(1).event(func(core *Core) { core.Passed(id, set(6)) })
+	c.op(1).event(func(machine *Machine) { machine.Passed(id, set(6)) })
 	answer := c.expect(id, 2*time.Second, Complete)
 	if c.op(1).certificate(answer); !answer.Entry.Validators.Has(6) {
 		t.Errorf("validated by %v", answer.Entry.Validators)
@@ -85,7 +85,7 @@ func TestAnEntryIsShortAtOnceIfItsValidatorIsDown(t *testing.T) {
 	c.expect(id, time.Second/2, Included)
 	c.op(5).crash()
 	c.op(6).refuses = request.Verdict{}
-	c.expect(id, c.op(1).core.shortWait()/2, Complete)
+	c.expect(id, c.op(1).machine.shortWait()/2, Complete)
 }
 
 func TestASecondEntryDoesNotWaitForOneThatNeverAnswers(t *testing.T) {
@@ -94,7 +94,7 @@ func TestASecondEntryDoesNotWaitForOneThatNeverAnswers(t *testing.T) {
 	id := c.op(1).submit(c.request())
 	c.expect(id, time.Second, Included)
 	c.op(6).refuses = request.Verdict{}
-	c.expect(id, c.op(1).core.shortWait()+time.Second, Complete)
+	c.expect(id, c.op(1).machine.shortWait()+time.Second, Complete)
 }
 
 func TestANotYetCostsLittleBesideTwoThatNeverAnswer(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 const snapshotEvery = 32
 
 // saveIfDue waits for a quorum's signatures. If the index is lost, peers must be able to give it up to the snapshot.
-func (c *Core) saveIfDue() {
+func (c *Machine) saveIfDue() {
 	if c.headSigner.published < c.storer.stored.Number() {
 		return
 	}
@@ -27,7 +27,7 @@ func (c *Core) saveIfDue() {
 }
 
 // save writes the state that the stores have, and anew all else that outlives a slice.
-func (c *Core) save() {
+func (c *Machine) save() {
 	state := c.storer.stored
 	c.snapshot = state.Number()
 	c.amender.saveChain(0)
@@ -43,7 +43,7 @@ func (c *Core) save() {
 }
 
 // prune spares the parcels that kept orders need.
-func (c *Core) prune() {
+func (c *Machine) prune() {
 	if c.pruned >= c.prunable {
 		return
 	}
@@ -53,10 +53,10 @@ func (c *Core) prune() {
 	}
 }
 
-// Restore starts a core from all that it has written and not pruned, in the order of writing.
+// Restore starts a slicer from all that it has written and not pruned, in the order of writing.
 // The log and the index of requests must be no older than those writes.
-func Restore(config Config, clock time.Time, writes []Write) (*Core, error) {
-	c := newCore(config, clock)
+func Restore(config Config, clock time.Time, writes []Write) (*Machine, error) {
+	c := newMachine(config, clock)
 	c.restoring = true
 	c.amender.learn(c.newest)
 	byKind := map[message.Kind][]Write{}
@@ -119,7 +119,7 @@ func FirstMissing(p *policy.Policy, writes []Write) uint64 {
 	return 0
 }
 
-func (c *Core) restoreSnapshot(writes []Write) (err error) {
+func (c *Machine) restoreSnapshot(writes []Write) (err error) {
 	state := c.state
 	if len(writes) > 0 {
 		_, body, _ := message.Split(writes[len(writes)-1].Raw)
@@ -131,7 +131,7 @@ func (c *Core) restoreSnapshot(writes []Write) (err error) {
 	return nil
 }
 
-func (c *Core) restore(writes []Write) error {
+func (c *Machine) restore(writes []Write) error {
 	for _, w := range writes {
 		// The signatures that were still of use were written again with the snapshot.
 		if kind, _, _ := message.Split(w.Raw); w.Until < c.next() && isOfOneSlice(kind) || w.Until <= c.snapshot && kind == message.SliceSigned {
@@ -179,7 +179,7 @@ func isOfOneSlice(kind message.Kind) bool {
 	return kind == message.SliceParcel || kind == message.SliceBody || kind == message.SliceProposal || kind == message.SliceVotes
 }
 
-func (c *Core) restoreOutcome(o *message.Outcome) error {
+func (c *Machine) restoreOutcome(o *message.Outcome) error {
 	if o.Change.Number == c.state.Number() {
 		c.voter.last = o.Proof
 		return nil
@@ -196,7 +196,7 @@ func (c *Core) restoreOutcome(o *message.Outcome) error {
 }
 
 // restoreSigned takes signatures. Those on a close that is being replayed go to the log again, with its window.
-func (c *Core) restoreSigned(s *window.SignedSlice) {
+func (c *Machine) restoreSigned(s *window.SignedSlice) {
 	for _, step := range c.storer.queue {
 		if step.Closes() && step.After.Number() == s.Number && c.headSigner.find(s.Number) == nil {
 			c.headSigner.insert(s).Window = step.After.Window()
@@ -206,7 +206,7 @@ func (c *Core) restoreSigned(s *window.SignedSlice) {
 }
 
 // restoreParcel takes even one that is settled, since a locked proposal may list it again.
-func (c *Core) restoreParcel(parcel *seal.Parcel, until uint64) {
+func (c *Machine) restoreParcel(parcel *seal.Parcel, until uint64) {
 	if !c.pool.isCurrent(parcel.Ref) && until != c.next() {
 		return
 	}

@@ -116,7 +116,7 @@ func TestAnEmptyDiskCatchesUpAcrossTheUpgrade(t *testing.T) {
 	c.passClose()
 	c.op(2).boot()
 	c.wait(10 * time.Second)
-	c.op(3).event(func(core *Core) { core.save() })
+	c.op(3).event(func(machine *Machine) { machine.save() })
 	c.op(3).crash()
 	c.op(3).boot()
 	c.op(4).crash()

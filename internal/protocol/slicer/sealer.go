@@ -44,7 +44,7 @@ type sealer struct {
 	reneged   [policy.MaxOperator + 1]time.Time // when each last passed a request, and left it short of yeses
 	renegedOn [policy.MaxOperator + 1][]*ticket // those requests, from the first that is not logged
 	owed      [policy.MaxOperator + 1]time.Time // since when each has been sent requests that it passed, and has endorsed none
-	proven    policy.Set                        // those that have endorsed any since this core opened
+	proven    policy.Set                        // those that have endorsed any since this slicer opened
 }
 
 // A class is the requests that can share a parcel, since they wait alike.

@@ -136,7 +136,7 @@ func (n *headSigner) lacks(s message.Synced) bool {
 }
 
 // sign signs the newest head, and before it the newest window. This is the sign-once guard: those are
-// heads that the core has decided or a quorum has signed, and the record of that is synced before the
+// heads that the slicer has decided or a quorum has signed, and the record of that is synced before the
 // task starts. The record has the slice's entries, so the stores need not have them yet.
 func (n *headSigner) sign() {
 	if n.signing || !n.peers.recovered || n.state.Head() == nil {

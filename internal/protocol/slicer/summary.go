@@ -10,9 +10,9 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A Summary is where a core stands. It shares nothing that the core changes.
+// A Summary is where a slicer stands. It shares nothing that the slicer changes.
 type Summary struct {
-	// Policy is the newest that the core knows. Messages are to be decoded under it.
+	// Policy is the newest that the slicer knows. Messages are to be decoded under it.
 	Policy *policy.Policy
 	// Up are the operators that lately hear and are heard, with this one.
 	Up policy.Set
@@ -29,11 +29,11 @@ type Summary struct {
 	// Behind says that the operator has many slices to catch up on, and takes no parcel until then.
 	Behind bool
 	// Awaits are the operators of an amendment that have not answered, while that keeps
-	// a core that started with it out of the handover.
+	// a slicer that started with it out of the handover.
 	Awaits policy.Set
 	// Serves says that the policy in force lists this operator's keys.
 	Serves bool
-	// Offered is the amendment that the core has taken and no window has recorded, or nil.
+	// Offered is the amendment that the slicer has taken and no window has recorded, or nil.
 	Offered *policy.Amendment
 	// Forgetful says that the operator would count among the faulty if its disk is an old copy. That
 	// ends once it has signed two slices that were proposed after its start, and its log,
@@ -55,7 +55,7 @@ type Summary struct {
 	Head       *window.Slice
 	Window     *window.Window
 	Signatures Signatures
-	Confirmed  uint64 // see [Core.Barrier]
+	Confirmed  uint64 // see [Machine.Barrier]
 
 	// Unsettled has the bytes that each door's parcels count for: see [Budget].
 	Unsettled map[int]int
@@ -64,7 +64,7 @@ type Summary struct {
 	Held       Held
 }
 
-// A Peer is what a core knows of an operator.
+// A Peer is what a slicer knows of an operator.
 type Peer struct {
 	Operator       int
 	Up, Recovering bool
@@ -81,13 +81,13 @@ type Peer struct {
 // A Score counts an operator's verdicts on the requests that this door has sealed since its start, and the noes among them.
 type Score struct{ Verdicts, Disagreements uint64 }
 
-// Held counts what a core has in memory.
+// Held counts what a slicer has in memory.
 type Held struct {
 	Requests, Packs, Parcels, Settled, Unexamined, Candidates, Unstored, Heads, Trail, Wants, Early int
 }
 
-// Summary returns where the core stands.
-func (c *Core) Summary() Summary {
+// Summary returns where the slicer stands.
+func (c *Machine) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Up: c.peers.inTouch(),
 		Recovering: !c.peers.recovered, Behind: c.peers.isFarBehind(), Forgetful: c.headSigner.fresh < 2 || !c.backfill.isDone() || !c.copier.isDone(),

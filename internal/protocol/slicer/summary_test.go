@@ -14,7 +14,7 @@ func (a *actor) report(l message.Load, arrived int) {
 	for door := range a.newest.Members().All() {
 		loads[door] = l
 	}
-	a.event(func(c *Core) { c.SetLoad(Load{For: loads, Arrived: arrived}) })
+	a.event(func(c *Machine) { c.SetLoad(Load{For: loads, Arrived: arrived}) })
 }
 
 func TestADoorHasTheRoomAndTheDiskOfAQuorum(t *testing.T) {
@@ -62,9 +62,9 @@ func TestOneThatPassesAndGivesNoYesIsDoubtedForAWhile(t *testing.T) {
 	if c.wait(5 * time.Second); c.op(1).summary().Doubted != set(7) {
 		t.Errorf("%v are doubted", c.op(1).summary().Doubted)
 	}
-	c.op(1).event(func(core *Core) {
-		core.Withdraw(blameless)
-		core.Withdraw(id)
+	c.op(1).event(func(machine *Machine) {
+		machine.Withdraw(blameless)
+		machine.Withdraw(id)
 	})
 	if c.wait(2 * renegedFor); c.op(1).summary().Doubted != 0 {
 		t.Errorf("%v are still doubted", c.op(1).summary().Doubted)
@@ -91,7 +91,7 @@ func TestOtherYesesDoNotExcuseARequestThatIsStillShort(t *testing.T) {
 	c.op(5).refuses, c.op(6).refuses, c.op(7).refuses = notYet("not yet"), notYet("not yet"), notYet("not yet")
 	id := c.op(1).submit(c.order(), 1, 2, 3, 4, 5)
 	c.wait(5 * time.Second)
-	c.op(1).event(func(core *Core) { core.Withdraw(id) })
+	c.op(1).event(func(machine *Machine) { machine.Withdraw(id) })
 	c.wait(5 * time.Second)
 	c.op(5).refuses, c.op(6).refuses, c.op(7).refuses = request.Verdict{}, request.Verdict{}, request.Verdict{}
 	if c.op(1).issue(); c.op(1).summary().Doubted != set(5) {

@@ -12,8 +12,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A Task is slow work, done beside the core. What it writes must be synced before it goes
-// to [Core.Done]. No two Appends run at once, nor two Publishes, nor a Follow beside either.
+// A Task is slow work, done beside the slicer. What it writes must be synced before it goes
+// to [Machine.Done]. No two Appends run at once, nor two Publishes, nor a Follow beside either.
 type Task interface{ isTask() }
 
 type task struct{}
@@ -45,7 +45,7 @@ type Prepare struct {
 	Endings uint64
 	Items   []Preparing
 	// Slice is a result: the last that the index had once all were looked up. After a start
-	// that can be ahead of the core.
+	// that can be ahead of the slicer.
 	Slice uint64
 	// Unstamped is a result: the orders' stamps could not be written, so none of them may be packed.
 	Unstamped bool
@@ -147,7 +147,7 @@ type Sign struct {
 type Publish struct {
 	task
 	Heads []Head        // ascending; each has a quorum's signatures
-	Chain *window.Chain // the amendments behind them, as far as the core can prove them
+	Chain *window.Chain // the amendments behind them, as far as the slicer can prove them
 }
 
 // A Head is a signed slice. One that closes a batch comes with its Window, unless the log has that already.

@@ -95,5 +95,5 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) {
 }
 
 func (a *actor) amend(changes ...policytest.Change) {
-	a.event(func(c *Core) { a.check(c.Amend(policytest.Amendment(a.newest, changes...))) })
+	a.event(func(c *Machine) { a.check(c.Amend(policytest.Amendment(a.newest, changes...))) })
 }

@@ -9,8 +9,8 @@ import (
 	"sync"
 )
 
-// A Checker finds and judges CAA records. It is safe for concurrent use.
-type Checker struct {
+// An Authorizer finds and judges CAA records. It is safe for concurrent use.
+type Authorizer struct {
 	identities []string
 	doors      []string // the URLs under which accounts are
 
@@ -19,9 +19,11 @@ type Checker struct {
 	topLevel sync.Map
 }
 
-// New returns a Checker for a CA that owners name by any of the identities, and
+// New returns a Authorizer for a CA that owners name by any of the identities, and
 // whose accounts are at the front doors with these URLs. There must be a door.
-func New(identities, doors []string) *Checker { return &Checker{identities: identities, doors: doors} }
+func New(identities, doors []string) *Authorizer {
+	return &Authorizer{identities: identities, doors: doors}
+}
 
 // An Applicant is what records can set conditions on.
 type Applicant struct {
@@ -31,7 +33,7 @@ type Applicant struct {
 }
 
 // Permit reports why the set forbids issuing to the applicant.
-func (c *Checker) Permit(set *Set, a Applicant) error {
+func (c *Authorizer) Permit(set *Set, a Applicant) error {
 	var issue, issueWild []string
 	for _, record := range set.Records {
 		switch strings.ToLower(record.Tag) {
@@ -55,13 +57,13 @@ func (c *Checker) Permit(set *Set, a Applicant) error {
 
 const criticalFlag = 128
 
-func (c *Checker) isIdentity(issuer string) bool {
+func (c *Authorizer) isIdentity(issuer string) bool {
 	return slices.ContainsFunc(c.identities, func(id string) bool { return strings.EqualFold(id, issuer) })
 }
 
 // permitAny passes if there are no values or one of them authorizes the
 // applicant. Otherwise it explains the nearest miss.
-func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
+func (c *Authorizer) permitAny(tag string, values []string, a Applicant) error {
 	if len(values) == 0 {
 		return nil
 	}

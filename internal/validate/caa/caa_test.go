@@ -9,7 +9,7 @@ import (
 
 const account = "https://one.example/acme/account/"
 
-func newChecker() *Checker {
+func newChecker() *Authorizer {
 	return New([]string{"ca.example", "Other.Example"}, []string{"https://one.example", "https://two.example"})
 }
 

@@ -57,7 +57,7 @@ func (s *Set) ForSiblings() *Set {
 //
 // sibling is nil, or the Set of another name of the same request, whose answers
 // are not asked for again while they last.
-func (c *Checker) Find(s *resolver.Session, name string, sibling *Set) (*Set, error) {
+func (c *Authorizer) Find(s *resolver.Session, name string, sibling *Set) (*Set, error) {
 	now := time.Now()
 	for i, at := 0, name; i < askAhead && at != ""; i, at = i+1, parent(at) {
 		if _, ok := c.known(at, sibling, now); ok {
@@ -92,7 +92,7 @@ func (c *Checker) Find(s *resolver.Session, name string, sibling *Set) (*Set, er
 	return set, nil
 }
 
-func (c *Checker) lookup(s *resolver.Session, name string, sibling *Set, now time.Time) (level, error) {
+func (c *Authorizer) lookup(s *resolver.Session, name string, sibling *Set, now time.Time) (level, error) {
 	if l, ok := c.known(name, sibling, now); ok {
 		return l, nil
 	}
@@ -110,7 +110,7 @@ func (c *Checker) lookup(s *resolver.Session, name string, sibling *Set, now tim
 	return l, err
 }
 
-func (c *Checker) known(name string, sibling *Set, now time.Time) (level, bool) {
+func (c *Authorizer) known(name string, sibling *Set, now time.Time) (level, bool) {
 	if parent(name) == "" {
 		entry, _ := c.topLevel.Load(name)
 		l, _ := entry.(level)

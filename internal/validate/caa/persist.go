@@ -30,7 +30,7 @@ type Claim struct {
 
 // Persists reports why the value of a dns-persist-01 record does not allow a claim. As in draft-ietf-acme-dns-persist-04,
 // an accounturi voids it: a client has its URL from one front door, which could name an account of its own.
-func (c *Checker) Persists(value string, claim Claim) error {
+func (c *Authorizer) Persists(value string, claim Claim) error {
 	if issuer, _, _ := strings.Cut(value, ";"); !c.isIdentity(strings.TrimSpace(issuer)) {
 		return ErrOthers
 	}
@@ -58,7 +58,7 @@ func (c *Checker) Persists(value string, claim Claim) error {
 	return nil
 }
 
-func (c *Checker) isDigest(digest string, claim Claim) bool {
+func (c *Authorizer) isDigest(digest string, claim Claim) bool {
 	return slices.ContainsFunc(c.doors, func(door string) bool {
 		url := door + AccountPath + claim.Account
 		return digest == request.AccountDigest(claim.Domain, claim.Thumbprint, url) || digest == request.AccountDigest("*", claim.Thumbprint, url)

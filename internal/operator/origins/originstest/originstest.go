@@ -1,4 +1,4 @@
-// Package originstest writes slices that a test dictates to a real data directory, as a core would.
+// Package originstest writes slices that a test dictates to a real data directory, as a slicer would.
 package originstest
 
 import (

@@ -6,7 +6,7 @@
 // endorses that, and the door seals the endorsements. At each tick the operators agree on a list of
 // seals, which is a slice, and sign its head. The door answers once an entry's validators have signed.
 //
-// A [Core] only routes events to its parts. Each part owns its state, and uses only parts that
+// A [Machine] only routes events to its parts. Each part owns its state, and uses only parts that
 // come before it here:
 //
 //	env.go      the last slice, the time, and the Ready that is being filled
@@ -28,7 +28,7 @@
 //	sealer.go   this door's parcels, until they are sealed and settled
 //	mender.go     other doors' orders, until their entries are complete; keptlog.go keeps them on disk
 //
-// The caller loops: [Core.Tick], any events, [Core.Advance], and then the Ready.
+// The caller loops: [Machine.Tick], any events, [Machine.Advance], and then the Ready.
 package slicer
 
 import (
@@ -45,10 +45,10 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// Config is what a Core is made from.
+// Config is what a Machine is made from.
 type Config struct {
 	// Policy is the newest that the operator's policy file or its public log has. The
-	// core learns of later ones. If this one is not yet in force, see peers.handoverIsOpen.
+	// slicer learns of later ones. If this one is not yet in force, see peers.handoverIsOpen.
 	Policy *policy.Policy
 	// Start is slice 0, which the log must have reached. It is nil if the log began in format 3.
 	Start *apply.State
@@ -59,20 +59,20 @@ type Config struct {
 	// Boot must not be zero, and must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
-	// StandsFor makes the core a stand-in, which takes no part and only fetches the past. It is the core
+	// StandsFor makes the slicer a stand-in, which takes no part and only fetches the past. It is the slicer
 	// that has read the operator's write-ahead log, and that gets no more events.
-	StandsFor *Core
+	StandsFor *Machine
 }
 
-// Keys signs with the operator's peer key. The key that signs heads is out of the core's reach: see [Sign].
+// Keys signs with the operator's peer key. The key that signs heads is out of the slicer's reach: see [Sign].
 type Keys interface {
 	apply.Verifier
 	Serves(*policy.Policy) bool
 	Sign(p *policy.Policy, message []byte) ([]byte, error)
 }
 
-// A Core is the state machine. It is for one goroutine at a time.
-type Core struct {
+// A Machine is the state machine. It is for one goroutine at a time.
+type Machine struct {
 	*env
 	peers      *peers
 	fetcher    *fetcher
@@ -96,12 +96,12 @@ type Core struct {
 	pruned, prunable uint64
 }
 
-func newCore(config Config, clock time.Time) *Core {
+func newMachine(config Config, clock time.Time) *Machine {
 	e := &env{Config: config, state: config.Start, newest: config.Policy, tick: config.Policy.Tick(), clock: clock, now: clock}
 	if e.state == nil {
 		e.state = apply.Found(config.Policy)
 	}
-	c := &Core{env: e, peers: &peers{env: e}, storer: &storer{env: e}}
+	c := &Machine{env: e, peers: &peers{env: e}, storer: &storer{env: e}}
 	c.fetcher = &fetcher{env: e, peers: c.peers, wants: map[mtc.Hash]*want{}}
 	c.headSigner = &headSigner{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
 	c.comparer = &comparer{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner}
@@ -121,12 +121,12 @@ func newCore(config Config, clock time.Time) *Core {
 }
 
 // Tick sets the time for the events that follow.
-func (c *Core) Tick(clock time.Time) {
+func (c *Machine) Tick(clock time.Time) {
 	c.now, c.clock = c.now.Add(max(0, clock.Sub(c.clock))), clock
 }
 
 // Advance does all that the events so far allow, and returns the effects.
-func (c *Core) Advance() Ready {
+func (c *Machine) Advance() Ready {
 	c.wake = c.now.Add(time.Hour)
 	c.timeLinger()
 	c.sealer.review()
@@ -164,7 +164,7 @@ func (c *Core) Advance() Ready {
 }
 
 // conclude moves on to the next slice, if a quorum has precommitted this one.
-func (c *Core) conclude() bool {
+func (c *Machine) conclude() bool {
 	if c.catchup.leap != nil || c.catchup.awaitsWindow() || len(c.storer.queue) >= maxUnstored {
 		return false
 	}
@@ -177,7 +177,7 @@ func (c *Core) conclude() bool {
 
 // decide records a slice, and moves every part on to the next. Slices are decided in order and
 // each once, and no head is signed before this record of it is synced.
-func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
+func (c *Machine) decide(state *apply.State, outcome *message.Outcome) {
 	c.amender.prove() // The last slice may be a close that was signed within this step.
 	if !c.restoring {
 		// It says which parcels are settled, for as long as their endorsements may last.
@@ -190,7 +190,7 @@ func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 	c.enter(state, outcome.Proof, outcome.Settled)
 }
 
-func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) {
+func (c *Machine) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) {
 	closed := state.Batch() > c.state.Batch()
 	c.state, c.enteredAt = state, c.now
 	c.amender.learn(state.Policy())
@@ -212,7 +212,7 @@ func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) 
 }
 
 // land goes on from a state that the stores have, with no slice before it in memory.
-func (c *Core) land(state *apply.State) {
+func (c *Machine) land(state *apply.State) {
 	c.storer.stored, c.storer.queue, c.storer.closed = state, nil, state.Batch()
 	c.headSigner.heads, c.headSigner.synced, c.headSigner.published = nil, nil, 0
 	c.snapshot = state.Number()
@@ -220,32 +220,32 @@ func (c *Core) land(state *apply.State) {
 }
 
 // Submit gives the door a request that has its key, and the passes of a quorum. An ending needs no check, and comes as passed by all. It ends with one
-// final [Answer]. The core does not store it: after a start, the host submits it again.
-func (c *Core) Submit(r *request.Request, passers policy.Set) { c.door.submit(r, passers) }
+// final [Answer]. The slicer does not store it: after a start, the host submits it again.
+func (c *Machine) Submit(r *request.Request, passers policy.Set) { c.door.submit(r, passers) }
 
 // Passed says that more operators have passed a request.
-func (c *Core) Passed(id request.ID, passers policy.Set) { c.door.passed(id, passers) }
+func (c *Machine) Passed(id request.ID, passers policy.Set) { c.door.passed(id, passers) }
 
 // Withdraw ends the answers to a request, and its packing. A parcel that has left may still get it an entry.
-func (c *Core) Withdraw(id request.ID) { c.door.withdraw(id) }
+func (c *Machine) Withdraw(id request.ID) { c.door.withdraw(id) }
 
 // Amend has the first close that can record an amendment do so. It takes the place of no
 // other that can still be recorded. An error says why it is refused.
-func (c *Core) Amend(a *policy.Amendment) error { return c.amender.offer(a) }
+func (c *Machine) Amend(a *policy.Amendment) error { return c.amender.offer(a) }
 
 // Learn takes the chain of amendments that the operator's public log has.
-func (c *Core) Learn(chain *window.Chain) { c.amender.follow(chain) }
+func (c *Machine) Learn(chain *window.Chain) { c.amender.follow(chain) }
 
 // Disconnected says that a peer's connection has ended.
-func (c *Core) Disconnected(peer int) {
+func (c *Machine) Disconnected(peer int) {
 	if p := c.peers.find(peer); p != nil {
 		p.heard = time.Time{}
 	}
 }
 
 // Done takes a task of an earlier Ready, with its results filled in. A task that
-// has failed stops the core.
-func (c *Core) Done(task Task, err error) {
+// has failed stops the slicer.
+func (c *Machine) Done(task Task, err error) {
 	if _, signing := task.(*Sign); signing && err != nil {
 		err = fmt.Errorf("%w: %w", ErrKey, err)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// clockSlack is how far a front door's clock may be ahead of a checker's.
+// clockSlack is how far a front door's clock may be ahead of a responder's.
 const clockSlack = time.Minute
 
 // ChallengeTime returns how long an operator keeps trying a challenge, given its validator's
@@ -44,8 +44,8 @@ func formerKeys(owner *account.Account, ordering string) []string {
 	return slices.Compact([]string{owner.Changes[len(owner.Changes)-1].Thumbprint, ordering})
 }
 
-// checker is the state of an operator's own checks. It tries each challenge once.
-type checker struct {
+// responder is the state of an operator's own checks. It tries each challenge once.
+type responder struct {
 	trials map[mtc.Hash]*trial
 	// By front door: what it has made this operator store, and its part of trying.
 	spent    [policy.MaxOperator + 1]credit
@@ -71,7 +71,7 @@ type attempt struct {
 // consider answers a front door's request for a challenge, or begins to.
 func (m *Machine) consider(door int, ask Ask) {
 	ask = ask.Hashed(m.Policy)
-	c, id := &m.checker, AuthzID{ask.Order, ask.Name}
+	c, id := &m.responder, AuthzID{ask.Order, ask.Name}
 	t := c.trials[id.Order]
 	if t != nil && id.Name < len(t.byName) && t.byName[id.Name].doors.Has(door) {
 		if t.byName[id.Name].postponed {
@@ -111,7 +111,7 @@ func (m *Machine) consider(door int, ask Ask) {
 }
 
 // begin adds an attempt to an order's trial, which is nil if it has none yet.
-func (c *checker) begin(t *trial, door int, ask *Ask) {
+func (c *responder) begin(t *trial, door int, ask *Ask) {
 	if t == nil {
 		t = &trial{terms: ask.Terms, thumbprint: ask.Thumbprint, byName: make([]attempt, len(ask.Terms.Names))}
 		c.trials[ask.Order] = t
@@ -184,7 +184,7 @@ func isFinding(v request.Verdict) bool {
 
 // Postpone takes the news that a [Check] is past its deadline, and waits for a host that throttles.
 func (m *Machine) Postpone(id AuthzID) {
-	if t := m.checker.trials[id.Order]; t != nil && t.byName[id.Name].doors != 0 {
+	if t := m.responder.trials[id.Order]; t != nil && t.byName[id.Name].doors != 0 {
 		t.byName[id.Name].postponed = true
 		m.sendAll(t.byName[id.Name].doors, Postponed{id})
 	}
@@ -193,13 +193,13 @@ func (m *Machine) Postpone(id AuthzID) {
 // Checked takes the result of a [Check]. A ServerInternal means that this operator
 // could not tell, and does not use up its one try, unless the front door can.
 func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
-	t := m.checker.trials[id.Order]
+	t := m.responder.trials[id.Order]
 	if t == nil || t.byName[id.Name].doors == 0 {
 		return
 	}
 	tried := t.byName[id.Name]
 	t.byName[id.Name] = attempt{}
-	m.checker.inFlight[tried.payer]--
+	m.responder.inFlight[tried.payer]--
 	var result Result
 	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && isFinding(verdict) {
 		result = Result{Tried: true, Verdict: verdict, GivenUp: o.Results[id.Name].GivenUp}
@@ -207,12 +207,12 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 			result.Method = tried.method
 		}
 		m.setResult(o, id.Name, result)
-		m.checker.spent[tried.payer].spend(m.Policy, m.now, len(verdict.Detail))
+		m.responder.spent[tried.payer].spend(m.Policy, m.now, len(verdict.Detail))
 	}
 	for door := range tried.doors.All() {
 		m.answer(door, id, result)
 	}
 	if t.running--; t.running == 0 {
-		delete(m.checker.trials, id.Order)
+		delete(m.responder.trials, id.Order)
 	}
 }

@@ -54,7 +54,7 @@ type account struct {
 	bytes    int       // of those
 }
 
-type checker struct {
+type responder struct {
 	// Rations has the doors' shares of the disk, on which each pass leaves evidence. It may be nil.
 	Rations *ration.Ledger
 
@@ -63,11 +63,11 @@ type checker struct {
 	accounts []*account
 }
 
-func newChecker() checker {
-	return checker{checks: map[request.ID]*Check{}, results: map[request.ID]*result{}}
+func newResponder() responder {
+	return responder{checks: map[request.ID]*Check{}, results: map[request.ID]*result{}}
 }
 
-func (c *checker) account(door int) *account {
+func (c *responder) account(door int) *account {
 	for _, a := range c.accounts {
 		if a.door == door {
 			return a

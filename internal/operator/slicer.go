@@ -16,19 +16,19 @@ import (
 
 const (
 	reopenPause = time.Second
-	// loadPause is how often the core is told of the load. It sends pulses no more often.
+	// loadPause is how often the slicer is told of the load. It sends pulses no more often.
 	loadPause = 100 * time.Millisecond
 )
 
-// A failure is what stopped the core.
+// A failure is what stopped the slicer.
 type failure struct {
 	err error
 	at  time.Time
 }
 
-// runCore runs one life of the core after another. After a failed write nobody knows what is on the
+// runSlicer runs one life of the slicer after another. After a failed write nobody knows what is on the
 // disk, so the next starts as after a crash. It gives up only on a damaged write-ahead log.
-func (o *Operator) runCore(ctx context.Context, start *apply.State) error {
+func (o *Operator) runSlicer(ctx context.Context, start *apply.State) error {
 	for {
 		switch err := o.runHost(ctx, start); {
 		case errors.Is(err, wal.ErrDamaged):
@@ -69,14 +69,14 @@ func (o *Operator) runHost(ctx context.Context, start *apply.State) error {
 	}
 	o.origins.Store(h.Origins())
 	o.host.Store(h)
-	o.issuing.Attach(func(f func(issuance.Core)) { h.Do(func(c *slicer.Core) { f(c) }) })
+	o.issuing.Attach(func(f func(issuance.Slicer)) { h.Do(func(c *slicer.Machine) { f(c) }) })
 	defer o.issuing.Attach(nil)
 	defer o.host.Store(nil)
 	defer o.standing.Store(nil)
 	return h.Run(ctx)
 }
 
-// view returns where the core stands. One that is not open is recovering.
+// view returns where the slicer stands. One that is not open is recovering.
 func (o *Operator) view() *slicehost.View {
 	if v := o.standing.Load(); v != nil {
 		return v
@@ -84,7 +84,7 @@ func (o *Operator) view() *slicehost.View {
 	return &slicehost.View{Summary: slicer.Summary{Policy: o.Newest(), Recovering: true}}
 }
 
-// Summary returns where the core stands.
+// Summary returns where the slicer stands.
 func (o *Operator) Summary() slicer.Summary { return o.view().Summary }
 
 // Changed implements frontdoor.Issuer.
@@ -93,7 +93,7 @@ func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 // Closed returns an *api.RetryError while the front doors can get nothing issued.
 func (o *Operator) Closed() error { return o.view().Closed() }
 
-// ready returns the core's host, once it may answer clients.
+// ready returns the slicer's host, once it may answer clients.
 func (o *Operator) ready() (*slicehost.Host, error) {
 	h := o.host.Load()
 	if h == nil || h.View().Recovering {
@@ -102,9 +102,9 @@ func (o *Operator) ready() (*slicehost.Host, error) {
 	return h, nil
 }
 
-// followCore passes on what the core's steps bring, and tells the core of the load, until ctx ends. It takes
-// the locks that clients contend for, so that the core's loop takes none.
-func (o *Operator) followCore(ctx context.Context) error {
+// followSlicer passes on what the slicer's steps bring, and tells the slicer of the load, until ctx ends. It takes
+// the locks that clients contend for, so that the slicer's loop takes none.
+func (o *Operator) followSlicer(ctx context.Context) error {
 	old, loads := o.view(), time.Tick(loadPause)
 	for {
 		select {
@@ -112,7 +112,7 @@ func (o *Operator) followCore(ctx context.Context) error {
 			return nil
 		case <-loads:
 			if h, load := o.host.Load(), o.load(); h != nil {
-				h.Do(func(c *slicer.Core) { c.SetLoad(load) })
+				h.Do(func(c *slicer.Machine) { c.SetLoad(load) })
 			}
 		case <-o.issuing.Stepped():
 			now := o.view()
@@ -124,7 +124,7 @@ func (o *Operator) followCore(ctx context.Context) error {
 }
 
 func (o *Operator) follow(old, now *slicehost.View) {
-	if now.At.IsZero() { // The core is closed.
+	if now.At.IsZero() { // The slicer is closed.
 		o.desk.Update(slicer.Summary{})
 	} else {
 		o.desk.Update(now.Summary)
@@ -156,7 +156,7 @@ func (o *Operator) notePublished(batch uint64) {
 	o.log.Info("published", "batch", batch, "entries", w.Head().Size(), "signers", w.Signers(), "after_close", afterClose.Round(time.Millisecond))
 }
 
-// inbox takes the core's messages, and drops those that come while it is not open.
+// inbox takes the slicer's messages, and drops those that come while it is not open.
 type inbox struct{ *Operator }
 
 func (in inbox) Receive(from int, raw []byte) {

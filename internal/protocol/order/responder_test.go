@@ -22,13 +22,13 @@ func (c *cast) draft(key *ordertest.Key, random byte) order.Terms {
 }
 
 // ask returns what an operator does when another asks it for a challenge.
-func (c *cast) ask(door, checker int, terms order.Terms, name int) order.Ready {
-	m := c.operators[checker].machine
+func (c *cast) ask(door, responder int, terms order.Terms, name int) order.Ready {
+	m := c.operators[responder].machine
 	m.Receive(door, order.Ask{Terms: terms, Name: name, Method: request.DNS01})
 	return m.Ready()
 }
 
-func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
+func TestResponderTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	c, closed := newCast(), ordertest.NewKey("closed")
 	old := c.draft(c.key, 0)
 	for range c.policy.Lifetime {

@@ -23,9 +23,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A core stands in for one life of an operator's. It has the real desks decide by the real rules,
+// A machine stands in for one life of an operator's slicer. It has the real desks decide by the real rules,
 // and enters what a quorum says yes to in the world's one log.
-type core struct {
+type machine struct {
 	*world
 	door    int
 	life    context.Context
@@ -37,14 +37,14 @@ type core struct {
 	delivering sync.Mutex
 }
 
-// attached returns the table that the core works for.
-func (c *core) attached() *issuance.Table {
+// attached returns the table that the slicer works for.
+func (c *machine) attached() *issuance.Table {
 	c.table, c.pursued = issuance.New(), map[request.ID]func(){}
-	c.table.Attach(func(f func(issuance.Core)) { f(c) })
+	c.table.Attach(func(f func(issuance.Slicer)) { f(c) })
 	return c.table
 }
 
-func (c *core) Submit(r *request.Request, passers policy.Set) {
+func (c *machine) Submit(r *request.Request, passers policy.Set) {
 	it := seal.Item{Request: must(request.Parse(r.Append(nil))), ID: r.ID(c.policy)}
 	if c.Passed(it.ID, passers); c.pursued[it.ID] != nil {
 		return
@@ -62,7 +62,7 @@ func (c *core) Submit(r *request.Request, passers policy.Set) {
 	})
 }
 
-func (c *core) Withdraw(id request.ID) {
+func (c *machine) Withdraw(id request.ID) {
 	if cancel := c.pursued[id]; cancel != nil {
 		cancel()
 		delete(c.pursued, id)
@@ -71,14 +71,14 @@ func (c *core) Withdraw(id request.ID) {
 
 func (*world) Acknowledged() {}
 
-func (c *core) Passed(id request.ID, passers policy.Set) { c.passersOf(id).Or(uint64(passers)) }
+func (c *machine) Passed(id request.ID, passers policy.Set) { c.passersOf(id).Or(uint64(passers)) }
 
-func (c *core) passersOf(id request.ID) *atomic.Uint64 {
+func (c *machine) passersOf(id request.ID) *atomic.Uint64 {
 	set, _ := c.passers.LoadOrStore(id, new(atomic.Uint64))
 	return set.(*atomic.Uint64)
 }
 
-func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer)) {
+func (c *machine) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer)) {
 	var reasons []slicer.Reason
 	for rest := time.Millisecond; pace.For(ctx, rest); rest = min(max(2*rest, time.Second/8), 8*time.Second) {
 		self, batch := c.operator(c.door), order.NextBatch(c)
@@ -108,7 +108,7 @@ func (c *core) pursue(ctx context.Context, it seal.Item, news func(slicer.Answer
 	}
 }
 
-// release does what the other operators' cores do when an order is complete.
+// release does what the other operators' slicers do when an order is complete.
 func (w *world) release(order mtc.Hash) {
 	for n := range w.policy.Members().All() {
 		if o := w.operator(n); o != nil {
@@ -201,7 +201,7 @@ func (w *world) isRefusing() (refusing bool) {
 	return refusing
 }
 
-// refuse has the cores do nothing at so many of their next tries.
+// refuse has the slicers do nothing at so many of their next tries.
 func (w *world) refuse(tries int) { w.locked(func() { w.refusals = tries }) }
 
 func (w *world) statusOf(id request.ID) (status *api.Status) {
@@ -213,7 +213,7 @@ func (w *world) statusOf(id request.ID) (status *api.Status) {
 	return status
 }
 
-func (c *core) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
+func (c *machine) Logged(ctx context.Context, id request.ID) (*api.Status, error) {
 	if own, ok := c.ownStatuses.Load(c.door); ok {
 		return own.(*api.Status), nil
 	}
