@@ -75,7 +75,7 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // caller's own solvers. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
 	ctx = withFloor(ctx, max(c.policy.Period/patiencesPerPeriod, 2*time.Second))
-	ctx = withHeld(ctx, orders)
+	ctx = withLeastAfter(ctx, orders)
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {

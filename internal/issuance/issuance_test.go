@@ -42,7 +42,7 @@ func TestARecordOutlivesTheSlicerAndServesEachCallerOnce(t *testing.T) {
 	reopen()
 	answer(slicer.Sealed, slicer.Included)
 	machine := reopen()
-	if withdraw(); machine.Summary().Held.Requests != 1 {
+	if withdraw(); machine.Summary().Footprint.Requests != 1 {
 		t.Fatal("the new slicer lacks a request that a caller still wants")
 	}
 	issue(2)
@@ -51,7 +51,7 @@ func TestARecordOutlivesTheSlicerAndServesEachCallerOnce(t *testing.T) {
 	if !slices.Equal(heard[0], all) || !slices.Equal(heard[1], all[:2]) || !slices.Equal(heard[2], all[1:]) {
 		t.Errorf("the callers heard %v", heard)
 	}
-	if issue(0)(); len(ts.open) > 0 || machine.Summary().Held.Requests > 0 {
+	if issue(0)(); len(ts.open) > 0 || machine.Summary().Footprint.Requests > 0 {
 		t.Error("a request that nobody wants is kept")
 	}
 }

@@ -2,11 +2,11 @@ package limit
 
 import "sync"
 
-// Held is how much each party holds. One that holds nothing takes no memory.
-type Held[K comparable] map[K]int64
+// Usage is how much each party holds. One that holds nothing takes no memory.
+type Usage[K comparable] map[K]int64
 
 // Add changes what a party holds.
-func (h Held[K]) Add(party K, n int64) {
+func (h Usage[K]) Add(party K, n int64) {
 	if h[party] += n; h[party] == 0 {
 		delete(h, party)
 	}
@@ -22,7 +22,7 @@ type Room[K comparable] struct {
 
 	mu   sync.Mutex
 	used int64
-	held Held[K]
+	held Usage[K]
 }
 
 // Take gives a party n more until it calls release, once. It returns nil if there is no room, or the party would hold over most.
@@ -45,7 +45,7 @@ func (r *Room[K]) Enter(party K, row *Row) (release func()) { return r.Take(part
 
 func (r *Room[K]) add(party K, n int64) {
 	if r.held == nil {
-		r.held = Held[K]{}
+		r.held = Usage[K]{}
 	}
 	r.used += n
 	r.held.Add(party, n)

@@ -20,45 +20,45 @@ var (
 
 // For readers and strangers.
 var (
-	LastPolls = held("long polls of the log, once three quarters of `waiters` are held", Address, 4)
+	LastPolls = atOnce("long polls of the log, once three quarters of `waiters` are held", Address, 4)
 	// A hint or a look-up costs a few milliseconds, so each of these is a small share of one core.
 	Hints         = perSecond("hints from the index of names", Everyone, 20, 100)
 	LookUps       = perSecond("look-ups on the status page", Everyone, 20, 100)
 	SearchBundles = perSecond("bundles searched for the status page", Everyone, 2_000, 360_000) // a full window at once
 	// An honest handshake takes 3 kB, and TLS itself would buffer a hundred times that.
-	Handshake = held("bytes of a handshake at the peers' or the workers' port", Connection, 16<<10)
+	Handshake = atOnce("bytes of a handshake at the peers' or the workers' port", Connection, 16<<10)
 )
 
 // For sites and owners.
 var (
-	Visits = held("bytes of memory for what sites send", Everyone, 512<<20)
+	Visits = atOnce("bytes of memory for what sites send", Everyone, 512<<20)
 	// An owner whose rejection has gone sends its request again.
-	Rejections = held("bytes of rejections that a door remembers", Everyone, 64<<20)
+	Rejections = atOnce("bytes of rejections that a door remembers", Everyone, 64<<20)
 )
 
 // For other operators, any of which may be lying.
 var (
-	NativeChecks = held("bytes of native requests that are being checked", Door, 96<<20)
+	NativeChecks = atOnce("bytes of native requests that are being checked", Door, 96<<20)
 	// These have a room of their own, which no site can keep full.
-	NativeRevocations = held("bytes of revocations with no challenge that are being checked", Door, 16<<20)
+	NativeRevocations = atOnce("bytes of revocations with no challenge that are being checked", Door, 16<<20)
 	// That is a quarter of a million passes. One that goes too soon costs another check.
-	NativeResults = held("bytes of the results of those checks", Door, 48<<20)
+	NativeResults = atOnce("bytes of the results of those checks", Door, 48<<20)
 	// Past these two, the peer's stream waits.
-	SliceInbox = held("bytes of messages that wait for the slices, of each of two classes", Peer, 32<<20)
-	OrderInbox = held("bytes of messages that wait for the ACME orders", Peer, 4<<20)
+	SliceInbox = atOnce("bytes of messages that wait for the slices, of each of two classes", Peer, 32<<20)
+	OrderInbox = atOnce("bytes of messages that wait for the ACME orders", Peer, 4<<20)
 	// Past these two, messages are dropped. They are four and two of the largest.
-	BulkOutbox = held("bytes of parcels and pages that wait to be sent", Peer, 64<<20)
-	Outbox     = held("bytes that wait to be sent on each of the other three streams", Peer, 16<<20)
+	BulkOutbox = atOnce("bytes of parcels and pages that wait to be sent", Peer, 64<<20)
+	Outbox     = atOnce("bytes that wait to be sent on each of the other three streams", Peer, 16<<20)
 )
 
 // For all the processes that share a worker's credential.
 var (
 	// That allows for a link that has not been found dead yet, and for an upgrade.
-	WorkerLinks = held("links in each role", Worker, 4)
+	WorkerLinks = atOnce("links in each role", Worker, 4)
 	// A process has up to four, and each may buffer 4 MiB.
-	WorkerConnections = held("connections", Worker, 8*WorkerLinks.Most)
+	WorkerConnections = atOnce("connections", Worker, 8*WorkerLinks.Most)
 	// They are links, greetings and mistakes.
-	WorkerCalls = held("open calls that are no client's", Worker, 8*WorkerLinks.Most)
+	WorkerCalls = atOnce("open calls that are no client's", Worker, 8*WorkerLinks.Most)
 )
 
 // ACME has the rows of the first group, and others the rest.
@@ -72,7 +72,7 @@ func perSecond(counts string, each Party, refill, most int) *Row {
 	return list(&others, Row{Counts: counts, Each: each, Most: most, Refill: refill, Per: time.Second})
 }
 
-func held(counts string, each Party, most int) *Row {
+func atOnce(counts string, each Party, most int) *Row {
 	return list(&others, Row{Counts: counts, Each: each, Most: most})
 }
 

@@ -66,11 +66,11 @@ type budget struct {
 	mu      sync.Mutex
 	size    int64
 	used    int64
-	held    limit.Held[source.Source]
-	answers limit.Held[source.Source] // the part of held that is large answers
-	waiting list.List                 // of *conn: those that wait for their clients, longest first
-	resting list.List                 // of *conn: those that wait for their next call in a reserved place, and are not cut off
-	idle    int64                     // the part of used that both hold
+	held    limit.Usage[source.Source]
+	answers limit.Usage[source.Source] // the part of held that is large answers
+	waiting list.List                  // of *conn: those that wait for their clients, longest first
+	resting list.List                  // of *conn: those that wait for their next call in a reserved place, and are not cut off
+	idle    int64                      // the part of used that both hold
 
 	reserved int64 // places, also of connections whose answer is on its way
 
@@ -78,7 +78,7 @@ type budget struct {
 }
 
 func emptyBudget(size, connCost, parkedCost int64) *budget {
-	return &budget{files: files.OfProcess(), shared: func() Shared { return Shared{} }, size: size, connCost: connCost, parkedCost: parkedCost, held: limit.Held[source.Source]{}, answers: limit.Held[source.Source]{}}
+	return &budget{files: files.OfProcess(), shared: func() Shared { return Shared{} }, size: size, connCost: connCost, parkedCost: parkedCost, held: limit.Usage[source.Source]{}, answers: limit.Usage[source.Source]{}}
 }
 
 // newBudget returns the budget of a listener's connections.

@@ -50,7 +50,7 @@ type Draft struct {
 
 // Make returns the decision, with no approvals.
 func (d Draft) Make(p *policy.Policy) (decision *request.Decision, refusal error) {
-	err := readData(p, d.Data, func(h *held) error {
+	err := readData(p, d.Data, func(h *storedLog) error {
 		if decision, refusal = d.from(h); decision != nil {
 			decision.Reason = d.Reason
 		}
@@ -59,7 +59,7 @@ func (d Draft) Make(p *policy.Policy) (decision *request.Decision, refusal error
 	return decision, cmp.Or(err, refusal)
 }
 
-func (d Draft) from(h *held) (*request.Decision, error) {
+func (d Draft) from(h *storedLog) (*request.Decision, error) {
 	list, err := d.read(h)
 	if err != nil {
 		return nil, err
@@ -102,7 +102,7 @@ func (d Draft) notice(p *policy.Policy, list *revocation.List) (*request.Decisio
 	return &request.Decision{List: list, RenewFrom: from, RenewBy: from.Add(time.Duration(batches) * p.Period)}, nil
 }
 
-func (d Draft) read(h *held) (*revocation.List, error) {
+func (d Draft) read(h *storedLog) (*revocation.List, error) {
 	batches, err := parseRanges(d.Batches)
 	if err != nil {
 		return nil, fmt.Errorf("--batch: %w", err)
@@ -187,7 +187,7 @@ func parseRanges(words []string) (ranges []revocation.Range, _ error) {
 }
 
 // addReentries is [held.withRepeats], with notes.
-func (d Draft) addReentries(h *held, list *revocation.List) *revocation.List {
+func (d Draft) addReentries(h *storedLog, list *revocation.List) *revocation.List {
 	whole := h.withRepeats(list)
 	if added := whole.Count() - list.Count(); added > 0 {
 		_, _ = fmt.Fprintf(d.Notes, "Added %d other entries of the same requests.\n", added)

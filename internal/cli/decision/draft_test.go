@@ -18,7 +18,7 @@ func TestADecisionListsAKeysNegatedPoint(t *testing.T) {
 	logtest.Must(t, err)
 	path := filepath.Join(t.TempDir(), "key.pem")
 	logtest.Must(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: spki}), 0o600))
-	list, err := Draft{KeyFiles: []string{path}}.read(new(held))
+	list, err := Draft{KeyFiles: []string{path}}.read(new(storedLog))
 	logtest.Must(t, err)
 	if len(list.Keys()) != 2 || !list.HasKey(sha256.Sum256(revocation.Negated(spki))) {
 		t.Errorf("it lists %v", list.Keys())

@@ -31,7 +31,7 @@ type Entry struct {
 // ReadEntry reads a data directory, which may be in use.
 func ReadEntry(p *policy.Policy, data string, index uint64) (*Entry, error) {
 	e, refusal := new(Entry), error(nil)
-	err := readData(p, data, func(h *held) (err error) {
+	err := readData(p, data, func(h *storedLog) (err error) {
 		i := slices.IndexFunc(h.batches, func(b revocation.Range) bool { return b.Start <= index && index < b.End })
 		if i < 0 {
 			refusal = fmt.Errorf("this operator has no live entry %d: it has expired, or is in no batch up to %d", index, h.open())

@@ -72,7 +72,7 @@ func (q Search) Run(ctx context.Context, p *policy.Policy) error {
 		s.challenges = newChallenges(dir.Observations, q.Methods, int(p.Lifetime)+3)
 	}
 	var refusal error
-	err := readData(p, q.Data, func(h *held) error {
+	err := readData(p, q.Data, func(h *storedLog) error {
 		if s.matcher == nil {
 			if s.matcher, refusal = q.matcher(h.store.Policy(), accounts); refusal != nil {
 				return nil //nolint:nilerr // Opening the directory again would not help.
@@ -99,7 +99,7 @@ func (q Search) Run(ctx context.Context, p *policy.Policy) error {
 }
 
 // choose turns the times into indexes.
-func (s *scan) choose(h *held) {
+func (s *scan) choose(h *storedLog) {
 	s.span = revocation.Range{Start: h.batches[0].Start, End: h.batch(h.open()).End}
 	exactFrom, exactTo := true, true
 	if !s.From.IsZero() {
@@ -119,7 +119,7 @@ func (s *scan) choose(h *held) {
 	}
 }
 
-func (s *scan) readAll(ctx context.Context, h *held) error {
+func (s *scan) readAll(ctx context.Context, h *storedLog) error {
 	var reading []chan *part
 	defer func() {
 		for _, late := range reading {
@@ -152,7 +152,7 @@ func (s *scan) readAll(ctx context.Context, h *held) error {
 	return nil
 }
 
-func (s *scan) read(h *held, p *part) error {
+func (s *scan) read(h *storedLog, p *part) error {
 	p.unknown = p.End - p.Start
 	for tile := p.Start / bundle.Width; tile*bundle.Width < p.End; tile++ {
 		records, err := h.origins.RecordsBefore(min(h.batch(p.batch).End, (tile+1)*bundle.Width))

@@ -54,7 +54,7 @@ type namedEntry struct {
 // Sites says whose certificates a decision covers, and how many of them have renewed, by the
 // log in an operator's data directory. With all, it spells out every entry.
 func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (report string, _ error) {
-	err := readData(p, data, func(h *held) error {
+	err := readData(p, data, func(h *storedLog) error {
 		if size := h.batch(h.open()).End; d.List.End() > size {
 			return fmt.Errorf("cannot tell what the decision covers: it names index %d, and the log in %s lacks all from %d on; if that operator is behind, let it catch up", d.List.End()-1, data, size)
 		}
@@ -86,7 +86,7 @@ func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (report
 }
 
 // noticeFor returns the notice that has asked for the renewal of a decision's entries, or nil.
-func noticeFor(d *request.Decision, h *held, data string) *request.Decision {
+func noticeFor(d *request.Decision, h *storedLog, data string) *request.Decision {
 	if d.IsNotice() {
 		return d
 	}
@@ -116,7 +116,7 @@ func (a *accounts) of(index uint64) (_ []byte, err error) {
 	return nil, err
 }
 
-func (c *census) readOpen(h *held) error {
+func (c *census) readOpen(h *storedLog) error {
 	for open := h.batch(h.open()); open.Start < open.End; open.Start++ {
 		record, err := h.origins.RequestOf(open.Start)
 		if err != nil {

@@ -30,8 +30,8 @@ func (r *run) auditMemory(l *life) {
 			r.count("steps at a door's budget")
 		}
 	}
-	if l.summary.Held.Heads > maxHeads {
-		r.violate("bounded", "operator %d holds %+v", l.number, l.summary.Held)
+	if l.summary.Footprint.Heads > maxHeads {
+		r.violate("bounded", "operator %d holds %+v", l.number, l.summary.Footprint)
 	}
 	if l.forgetful && !l.summary.Forgetful {
 		r.violate("recovery", "operator %d has lost its disk, and trusts itself after %d slices that were proposed since", l.number, l.redeemed)
@@ -44,7 +44,7 @@ func (r *run) leftovers() string {
 		return ""
 	}
 	for _, p := range r.serving() {
-		held := p.life.summary.Held
+		held := p.life.summary.Footprint
 		if r.policy.Period > time.Minute {
 			held.Parcels = 0 // A few that nobody has sealed may wait for the close.
 		}

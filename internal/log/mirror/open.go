@@ -110,8 +110,8 @@ func (c *openCopy) copySlice(ctx context.Context, slice *window.SignedSlice, bef
 	return local(c.store.PublishSlice(slice))
 }
 
-// held returns how many of a batch's entries the open batch has.
-func (c *openCopy) held(b *logclient.Batch) uint64 {
+// copied returns how many of a batch's entries the open batch has.
+func (c *openCopy) copied(b *logclient.Batch) uint64 {
 	if batch, log, ok := c.into.Head(); ok && batch == b.Number {
 		return min(log.End, b.Head.End) - b.Head.Start
 	}
@@ -121,7 +121,7 @@ func (c *openCopy) held(b *logclient.Batch) uint64 {
 // finish closes a batch in place, if most of it came while it was open, and reports whether it has. Otherwise
 // the batch must be copied into a new file. c may be nil.
 func (c *openCopy) finish(ctx context.Context, b *logclient.Batch) bool {
-	if c == nil || c.held(b) <= b.Head.Size()/2 || !c.writing.TryLock() { // A source that stalls may be holding that.
+	if c == nil || c.copied(b) <= b.Head.Size()/2 || !c.writing.TryLock() { // A source that stalls may be holding that.
 		return false
 	}
 	defer c.writing.Unlock()
@@ -155,7 +155,7 @@ func (f *Follower) checkOpen(ctx context.Context, b *logclient.Batch) error {
 
 // extend stores the bundles that the store lacks, in order.
 func (c *openCopy) extend(ctx context.Context, b *logclient.Batch, before mtc.Edge, n need) (err error) {
-	held := c.held(b)
+	held := c.copied(b)
 	a := &appender{openCopy: c, batch: b, next: int(held / bundle.Width), begun: held%bundle.Width > 0}
 	a.after = before.Open().AppendBundles(b.Outline.Full[:a.next]...)
 	for err == nil && a.next < bundle.Count(b.Head) {

@@ -188,7 +188,7 @@ func TestAParcelThatIsGivenUpCostsNoSlices(t *testing.T) {
 	c := newCast(t, hourly, 4)
 	c.op(3).refuses, c.op(4).refuses = notYet("not yet"), notYet("not yet")
 	c.op(1).submit(c.request())
-	if c.wait(2 * time.Minute); c.op(2).summary().Applied != 0 || c.op(2).summary().Held.Parcels == 0 {
+	if c.wait(2 * time.Minute); c.op(2).summary().Applied != 0 || c.op(2).summary().Footprint.Parcels == 0 {
 		t.Errorf("got %+v", c.op(2).summary())
 	}
 }
@@ -199,7 +199,7 @@ func TestAParcelWithNoYesIsNotStored(t *testing.T) {
 	c.lose = dropping(everyone, set(1), message.SliceReply)
 	c.op(1).submit(c.request())
 	c.wait(500 * time.Millisecond)
-	if six, seven := len(c.op(6).wal), len(c.op(7).wal); six != 1 || seven != 0 || c.op(7).summary().Held.Parcels != 0 {
+	if six, seven := len(c.op(6).wal), len(c.op(7).wal); six != 1 || seven != 0 || c.op(7).summary().Footprint.Parcels != 0 {
 		t.Errorf("one that said yes has %d writes, and one that said no has %d", six, seven)
 	}
 }

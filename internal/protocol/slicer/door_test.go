@@ -77,8 +77,8 @@ func TestAnEntryThatStaysShortNamesWhoIsMissing(t *testing.T) {
 	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
 	id := c.op(1).submit(c.request())
 	answer := c.expect(id, 6*c.founding.Period, Stranded)
-	if answer.Missing != set(5) || c.op(1).summary().Held.Requests != 0 {
-		t.Errorf("missing are %v, and the door holds %+v", answer.Missing, c.op(1).summary().Held)
+	if answer.Missing != set(5) || c.op(1).summary().Footprint.Requests != 0 {
+		t.Errorf("missing are %v, and the door holds %+v", answer.Missing, c.op(1).summary().Footprint)
 	}
 }
 

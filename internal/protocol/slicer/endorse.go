@@ -21,7 +21,7 @@ type endorser struct {
 	headSigner *headSigner
 	pool       *pool
 
-	queue []*held
+	queue []*pooled
 	busy  policy.Set // the doors whose parcels a task has
 	own   func(*message.Reply)
 	waste waste
@@ -63,14 +63,14 @@ func (e *endorser) putOff(c *seal.Parcel, why string) {
 
 // examine starts a task for each door that has parcels waiting, once the stores can answer for the open batch.
 func (e *endorser) examine() {
-	e.queue = slices.DeleteFunc(e.queue, func(h *held) bool { return e.pool.byName[h.Name] != h })
+	e.queue = slices.DeleteFunc(e.queue, func(h *pooled) bool { return e.pool.byName[h.Name] != h })
 	if !e.peers.acts() || !e.storer.isOpen() {
 		return
 	}
 	for door := range (e.inForce().Members() &^ e.busy).All() {
 		t, count := &Examine{Policy: e.newest, Clock: e.clock, Slice: e.storer.stored.Number(), Endings: e.storer.stored.Endings().Count, synced: e.headSigner.synced}, 0
 		t.OnlyHeld, t.date = e.isFirst() && e.isLate(), e.endorsementDate(e.clock)
-		e.queue = slices.DeleteFunc(e.queue, func(h *held) bool {
+		e.queue = slices.DeleteFunc(e.queue, func(h *pooled) bool {
 			if h.Door != door || h.Batch != e.state.Batch() || count >= maxExamined {
 				return false
 			}
@@ -111,7 +111,7 @@ func (e *endorser) examined(t *Examine) {
 		e.promised = true
 		e.reply(c, t.Verdicts[i], seal.Endorse(e.newest, c.Ref, e.Self, yes, t.Slice, t.date, e.signer()))
 	}
-	e.pool.drop(func(h *held) bool { return refused[h.Name] && h.seal == nil && h.written == 0 })
+	e.pool.drop(func(h *pooled) bool { return refused[h.Name] && h.seal == nil && h.written == 0 })
 }
 
 func (e *endorser) reply(c *seal.Parcel, verdicts []request.Verdict, endorsement *seal.Endorsement) {

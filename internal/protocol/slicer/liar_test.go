@@ -125,7 +125,7 @@ func TestADoorCannotHaveJunkWrittenWithoutEnd(t *testing.T) {
 		a.wal = nil
 		a.event(func(machine *Machine) { machine.Receive(4, &message.Message{Body: &next}) })
 		c.settle()
-		a.machine.pool.drop(func(*held) bool { return true })
+		a.machine.pool.drop(func(*pooled) bool { return true })
 		return len(a.wal) > 0
 	}
 	for writes() {

@@ -106,7 +106,7 @@ func newMachine(config Config, clock time.Time) *Machine {
 	c.headSigner = &headSigner{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
 	c.comparer = &comparer{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner}
 	c.amender = &amender{env: e, peers: c.peers, fetcher: c.fetcher, headSigner: c.headSigner, chain: window.NewChain(config.Policy)}
-	c.pool = &pool{env: e, peers: c.peers, fetcher: c.fetcher, byName: map[mtc.Hash]*held{}, charged: map[int]int{}, settled: map[mtc.Hash]uint64{}}
+	c.pool = &pool{env: e, peers: c.peers, fetcher: c.fetcher, byName: map[mtc.Hash]*pooled{}, charged: map[int]int{}, settled: map[mtc.Hash]uint64{}}
 	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, headSigner: c.headSigner, pool: c.pool}
 	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, headSigner: c.headSigner, pool: c.pool, amender: c.amender}
 	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, headSigner: c.headSigner, amender: c.amender}

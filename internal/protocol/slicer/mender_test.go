@@ -80,7 +80,7 @@ func TestTheNextOperatorMendsTheOrderOfADeadDoor(t *testing.T) {
 	c.expectEntries(id, time.Minute, 1, 3)
 	for _, a := range c.actors[2:] {
 		if len(c.answers) > 0 || len(a.machine.mender.keptOrders)+len(a.machine.door.tickets)+len(a.keptOrders) > 0 {
-			t.Errorf("operator %d holds %+v, and the answers are %v", a.number, a.summary().Held, c.answers)
+			t.Errorf("operator %d holds %+v, and the answers are %v", a.number, a.summary().Footprint, c.answers)
 		}
 	}
 	c.op(4).certificate(c.expect(c.op(4).submit(order), time.Second, Complete))

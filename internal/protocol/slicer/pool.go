@@ -31,16 +31,16 @@ type pool struct {
 	peers   *peers
 	fetcher *fetcher
 
-	all     []*held // as they came
-	byName  map[mtc.Hash]*held
+	all     []*pooled // as they came
+	byName  map[mtc.Hash]*pooled
 	charged map[int]int         // by door
 	settled map[mtc.Hash]uint64 // parcels of recent slices, with the slice
 	// leftOut has, by door, the operators that its latest seal lacks.
 	leftOut [policy.MaxOperator + 1]policy.Set
 }
 
-// held is a parcel, or what is known of it.
-type held struct {
+// pooled is a parcel, or what is known of it.
+type pooled struct {
 	seal.Ref
 	parcel *seal.Parcel // nil while it is being fetched; it may be folded
 	seal   *seal.Seal
@@ -56,24 +56,24 @@ type held struct {
 }
 
 // hold makes room for a parcel, if its door then has at most limit bytes here.
-func (p *pool) hold(ref seal.Ref, limit int) *held {
+func (p *pool) hold(ref seal.Ref, limit int) *pooled {
 	h := p.byName[ref.Name]
 	if h == nil && p.charged[ref.Door]+cost(ref) <= limit {
-		h = &held{Ref: ref, since: p.now}
+		h = &pooled{Ref: ref, since: p.now}
 		p.all, p.byName[ref.Name] = append(p.all, h), h
 		p.charged[ref.Door] += cost(ref)
 	}
 	return h
 }
 
-func (p *pool) fill(h *held, c *seal.Parcel) {
+func (p *pool) fill(h *pooled, c *seal.Parcel) {
 	if h.parcel = c; p.charged[c.Door] > unfolded && c.Door != p.Self {
 		h.parcel = c.Folded()
 	}
 }
 
 // pin is hold for what has a limit of its own: a proposal's parcels, and this door's.
-func (p *pool) pin(ref seal.Ref) *held { return p.hold(ref, math.MaxInt) }
+func (p *pool) pin(ref seal.Ref) *pooled { return p.hold(ref, math.MaxInt) }
 
 // isCurrent reports whether a slice may yet list a parcel. Its door may be a moment ahead, in the next batch.
 func (p *pool) isCurrent(ref seal.Ref) bool {
@@ -85,7 +85,7 @@ func (p *pool) isCurrent(ref seal.Ref) bool {
 func (p *pool) lapse() uint64 { return p.state.Number() + p.newest.Lapse() }
 
 // keep has a parcel on disk, and in memory, up to a slice.
-func (p *pool) keep(h *held, until uint64) {
+func (p *pool) keep(h *pooled, until uint64) {
 	if h.until = max(h.until, until); h.written < until {
 		h.written = until
 		p.write(until, h.Name, frame(message.SliceParcel, h.parcel))
@@ -109,7 +109,7 @@ func (p *pool) receiveSeal(from int, s *seal.Seal) {
 	}
 }
 
-func (p *pool) forward(h *held, to policy.Set) {
+func (p *pool) forward(h *pooled, to policy.Set) {
 	if to &= h.untold; to != 0 {
 		h.untold &^= to
 		p.relay(to, frame(message.SliceSeal, h.seal))
@@ -138,7 +138,7 @@ func (p *pool) spentBytes(seals []*seal.Seal) (size int) {
 }
 
 // parcelOf returns the parcel of a seal that a proposal lists, or sets out to fetch it.
-func (p *pool) parcelOf(s *seal.Seal) *held {
+func (p *pool) parcelOf(s *seal.Seal) *pooled {
 	h := p.pin(s.Parcel)
 	h.listedAt = p.now
 	if h.until = max(h.until, p.next()); h.parcel == nil {
@@ -176,7 +176,7 @@ func (p *pool) settle(names []mtc.Hash, replayed bool) {
 		p.settled[name] = p.state.Number()
 	}
 	maps.DeleteFunc(p.settled, func(_ mtc.Hash, slice uint64) bool { return slice+p.newest.Lapse() < p.next() })
-	p.drop(func(h *held) bool {
+	p.drop(func(h *pooled) bool {
 		if h.seal != nil && (replayed || !p.isLive(h.seal)) {
 			h.seal = nil
 		}
@@ -184,8 +184,8 @@ func (p *pool) settle(names []mtc.Hash, replayed bool) {
 	})
 }
 
-func (p *pool) drop(spent func(*held) bool) {
-	p.all = slices.DeleteFunc(p.all, func(h *held) bool {
+func (p *pool) drop(spent func(*pooled) bool) {
+	p.all = slices.DeleteFunc(p.all, func(h *pooled) bool {
 		if !spent(h) {
 			return false
 		}
@@ -228,7 +228,7 @@ func (p *pool) laggards() (set policy.Set) {
 // isWaiting reports whether only further slices can help: a seal has been here for longer than one
 // takes to be listed, or parcels that were never sealed are using up a door's budget until they lapse.
 func (p *pool) isWaiting() bool {
-	i := slices.IndexFunc(p.all, func(h *held) bool {
+	i := slices.IndexFunc(p.all, func(h *pooled) bool {
 		return h.Batch == p.state.Batch() && (h.seal != nil || p.charged[h.Door] > Budget/4)
 	})
 	return i >= 0 && p.due(p.all[i].since.Add(2*p.tick+firstWait))

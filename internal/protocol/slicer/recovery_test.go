@@ -82,7 +82,7 @@ func TestNothingGrowsWithTheNumberOfSlices(t *testing.T) {
 			sizes[i] = max(sizes[i], len(c.op(2).wal))
 		}
 	}
-	if held := c.op(2).summary().Held; sizes[2] > sizes[1]*11/10 || held.Heads > lateSlices+2 || held.Settled > int(c.founding.Lapse()) {
+	if held := c.op(2).summary().Footprint; sizes[2] > sizes[1]*11/10 || held.Heads > lateSlices+2 || held.Settled > int(c.founding.Lapse()) {
 		t.Errorf("the write-ahead log had %v writes, and the slicer holds %+v", sizes, held)
 	}
 
@@ -109,10 +109,10 @@ func TestASnapshotLeavesNoLapsedParcelAndEverySettledOnesName(t *testing.T) {
 			t.Fatalf("it has a parcel that lapsed with slice %d, and a snapshot of slice %d", w.Until, a.machine.snapshot)
 		}
 	}
-	settled := a.summary().Held.Settled
+	settled := a.summary().Footprint.Settled
 	a.crash()
-	if a.boot(); a.summary().Held.Settled != settled || settled != int(c.founding.Lapse()) {
-		t.Errorf("it knew of %d settled parcels, and now of %d", settled, a.summary().Held.Settled)
+	if a.boot(); a.summary().Footprint.Settled != settled || settled != int(c.founding.Lapse()) {
+		t.Errorf("it knew of %d settled parcels, and now of %d", settled, a.summary().Footprint.Settled)
 	}
 }
 
@@ -123,8 +123,8 @@ func TestARestartTakesUpOnlyTheHeadsThatAreStillOfUse(t *testing.T) {
 		c.op(1).issue()
 	}
 	c.op(2).crash()
-	if c.op(2).boot(); c.op(2).summary().Held.Heads > lateSlices+3 {
-		t.Errorf("it holds %+v", c.op(2).summary().Held)
+	if c.op(2).boot(); c.op(2).summary().Footprint.Heads > lateSlices+3 {
+		t.Errorf("it holds %+v", c.op(2).summary().Footprint)
 	}
 }
 

@@ -49,8 +49,8 @@ func TestOperatorsThatAreAllSlowExamineARequestOnce(t *testing.T) {
 		a.stalls = is[*Examine]
 	}
 	id := c.op(1).submit(c.order())
-	if c.wait(busyWait - time.Second); c.op(2).summary().Held.Parcels != 1 {
-		t.Errorf("a peer holds %+v", c.op(2).summary().Held)
+	if c.wait(busyWait - time.Second); c.op(2).summary().Footprint.Parcels != 1 {
+		t.Errorf("a peer holds %+v", c.op(2).summary().Footprint)
 	}
 	for _, a := range c.actors {
 		a.stalls = nil
@@ -85,7 +85,7 @@ func TestNobodyWaitsForOneThatIsFarBehind(t *testing.T) {
 		c.expect(c.op(1).submit(c.request()), time.Second/2, Complete)
 		c.wait(time.Second)
 	}
-	if s := c.op(7).summary(); !s.Behind || s.Held.Unexamined > 0 {
+	if s := c.op(7).summary(); !s.Behind || s.Footprint.Unexamined > 0 {
 		t.Errorf("it stands at %+v", s)
 	}
 	c.lose = nil

@@ -61,7 +61,7 @@ type Summary struct {
 	Unsettled map[int]int
 	// OldestSeal is for how long a seal has waited for its slice.
 	OldestSeal time.Duration
-	Held       Held
+	Footprint  Footprint
 }
 
 // A Peer is what a slicer knows of an operator.
@@ -81,8 +81,8 @@ type Peer struct {
 // A Score counts an operator's verdicts on the requests that this door has sealed since its start, and the noes among them.
 type Score struct{ Verdicts, Disagreements uint64 }
 
-// Held counts what a slicer has in memory.
-type Held struct {
+// A Footprint counts what a slicer has in memory.
+type Footprint struct {
 	Requests, Packs, Parcels, Settled, Unexamined, Candidates, Unstored, Heads, Trail, Wants, Early int
 }
 
@@ -96,14 +96,14 @@ func (c *Machine) Summary() Summary {
 		Windows: c.storer.closed, Entries: c.state.Size() - c.state.Frontier().Start(), Awaits: c.peers.awaited(), Serves: c.serves(c.state.Batch()), Offered: c.amender.offered,
 		Doubted: c.sealer.suspects(), Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
 		Head: c.state.Head(), Window: c.state.Window(), Signatures: c.headSigner.signatures(), Confirmed: c.peers.confirmed,
-		Held: Held{
+		Footprint: Footprint{
 			Requests: len(c.door.tickets), Packs: len(c.sealer.packs), Parcels: len(c.pool.all), Settled: len(c.pool.settled),
 			Unexamined: len(c.endorser.queue), Candidates: len(c.voter.candidates), Unstored: len(c.storer.queue),
 			Heads: len(c.headSigner.heads), Trail: len(c.catchup.trail), Wants: len(c.fetcher.wants),
 		},
 	}
 	for _, p := range c.peers.all {
-		s.Held.Early += len(p.early)
+		s.Footprint.Early += len(p.early)
 	}
 	s.Self = Peer{Operator: c.Self, Up: true, Recovering: s.Recovering, Published: s.Published, Windows: s.Windows, Load: c.peers.load.For[c.Self], Arrived: c.peers.load.Arrived}
 	for number := range (c.inForce().Members() &^ only(c.Self)).All() {

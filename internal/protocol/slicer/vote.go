@@ -39,7 +39,7 @@ type ballot struct {
 // A candidate is a proposal's body, and what it yields.
 type candidate struct {
 	body    *apply.Proposal // nil while it is being fetched
-	parcels []*held
+	parcels []*pooled
 	result  *apply.Result
 	head    mtc.Hash
 	err     error

@@ -20,8 +20,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// held is the log in an operator's data directory, as of its newest slice.
-type held struct {
+// storedLog is the log in an operator's data directory, as of its newest slice.
+type storedLog struct {
 	store   *logstore.Store
 	origins *origins.Origins
 	// batches are the live ones from first on, and last the open one, which may be empty.
@@ -34,7 +34,7 @@ type held struct {
 }
 
 // readData calls use with what a data directory has. The operator may be running, so it may call it again after a failure.
-func readData(p *policy.Policy, data string, use func(*held) error) error {
+func readData(p *policy.Policy, data string, use func(*storedLog) error) error {
 	dir := datadir.Layout(data)
 	store, err := logstore.OpenSnapshot(dir.Log, p, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -45,7 +45,7 @@ func readData(p *policy.Policy, data string, use func(*held) error) error {
 		w = latest.Window
 	}
 	return origins.Inspect(p, dir.Recent, dir.Requests, func(o *origins.Origins) (err error) {
-		h := &held{store: store, origins: o, revoked: o.Revoked().And(store.Revoked())}
+		h := &storedLog{store: store, origins: o, revoked: o.Revoked().And(store.Revoked())}
 		h.repeated, h.unread, err = revoke.Repeated(store, w, filepath.Join(data, archive.Folder), o)
 		if err := errors.Join(err, h.findBatches(w)); err != nil {
 			return err
@@ -54,7 +54,7 @@ func readData(p *policy.Policy, data string, use func(*held) error) error {
 	})
 }
 
-func (h *held) findBatches(w *window.Window) error {
+func (h *storedLog) findBatches(w *window.Window) error {
 	var closed uint64
 	if w != nil {
 		h.first, closed = w.First(), w.Size
@@ -76,12 +76,12 @@ func (h *held) findBatches(w *window.Window) error {
 }
 
 // open returns the number of the open batch.
-func (h *held) open() uint64 { return h.first + uint64(len(h.batches)-1) }
+func (h *storedLog) open() uint64 { return h.first + uint64(len(h.batches)-1) }
 
-func (h *held) batch(n uint64) revocation.Range { return h.batches[n-h.first] }
+func (h *storedLog) batch(n uint64) revocation.Range { return h.batches[n-h.first] }
 
 // firstWith returns the first batch that can have an entry of the list, or the one after the open one.
-func (h *held) firstWith(list *revocation.List) uint64 {
+func (h *storedLog) firstWith(list *revocation.List) uint64 {
 	for r := range list.Ranges() {
 		if i := slices.IndexFunc(h.batches, func(b revocation.Range) bool { return r.Start < b.End }); i >= 0 {
 			return h.first + uint64(i)
@@ -92,7 +92,7 @@ func (h *held) firstWith(list *revocation.List) uint64 {
 
 // firstSince returns the index of the first entry that was made at a time or later. Slices' times
 // are kept for only a few batches. After that it is the first of that time's batch, and not exact.
-func (h *held) firstSince(t time.Time) (first uint64, exact bool) {
+func (h *storedLog) firstSince(t time.Time) (first uint64, exact bool) {
 	p := h.store.Policy()
 	n := max(p.OpenBatch(t), h.first)
 	if n > h.open() {
@@ -116,7 +116,7 @@ func (h *held) firstSince(t time.Time) (first uint64, exact bool) {
 }
 
 // withRepeats adds the other entries of each request that the list has one of.
-func (h *held) withRepeats(list *revocation.List) *revocation.List {
+func (h *storedLog) withRepeats(list *revocation.List) *revocation.List {
 	var others []revocation.Range
 	for _, group := range h.repeated {
 		if !slices.ContainsFunc(group, list.HasIndex) {
@@ -132,7 +132,7 @@ func (h *held) withRepeats(list *revocation.List) *revocation.List {
 }
 
 // hasRevoked reports whether windows and slices have revoked all of a list.
-func (h *held) hasRevoked(list *revocation.List) bool {
+func (h *storedLog) hasRevoked(list *revocation.List) bool {
 	for r := range list.Ranges() {
 		if !h.revoked.Covers(r) {
 			return false
