@@ -68,5 +68,5 @@ The simulator with `--amend --revoke` on seeds 880001 to 880120. `-race -short` 
 
 ## Not checked
 
-We cut no power ourselves, and opened no earlier release's data. We ran no scenario, no drill and nothing under load, and the tests of `internal/acme` only in part.
-We read the assembly's carries, but its butterflies rest on the comparisons. We did not read the documents, the new checker of single calls, or the renaming in 643336d6.
+We cut no power ourselves, and opened no earlier release's data. We ran no scenario, no drill and nothing under load, and only 386 of the 395 tests of `internal/acme`, which passed, before our time limit.
+We read the assembly's carries, but its butterflies rest on the comparisons. We did not read the documents, the new checker of single calls, or the whole of the renamings 643336d6, 2da9d68b and caf4a466. The last two change no string in the product.
