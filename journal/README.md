@@ -58,6 +58,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [slice-catch-up](decisions/slice-catch-up.md) | Replaying slices, and leaping over batches | Current |
 | [copying-requests-after-a-leap](decisions/copying-requests-after-a-leap.md) | How an operator gets, and checks, the requests of the entries that it leapt over | Current |
 | [format-3](decisions/format-3.md) | The dense log, the window as a slice, signed sizes, and other verifiers | Current |
+| [founding-in-slices](decisions/founding-in-slices.md) | Every new consortium begins in slices | Current |
 | [open-batch](decisions/open-batch.md) | Storing a batch that grows | Current |
 | [origins](decisions/origins.md) | The index that an endorser reads | Current |
 | [slice-host](decisions/slice-host.md) | Seven cores on real files, and their cost | Current |
@@ -88,6 +89,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [a-cheaper-lab](decisions/a-cheaper-lab.md) | A cheaper lab, and one that knows when it is late | Current |
 | [a-door-in-a-burst](decisions/a-door-in-a-burst.md) | A door in a burst, and past its limit | Its fall past the limit is cured by [one-forecast](decisions/one-forecast.md) |
 | [one-forecast](decisions/one-forecast.md) | A door takes only the orders that it can finish | Current |
+| [one-record](decisions/one-record.md) | One record for a finalized order | Current |
 | [a-lease-on-the-accounts](superseded/a-lease-on-the-accounts.md) | A lease on the accounts | Superseded by [accounts-from-the-log](decisions/accounts-from-the-log.md) |
 | [choosing-a-source](decisions/choosing-a-source.md) | One way to choose a source | Current |
 | [dns-persist](decisions/dns-persist.md) | dns-persist-01 | Current |
@@ -158,6 +160,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [the-last-of-a-share](decisions/the-last-of-a-share.md) | Revocations that always fit, and who gets the end of a door's share | Current |
 | [outcome-archive](decisions/outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](decisions/disk-budget.md) |
 | [an-overload-that-ends](decisions/an-overload-that-ends.md) | An overload keeps the rate, and ends with its cause | Current |
+| [refusing-in-words](decisions/refusing-in-words.md) | An overload is refused in words, and only a flood at the port | Current |
 | [overload-at-full-size](decisions/overload-at-full-size.md) | Overload on separate machines | Current |
 
 ## Validation
@@ -211,6 +214,8 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [a-sixth-passer-for-long-orders](decisions/a-sixth-passer-for-long-orders.md) | A sixth passer for long orders | Current |
 | [an-operators-arithmetic](decisions/an-operators-arithmetic.md) | An operator's arithmetic | Current |
 | [audit-trail](decisions/audit-trail.md) | The audit trail | Current |
+| [switches](decisions/switches.md) | What is off by default, and why | Current |
+| [less-code-in-the-tools](decisions/less-code-in-the-tools.md) | Less code in the commands and libraries, and why so little went | Current |
 | [fewer-copies-of-a-request](decisions/fewer-copies-of-a-request.md) | Fewer copies of a request | Current |
 | [halting](decisions/halting.md) | A halt | Current |
 | [the-labs-cpu](decisions/the-labs-cpu.md) | The lab's CPU, again | Current |
@@ -342,6 +347,11 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [closing-the-names-port](reviews/closing-the-names-port.md) | The closing of the name's port in an overload, read and tried | Current |
 | [the-cheaper-mechanisms-on-real-processes](reviews/the-cheaper-mechanisms-on-real-processes.md) | The cheaper mechanisms, tried on real processes | Current |
 | [review-of-the-ceilings-and-late-changes](reviews/review-of-the-ceilings-and-late-changes.md) | Two readings of the lifted ceilings, and of the last changes | Current |
+| [promises-checked-through-one-name](reviews/promises-checked-through-one-name.md) | The last check of every promise, through the one name | Current |
+| [review-of-the-last-changes](reviews/review-of-the-last-changes.md) | A second reading of the last changes | Current |
+| [the-known-bugs-of-dae14858](reviews/the-known-bugs-of-dae14858.md) | What became of the known bugs of release 0.6.0 | Current |
+| [two-loosened-rules-and-a-drill](reviews/two-loosened-rules-and-a-drill.md) | Two loosened rules of the checker, and a drill | Current |
+| [other-verifiers](reviews/other-verifiers.md) | BoringSSL and OpenSSL at draft 9 | Current |
 
 ## Speed
 
@@ -360,3 +370,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [half-the-cost](decisions/half-the-cost.md) | Half the cost of a certificate: the first half of the work | Current |
 | [lifting-the-ceilings](decisions/lifting-the-ceilings.md) | Lifting the ceilings | Current |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | Where the time goes | Current |
+| [the-rate-with-two-out](decisions/the-rate-with-two-out.md) | Why the rate fell with two operators out, and the last release on the same machines | Current |
+| [squaring-by-transforms](decisions/squaring-by-transforms.md) | The test of RSA keys without AVX-512; profile-guided builds | Current |
+| [a-restart-at-full-load](decisions/a-restart-at-full-load.md) | A restart at full load | Current |
+| [the-other-interfaces](decisions/the-other-interfaces.md) | The native API, downloads, renewal information and mirrors, timed | Current |

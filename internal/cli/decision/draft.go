@@ -186,7 +186,7 @@ func parseRanges(words []string) (ranges []revocation.Range, _ error) {
 	return ranges, nil
 }
 
-// addReentries is [held.withRepeats], with notes.
+// addReentries is [storedLog.withRepeats], with notes.
 func (d Draft) addReentries(h *storedLog, list *revocation.List) *revocation.List {
 	whole := h.withRepeats(list)
 	if added := whole.Count() - list.Count(); added > 0 {

@@ -26,7 +26,7 @@
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
-//	mender.go     other doors' orders, until their entries are complete; keptlog.go keeps them on disk
+//	mender.go   other doors' orders, until their entries are complete; keptlog.go keeps them on disk
 //
 // The caller loops: [Machine.Tick], any events, [Machine.Advance], and then the Ready.
 package slicer
