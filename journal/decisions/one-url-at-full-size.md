@@ -172,3 +172,7 @@ Every machine was [kept awake](where-the-time-goes.md#the-short-runs), which the
 
 The misses that we read have 10 to 100 names, taken one by one, and most have slow sites. The 500s had four passers left after the death of operator 7. The timeouts look like the end of the run.
 No one fault makes the p99. Those lost with their door and the slow sites use up about half of the 1% that it allows.
+
+## The question for the final code
+
+**Do 99.99% succeed at the first try at 8b6f9ef0, and who waits?** The runs so far are of earlier code, and one machine cannot carry the load. Three runs on new seeds need nine machines of eight cores each.

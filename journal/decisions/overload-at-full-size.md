@@ -122,3 +122,7 @@ On the second column's machines, d5f4be68 with `idle_for` kept 73%, and lost 210
 - **Both threefold runs were tainted by the run before,** on the same machines and with the same keys. In the first, the owners began 32 s before the old operators had ended. The report has `P5/wrong-bytes` for another policy, and `P2/two-heads` for a log of 137,554 entries.
   This run had 137,367, so we take that log for the earlier run's. We did not compare its head.
   In the second, the old owners ran for 13 s against the new sites, and left their responses there. The 323 good orders that were rejected ten minutes later have the serials of those seconds. Stop every part of a run before the next begins.
+
+## The fourth question for more machines
+
+**On fresh machines, where no earlier run can taint it, does a threefold run break a safety rule? And what are the four rows at 8b6f9ef0?** The machines are those of the third answer, and of the first for the burst.

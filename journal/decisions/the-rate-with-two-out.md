@@ -97,3 +97,7 @@ Doors have since come to refuse an overload in words, and shed only a flood. In 
 - We expected a limit to hold orders back while cores stood idle, since only 6.4 were known to be in use. The idle time had never been measured. `measure.py` now counts the loops that keep a core awake as idle.
 - **Those loops must share a scheduling group with the programs.** In runs 1 and 2 they were started from another session, so Linux gave their group half of the CPU, whatever their priority. Set `kernel.sched_autogroup_enabled=0` before they start.
 - Run 3 suggested that nothing was wrong. Only a first batch of 600,000 entries showed the fall.
+
+## The questions for the final code
+
+**Does 8b6f9ef0 hold 3,100 a second for 20 minutes, with two out for five? And what is its best rate with two out?** No run above lasted that long, or was offered more. The layout is the same, on 21 fresh machines.
