@@ -176,3 +176,25 @@ No one fault makes the p99. Those lost with their door and the slow sites use up
 ## The question for the final code
 
 **Do 99.99% succeed at the first try at 8b6f9ef0, and who waits?** The runs so far are of earlier code, and one machine cannot carry the load. Three runs on new seeds need nine machines of eight cores each.
+
+## The answer for the final code
+
+**All three runs of 8b6f9ef0 met 99.99%. Two met the median wait, and all three missed the p99.** These are all the runs, side by side on new machines that were kept awake, while 35 more of ours ran other tests.
+No rule was broken, no good site was rejected, and no reason was false. They are no better than [the runs of 3334669e](#the-third-answer), and one is much worse.
+
+| | Seed 91 | Seed 92 | Seed 93 | Target |
+|---|---|---|---|---|
+| `first_try` | **99.993%** | **99.997%** | **99.998%** | 99.99% |
+| Missed, of 244,000 | 17 | 7 | 6 | 24 |
+| Of those: 500 at a challenge; a timeout there; 503 | 11; 3; 3 | 5; 2; 0 | 2; 4; 0 | |
+| `lost_with_door` | 1,385 | 985 | 775 | |
+| The wait: median; p90; p99 | **5.35**; 22.2; **84.2** s | 4.84; 10.7; **35.8** s | 4.70; 9.0; **32.7** s | 5; 30 |
+| The lab's longest delay | 0.19 s | 0.08 s | 0.16 s | 1 s |
+| Most CPU that a host took from an operator | 11% | 6% | 13% | |
+| **Served, but after over 30 s** | 14,067 | 2,324 | 2,058 | |
+| Their longest step: a challenge; the directory; finalize; newOrder | 12,572; 377; 705; 332 | 1,120; 388; 568; 223 | 1,017; 374; 410; 224 | |
+| The fault that is named most | Beside the power cut, 3,037 | The hang, 397 | The first full disk, 374 | |
+| With a site that is slow by design; at the host that throttles | 582; 377 | 396; 141 | 402; 172 | |
+
+The waits count only orders of up to ten names. The 500s that we read had four passers. Most have slow sites or 100 names, but one, at the 15 s with no quorum, was an ordinary order of two names. The timeouts that we read have 100 slow names.
+In seed 91, ordinary owners of every client waited at their challenges, during and beside most of the faults. Its doors' lines had 230 waiting on average, where the others had 59 and 42. **We did not find why.**

@@ -126,3 +126,40 @@ On the second column's machines, d5f4be68 with `idle_for` kept 73%, and lost 210
 ## The fourth question for more machines
 
 **On fresh machines, where no earlier run can taint it, does a threefold run break a safety rule? And what are the four rows at 8b6f9ef0?** The machines are those of the third answer, and of the first for the burst.
+
+## The fourth answer
+
+**No rule of safety was broken in any run, and no good site was rejected.** That supports the third answer's view that its threefold runs were tainted. The rate and the burst meet their targets. Providers still do not recover, and the rush lost too many orders.
+These are all the runs of 8b6f9ef0, one of each on a new seed. The first two had new machines. The rush followed the threefold run, and the burst followed [other runs](one-url-at-full-size.md#the-answer-for-the-final-code), each once all that run's processes were seen to have ended.
+
+| | Three times, `--scale 0.09`, seed 95 | Ten times, `0.115`, seed 96 | Target |
+|---|---|---|---|
+| Batches before | 19,575; 19,039 | 24,037; 23,031 | |
+| During | 17,417; 20,186 | 24,500; 22,721 | |
+| Of the best rate, by the lab's count | **97%** | **92%** | 90% |
+| Small accounts that came from a minute after: median; p99 | 7.3; 19.1 s | 5.9; 16.3 s | 30 s |
+| Such providers | **88; 189 s,** of which 76; 178 in their own queues | **Not served by the end** | 30 s |
+| Orders lost at a challenge for want of a nonce | 97 | 691 | |
+| Orders that expired with the short batches | 118 | 208 | |
+| An operator's memory, at most | 750 MiB | 789 MiB | bounded |
+| CPU that a host took from an operator's machine, at most | 11% | 7% | |
+| Violations | None | Three kinds | |
+
+The causes of losses are from one example of each. The threefold run missed `recovered_p99`, with 179 s, as a bound on speed. The tenfold run's violations were these:
+
+- **`P4/unsettled`, once, is the product's.** An order was finalized, and its client then needed a nonce for the download. It asked the name, whose door was shedding, and gave up.
+- `P4/stranded` names all 9,193 good owners of the last batch, and no other. The owners stopped about a minute before that batch closed, so this is the lab's.
+- `recovered_p99` is never, since providers were still working through their own queues.
+
+| | Measured | Target |
+|---|---|---|
+| **Two providers' rush,** `--scale 0.09`, seed 98: small accounts that were refused for the load | none | none |
+| Their wait: median; p99 | 7.9; 18.2 s | 30 s |
+| Lost, of 108,000 | **103,** where the second answer had 4 | 10 |
+| Most CPU that a host took from an operator's machine | 12% | |
+| **24,000 stock clients in ten seconds,** at operators of 16 cores, seed 97: lost | **none** | none |
+| The wait: median; p99 | 7.9; 16.0 s, where the second answer had 5.6; 11.7 | |
+| Most CPU that a host took from an operator's machine | 30% | |
+
+The 103 had 99 names on average, and their orders expired with the two-minute batches. Most seem to be providers'. We did not find why more expire than before.
+With the final runs for [the rate](the-rate-with-two-out.md#the-answers-for-the-final-code) and for one URL, all this took 228 core-hours.

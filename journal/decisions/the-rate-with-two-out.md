@@ -10,6 +10,7 @@ One machine of 32 cores carries only a fraction of that. The least that answers 
 - **The outage was not the cause. The close in its middle was.** Five operators hold 3,100 a second until then, with little to spare. After a close, owners ask for their compact certificates, and each such call cost a core a tile of garbage.
 - **With that mended, they issued 3,017 and 3,085 a second with two out, of 3,100 that were offered.** That is just short of the target, and the slowest machine's CPU sets it.
 - **That is about 1.4 times dae14858, and not twice.** On these machines and with this lab, dae14858 holds 2,200 a second with two out, and gives way above that. Its 1,547 was the rate that it had been offered.
+- **[The final code did worse](#the-answers-for-the-final-code),** on other machines and in a longer run.
 
 These are all the runs, in the order in which they were made, once each on the same 21 virtual AMD EPYC machines, none replaced. They took about 180 core-hours. The layout and the load are those of [the long runs](where-the-time-goes.md#the-long-runs-for-3334669e).
 The lab was d5f4be68's for every build. dae14858 has no shared name, so its owners used the doors' own URLs, and the lab moved them. Ours used the name. Rates are entries in the log while two were out, from 10 s into the outage. Run 1 has the lab's figure.
@@ -101,3 +102,46 @@ Doors have since come to refuse an overload in words, and shed only a flood. In 
 ## The questions for the final code
 
 **Does 8b6f9ef0 hold 3,100 a second for 20 minutes, with two out for five? And what is its best rate with two out?** No run above lasted that long, or was offered more. The layout is the same, on 21 fresh machines.
+
+## The answers for the final code
+
+**It does not hold 3,100. With two out it issued about 2,700 to 2,800 a second, and the long run nearly stalled twice.** That is about 1.25 times dae14858's 2,226, which ran on other machines. On those, runs 9 and 11 had 1.4 times. Neither is twice.
+These are all the runs of 8b6f9ef0, one of each, in turn on the same 21 new machines. No rule of safety was broken, no good site was rejected, and no reason was false.
+
+| | Offered 3,100 for 1,200 s, seed 94 | Offered 3,600 for 400 s, seed 99 |
+|---|---|---|
+| Entries a second: before the outage | 3,095 | 3,542 in the best 20 s |
+| With two out, from 10 s into the 300 | **1,911.** It was 2,827 before the stall, and 265 for 90 s of that | **2,718.** 2,712 before the close, and 2,724 after |
+| The lab's figure for the outage | 1,927 | 2,666 |
+| Afterwards | 2,356, with a second stall. 2,711 in the last four minutes | 2,604, for 50 s |
+| Good owners with no certificate, by 240 and 90 s after the load | 174,082 of 3,720,000 | 134,494 of 1,440,000 |
+| `first_try`; `lost_with_door` | 94.9%; 8,773 | 91.1%; 10,479 |
+| The two catch up | 59 and 49 s | 49 and 44 s |
+| From its start, the one that lost power had opened its stores; caught up; taken the name | 7.1; 50; 54 s | 3.2; 40; 44 s |
+| A core's memory by quarters, at most | 2,438; 2,599; 2,630; 2,609 MiB | 2,426; 2,470; 2,597; 2,602 MiB |
+| The busiest over the least busy: seven before the outage; the five throughout | 1.22; 1.15 | 1.24; 1.17 |
+| Most that a host took from an operator's machine, of 8 cores: before the outage; during it | 1.5; 0.6 | 0.6; 0.6 |
+| The lab's longest delay; its bound is 1 s | 1.7 s | 2.5 s |
+
+The lab's power cut drops what was not synced, and leaves the rest in the page cache. So a real start would open its stores more slowly.
+In the long run, 78,105 owners got 503 at newOrder, and 68,452 got 503 or no answer at the directory. 14,145 had no answer at newOrder, and 11,474 timed out at a challenge or finalize. 832 got 500 at a challenge, and the example had just four passers.
+In the short run most losses are timeouts, many of them probably from its end.
+
+### The stalls
+
+**One operator's checks that had not begun shut every door. We did not find why they did not begin.** It was not the close: the first began 30 s before that. These are the five that stayed up, from samples 5 s apart:
+
+| Seconds into the load | 565 | 590 | 620 | 650 | 680 | 700 |
+|---|---|---|---|---|---|---|
+| `validation_pending` at operator 4, in thousands | 23 | 53 | 53 | 43 | 32 | 23 |
+| At the others | 18 to 23 | 23 to 30 | 17 to 19 | 8 to 9 | 2 | 10 to 25 |
+| `line_room`, at each door | Thousands | 0 to 773 | 0 | 0 | 0 | About 20,000 |
+| Entries in the next 10 s, a second | 4,261, from 560 | 2,584 | 373 | 148 | 147 | 2,429 |
+
+- Operator 4 began about 25,000 fewer names than the others between 575 and 595 s. It then began about as many as they did, however few that was, and worked off most of the rest only once the doors opened at 690 s.
+- Its `validation_scarce` said `hosts` in 12 of 18 samples. No check was throttled. The five had 8.9 of 16 cores idle, and no host took over 0.7 of a machine's eight.
+- **It happened again with all seven up.** From 810 s, operators 4 and 7 each came to have over 40,000 pending. Doors had no room for most of the time from 840 to 940 s, and issued 825 a second from 860 to 920 s. Operator 4 later had 90,000, and doors then stayed open.
+- Our guess is [the window of the largest host](#what-did-not-bind), which was seen to fall for some seconds before. That does not explain why it would stay small on an idle machine. No metric shows one host's window or queue, so start with that.
+- Neither `validate/schedule` nor `protocol/line` has changed since run 11. No run of 400 s stalled like this, and no stall was noted in [the long runs of 3334669e](where-the-time-goes.md#the-long-runs-for-3334669e). So we cannot say whether this is new, or rare.
+
+Outside the stalls, CPU set the rate. The fullest machine had 0.7 of eight cores idle in the short run. Whether runs 9 and 11 owe their 300 more a second to their machines or to their code is not known, since no build ran on both.

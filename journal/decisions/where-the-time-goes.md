@@ -236,3 +236,46 @@ scenarios/measure.py play --bin bin --out out/$host --data /var/tmp/run --here $
 ```
 
 For 32 cores, give `--beside` three times, with `--at-core 0 --at-others 2`.
+
+## The final code, 8b6f9ef0
+
+**It issues 3,100 a second until two go out, and then misses that widely.** This is [one run of 20 minutes](the-rate-with-two-out.md#the-answers-for-the-final-code), laid out as the long runs above, on new machines. That file has the question, the losses and a run at 3,600.
+
+| The job: 3,720,000 good owners, offered over 1,200 s | |
+|---|---|
+| Served, by 1,440 s | 3,545,918 |
+| The least time that the operators' CPU could need, [counted as above](#the-answer-for-7b0da848) | 150 s |
+| CPU of an operator for a certificate, before the outage; the limit is 0.65 ms | 2.5 ms |
+| **A small account's order,** in seconds: median; p90; p99 | |
+| The directory | 0.08; 1.4; 90 |
+| newOrder | 0.27; 8.4; 90 |
+| Challenges; the limit is 0.4 | 3.8; 35; 104 |
+| Finalize; the limit is 1.1 | 3.2; 5.4; 11 |
+| Download | 0.11; 0.31; 0.72 |
+| All of it; the limit is 1.7 | 9.5; 95; never |
+| A provider's, all of it | 206; 414; never |
+| **From a slice's date** until the fourth; sixth; last operator served it. The limit is 0.4 | |
+| The median slice, of the 805 that all seven served | 0.63; 0.66; 0.73 |
+| p99 | 1.05; 1.17; 1.68 |
+| The close, at the five that were up | 0.70 to 0.78 |
+
+| 16 cores, on average over the five that stayed up | Seven up, 30 to 450 s | Two out, 460 to 580 s | The stall, 600 to 690 s | Seven up, 960 to 1,200 s |
+|---|---|---|---|---|
+| Entries a second | 3,095 | 2,827 | 265 | 2,711 |
+| The core; its workers | 2.4; 5.2 | 2.9; 5.6 | 1.5; 2.4 | 3.1; 5.3 |
+| Of those: computing; sending and receiving; the disk | 6.3; 1.2; 0.1 | No profile | No profile | No profile |
+| Not the product: sites; tunnels and the rest of the kernel | 1.7; 1.7 | 1.5; 1.8 | 0.8; 1.6 | 1.6; 1.7 |
+| Waiting for the host's CPU | 1.2 | 1.0 | 0.9 | 1.0 |
+| Idle, waiting for clients, sites and peers | 3.8 | 3.1 | **8.9** | 3.2 |
+| Sent; written, in MB a second | 52; 29 | 59; 35 | 22; 5 | 53; 31 |
+
+The loops that keep cores awake count as idle, and hide any wait for the disk. Some task waited for it at most 1.4% of the time.
+At 300 s a core spent 25% on orders and ACME, 19% on stores with their system calls, and 12% each on the collector, checks and slices. A worker spent 22% in sockets' system calls, 17% on signatures, 16% on handshakes, and 13% each on checks and tests of RSA keys.
+
+**Why the last were last.**
+
+- **Slices: nobody in particular.** Operator 7 was last for 188 of 805, and each of the others for 60 to 143. They are within twice their limit.
+- **Orders: waiting for others.** In [two stalls](the-rate-with-two-out.md#the-stalls), one or two operators' checks shut every door while half of the cores were idle. The backlog from those outlasted the load.
+
+**What stands in the way** is first those stalls, whose cause is not known. Then it is CPU, at nearly four times its limit, with flat profiles. With a backlog, seven operators issued only 2,711 a second, and each used more CPU than at 3,095.
+The 2.5 ms is more than the 2.1 of 3334669e. The machines differ, so that alone does not show that the code costs more.
