@@ -213,7 +213,7 @@ func order(t *testing.T, lab *rig.Rig, host sites.Host, count int) string {
 	ip, port, _ := net.SplitHostPort(address)
 	for range count {
 		certbot(t, lab, dir, "certonly", "-d", host.Name, "--standalone", "--http-01-address", ip, "--http-01-port", port,
-			"--agree-tos", "--reuse-key", "--register-unsafely-without-email")
+			"--agree-tos", "--elliptic-curve", "secp256r1", "--reuse-key", "--register-unsafely-without-email")
 	}
 	return filepath.Join(dir, "live")
 }
