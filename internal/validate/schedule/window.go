@@ -9,6 +9,9 @@ const (
 	slack = 25 * time.Millisecond
 	// failureCost is what a broken exchange takes from a window. An answer adds one.
 	failureCost = 4
+	// easeEvery is how many answers that are only a little late take one from a window. It must not rest
+	// then, since only its least size shows whether the delay is of its making.
+	easeEvery = 8
 )
 
 // A window is how many tasks a target may be working on. Like TCP's, it doubles each
@@ -17,6 +20,7 @@ const (
 type window struct {
 	size    int
 	answers int
+	atLeast int           // those of them since the window, and the tasks in it, were last above its least size
 	usual   time.Duration // follows the median, which a few slow tenants do not move
 	least   time.Duration // that it has been
 }
@@ -24,13 +28,19 @@ type window struct {
 // answered takes an answer that came while so many tasks were being worked on.
 func (w *window) answered(took time.Duration, working int, limits *Limits) {
 	w.observe(took)
+	if w.atLeast++; max(w.size, working) > limits.Window {
+		w.atLeast = 0
+	}
+	late := 2*w.least + slack
 	switch {
-	case w.usual > 3*w.least+2*slack:
-		if w.size == limits.Window {
-			w.least += (w.usual - w.least) / 64 // the delay is not of our making
+	case w.usual > late:
+		if w.atLeast > limits.Window && took > late { // This task met no queue of a larger window.
+			w.least = min(w.usual, took) // the delay is not of our making
 		}
-		w.shrink(1, limits)
-	case w.usual > 2*w.least+slack, 2*working < w.size:
+		if w.usual > 3*w.least+2*slack || w.answers%easeEvery == 0 {
+			w.shrink(1, limits)
+		}
+	case 2*working < w.size:
 	case took >= limits.Linger:
 		w.size = min(w.size+2, limits.TargetSlots) // and what its lingering took away
 	default:

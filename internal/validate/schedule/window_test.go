@@ -1,0 +1,27 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+)
+
+// An operator's own load can delay every answer for good. Fewer tasks do not shorten such a delay.
+func TestWindowGrowsAgainAfterADelayThatIsNotOfItsMaking(t *testing.T) {
+	const wanted = 1000
+	limits := &Limits{Window: 32, TargetSlots: 10_000, Linger: 2 * time.Second}
+	for _, spike := range []int{0, 500, 1000, 5000} {
+		for took := 20 * time.Millisecond; took <= 200*time.Millisecond; took += 10 * time.Millisecond {
+			w := window{size: limits.Window}
+			answer := func(count int, took time.Duration) {
+				for range count {
+					w.answered(took, min(w.size, wanted), limits)
+				}
+			}
+			answer(5000, 10*time.Millisecond)
+			answer(spike, 100*time.Millisecond)
+			if answer(30_000, took); w.size < wanted {
+				t.Errorf("after %d slow answers, and then many of %v, the window is %d", spike, took, w.size)
+			}
+		}
+	}
+}
