@@ -9,6 +9,9 @@ const (
 	slack = 25 * time.Millisecond
 	// failureCost is what a broken exchange takes from a window. An answer adds one.
 	failureCost = 4
+	// ownDelay is the most that an operator's own load is taken to add to an answer. A tenant that
+	// delays its answers by more must not raise the least time, or its host would be sent a long queue.
+	ownDelay = 250 * time.Millisecond
 	// easeEvery is how many answers that are only a little late take one from a window. It must not rest
 	// then, since only its least size shows whether the delay is of its making.
 	easeEvery = 8
@@ -33,11 +36,15 @@ func (w *window) answered(took time.Duration, working int, limits *Limits) {
 	}
 	late := 2*w.least + slack
 	switch {
-	case w.usual > late:
-		if w.atLeast > limits.Window && took > late { // This task met no queue of a larger window.
-			w.least = min(w.usual, took) // the delay is not of our making
+	case w.atLeast > limits.Window && min(w.usual, took) > late && took < ownDelay:
+		w.least = min(w.usual, took) // this task met no queue of a larger window
+	case w.usual > 3*w.least+2*slack:
+		if w.size == limits.Window {
+			w.least += (w.usual - w.least) / 64 // the delay is not of our making
 		}
-		if w.usual > 3*w.least+2*slack || w.answers%easeEvery == 0 {
+		w.shrink(1, limits)
+	case w.usual > late:
+		if w.answers%easeEvery == 0 && w.usual < ownDelay {
 			w.shrink(1, limits)
 		}
 	case 2*working < w.size:

@@ -25,3 +25,20 @@ func TestWindowGrowsAgainAfterADelayThatIsNotOfItsMaking(t *testing.T) {
 		}
 	}
 }
+
+// The host would otherwise be sent a queue of several times that delay, once the tenant had stopped.
+func TestALongDelayDoesNotBecomeTheLeastTime(t *testing.T) {
+	const delay = 1500 * time.Millisecond
+	limits := &Limits{Window: 32, TargetSlots: 10_000, Linger: 2 * time.Second}
+	w := window{size: limits.Window}
+	for i := range 2000 {
+		took := delay
+		if i < 100 {
+			took = 10 * time.Millisecond
+		}
+		w.answered(took, w.size, limits)
+	}
+	if w.least > delay/2 {
+		t.Errorf("the least time is %v", w.least)
+	}
+}
