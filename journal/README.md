@@ -352,6 +352,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [the-known-bugs-of-dae14858](reviews/the-known-bugs-of-dae14858.md) | What became of the known bugs of release 0.6.0 | Current |
 | [two-loosened-rules-and-a-drill](reviews/two-loosened-rules-and-a-drill.md) | Two loosened rules of the checker, and a drill | Current |
 | [other-verifiers](reviews/other-verifiers.md) | BoringSSL and OpenSSL at draft 9 | Current |
+| [a-newcomer-follows-the-readme](reviews/a-newcomer-follows-the-readme.md) | The README, the architecture and the manual, tried by a newcomer | Current |
 
 ## Speed
 
@@ -365,6 +366,7 @@ Read the [architecture](../docs/design/architecture.md), and keep the [glossary]
 | [measuring-the-line-and-workers](decisions/measuring-the-line-and-workers.md) | The line and the workers on separate machines, and two seeds that failed | Most figures are superseded by [measuring-the-entrance](superseded/measuring-the-entrance.md) |
 | [measuring-the-entrance](superseded/measuring-the-entrance.md) | The runs behind [the figures before slices](superseded/figures-before-slices.md) | Superseded |
 | [figures-before-slices](superseded/figures-before-slices.md) | The last figures of the core before slices | Superseded |
+| [figures-of-earlier-loads](superseded/figures-of-earlier-loads.md) | The figures of `seconds` with two dead, and of 250,000 in a batch | Superseded |
 | [what-slices-cost](decisions/what-slices-cost.md) | Where an overload's CPU and turns went, and the runs behind [Performance](../docs/design/performance.md) | Current |
 | [intermittent-failures](decisions/intermittent-failures.md) | An acknowledgement with no receipt, a taken port, a batch that was not full, and a door that starved the close | Current |
 | [half-the-cost](decisions/half-the-cost.md) | Half the cost of a certificate: the first half of the work | Current |

@@ -1,6 +1,6 @@
 # Half the cost of a certificate
 
-**The latest figures are [at the end](#the-second-half-at-3334669e): 0.77 of the CPU, 10.2 kB written, and half of the lab.** The rest is the first half of the work. [A later kernel](squaring-by-transforms.md) took the CPU to 0.73.
+**The latest figures are [at the end](#the-last-figures-at-caf4a466): 0.71 of the CPU, 10.2 kB written, and half of the lab.** The rest is the first half of the work. [A later kernel](squaring-by-transforms.md) took the CPU to 0.73.
 
 The target is half of dae14858's CPU, 10 kB written to disk in place of 33, and half of the lab's own CPU, with no longer a wait. **All three are missed.**
 This round left the ACME handlers and `base/serve` alone, since they were being rewritten.
@@ -131,3 +131,20 @@ That build still had [shortcuts for keys and requests](../reviews/review-of-half
 
 **Why half is missed.** Four efforts each set out to halve one part by structure, and each found it flat. What remains is mostly what the rules ask of all seven: [a quarter is the test of RSA keys](cost-without-ifma.md), and a quarter is the kernel, chiefly its sockets.
 The wrong guess was that the door and the copies were where the time went. The seven's common work is about three quarters of the sum.
+
+## The last figures, at caf4a466
+
+Three runs each, in turn, on the quiet machine of 32 cores. It waited 111 s for its host in the first run of dae14858, and under 8 s in the others.
+
+| For a certificate | dae14858 | caf4a466 |
+|---|---|---|
+| All seven, ms | 29.75, 29.30, 29.34 | 22.39, 20.35, 20.91 |
+| The busiest | 5.21, 5.10, 5.12 | 4.01, 3.64, 3.73 |
+| The lab | 7.10, 6.92, 6.86 | 3.55, 3.24, 3.34 |
+| Written by a core, kB: the mean of seven | 36.3, 35.7, 36.0 | 10.2, 10.2, 10.2 |
+| The median wait, s | 4.30, 3.97, 3.97 | 3.56, 3.52, 3.56 |
+| Unfinished at the end, of 49,600 | 55, 55, 50 | 38, 38, 39 |
+| In `seconds.toml`, for 50 s: the median wait; its p99 | 3.56, 3.52, 3.49; 12.6, 12.6, 12.5 | 3.00 each time; 12.2, 12.2, 12.5 |
+| Its finalize: the median; the p99 | 1.6; 2.8, 2.7, 2.3 | 1.6; 2.4 each time |
+
+The step from 0.77 is mostly [the new test of RSA keys](squaring-by-transforms.md), which gave 5% by itself.

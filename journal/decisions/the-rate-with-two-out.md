@@ -145,3 +145,35 @@ In the short run most losses are timeouts, many of them probably from its end.
 - Neither `validate/schedule` nor `protocol/line` has changed since run 11. No run of 400 s stalled like this, and no stall was noted in [the long runs of 3334669e](where-the-time-goes.md#the-long-runs-for-3334669e). So we cannot say whether this is new, or rare.
 
 Outside the stalls, CPU set the rate. The fullest machine had 0.7 of eight cores idle in the short run. Whether runs 9 and 11 owe their 300 more a second to their machines or to their code is not known, since no build ran on both.
+
+## A trap in a host's window, which was not the cure
+
+**The question for more machines: do the stalls go once a host's window cannot stay at its least size? They do not.**
+
+Reading `schedule/window.go` showed a trap. Between two and three times the least answer time, a window neither grew nor shrank. At its least size it relearned that time, but only until it was back in that band. So a lasting delay at the operator kept a large host at 32 visits for good.
+A model that a second reader wrote compared the options. It has 76 cases of a lasting delay, and hosts that queue.
+
+| Option | Cases that stay pinned | What it cost |
+|---|---|---|
+| As it was | 53 | |
+| Relearn slowly in the band too, and shrink slowly there | 0 in our test | A queueing host got 161 visits at once, where a test allows 150. The last answers of a large window raised the least time |
+| Relearn in one step, after a whole round at the least size (363b6d5e) | 0 | Tasks that linger hid our own queue. A host with four workers got 1,700 visits in place of 90, and nearly half timed out |
+| **The same, only for delays under 250 ms** (5835abbf) | 0 | Queueing hosts and lying tenants are as before. A host with heavy-tailed delays gets 4% fewer visits over 20 seeds, and up to half as many in single seeds of harsher models |
+
+The second reader rejected the third option, and did not read the fourth. A run of the third was stopped after four minutes. The fourth ran once, on 21 new machines, with seed 94 again:
+
+| | 8b6f9ef0 | 5835abbf |
+|---|---|---|
+| Entries a second: before the outage; in it; afterwards | 3,095; 1,911; 2,356 | 3,107; 2,705; 2,440 |
+| In the outage, before its stall | 2,827 | 3,053, for 220 s |
+| Good owners with no certificate, of 3,720,000 | 174,082 | 45,580 |
+| `first_try`; `lost_with_door` | 94.9%; 8,773 | 98.7%; 5,329 |
+| A small account's wait: median; p90 | 9.5; 95 s | 6.0; 58 s |
+| The two catch up | 59 and 49 s | 41 and 46 s |
+| Stalls | From 580 and 840 s | From 710 and 1,090 s |
+
+No rule of safety broke, and no reason was false. **The better figures are not shown to be the change's:** the machines differ, and the first stall only came later in the outage.
+The stalls look the same. Operator 6, which had the fullest machine, went from 25,000 pending to 57,000 in 40 s and named `hosts` as scarce. Every door's room was then 0, and it worked off only about 250 names a second. It later had 198,000, and the doors shut again once two more operators had about 40,000.
+
+The change stays, since the trap is real. What is left to try: a delay of over 250 ms can still pin a window, and so can failures of a quarter of the visits. No metric shows one host's window, so add that first.
+Then ask why names that wait at one host take away an operator's room for all hosts.

@@ -279,3 +279,17 @@ At 300 s a core spent 25% on orders and ACME, 19% on stores with their system ca
 
 **What stands in the way** is first those stalls, whose cause is not known. Then it is CPU, at nearly four times its limit, with flat profiles. With a backlog, seven operators issued only 2,711 a second, and each used more CPU than at 3,095.
 The 2.5 ms is more than the 2.1 of 3334669e. The machines differ, so that alone does not show that the code costs more.
+
+### Again, at 5835abbf
+
+[This run](the-rate-with-two-out.md#a-trap-in-a-hosts-window-which-was-not-the-cure) served 3,674,420 of 3,720,000, and stalled twice too. The limits are as above.
+
+| In seconds | Median | p90 | p99 |
+|---|---|---|---|
+| A small account's newOrder | 0.13 | 1.3 | 24 |
+| Its challenges | 2.4 | 41 | 103 |
+| Its finalize | 2.7 | 4.5 | 8.1 |
+| From a slice's date until the fourth; sixth; last operator served it | 0.55; 0.58; 0.62 | 0.75; 0.85; 1.12 | 1.2; 1.4; 2.0 |
+
+Over the whole run, an operator that stayed up spent 2.6 of its 16 cores in its core and 4.2 in its workers. Sites took 1.4, tunnels and the kernel 1.8, and its hosts 1.0. It was idle for 5.0, and some task waited for the disk 1% of the time.
+Operator 6 was last for 365 of 826 slices. Its core used a fifth more CPU than the others', and its checks were the first to fall behind.

@@ -102,3 +102,21 @@ taskset -c 0 lantern-lab run scenarios/reissue.toml --allow-slow --length 40s --
 
 Finalize had said `valid` for all 123. The run's own end cut off their downloads, 1 to 5 s later. So neither the product nor the rule is wrong: the drain is too short for a starved run.
 The earlier runs' output is gone, so it is likely and not shown that they had this cause.
+
+## The whole check, at caf4a466
+
+All eight parts ran in one command, with seed 270110, twice. **No run broke a rule of safety. The second passed seven parts, and the story failed on a known issue.**
+
+| Run | The machine | Result |
+|---|---|---|
+| First | Shared with the simulator and the planted bugs by mistake, at a load average of over 200 | The story passed. All seven scenarios failed: up to 569 of 3,150 owners were lost, since orders expired while slices took many seconds, and one batch was 28 s late. No reason was false |
+| Second | 30 idle cores | The seven scenarios passed. In the story's overload, 4 of 77,595 calls failed: revocations at the name, whose connections were reset |
+
+The resets fit [the open fault of SYN cookies](../bugs/doors/closing-the-names-port-reset-clients.md), which has a test that is expected to fail. They were not traced packet by packet. The rule was not eased, and the story was not run again.
+
+| In the second run | `alone` | `overlapping` | `two-out` | `workers` | `liars` | `handover` |
+|---|---|---|---|---|---|---|
+| Good owners lost, of 3,150 | 21 | 57 | 13 | 10 | 57 | 13 |
+
+Each of those met a door that died, hung, was cut off or lied. `overload` refused 967 of 4,300.
+The changes to the check, above, were then read by a model that had not made them. Each follows what the manual promised before the run, which for an overload is little.
