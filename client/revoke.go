@@ -180,32 +180,47 @@ func (c *Client) newRevocation(ctx context.Context, v Revocation, originOf func(
 // origin returns what more operators than may be lying say of an entry. It asks all
 // at once, and again until that many agree.
 func (c *Client) origin(ctx context.Context, index uint64) (*api.Origin, error) {
-	ask := func(ctx context.Context, d *door) (*api.Origin, error) {
-		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-		defer cancel()
-		c.askAmendments(ctx, d)
-		return d.api.Origin(ctx, index)
+	type answer struct {
+		operator int
+		origin   *api.Origin
+		err      error
 	}
 	var setback error
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for ; ctx.Err() == nil; pace.For(ctx, minRest) {
+		round, cancel := context.WithTimeout(ctx, viewTimeout)
+		doors := c.doors()
+		answers := make(chan answer, len(doors))
+		for _, d := range doors {
+			calls.Go(func() {
+				c.askAmendments(round, d)
+				origin, err := d.api.Origin(round, index)
+				answers <- answer{d.number, origin, err}
+			})
+		}
 		agreeing, refusal := map[string]int{}, &RefusedError{Problems: map[int]*api.Problem{}}
-		for d, a := range pace.Ask(ctx, c.doors(), 0, ask) {
-			problem, refused := errors.AsType[*api.Problem](a.Err)
+		for range doors {
+			a := <-answers
+			problem, refused := errors.AsType[*api.Problem](a.err)
 			switch {
-			case c.inForce().Operator(d.number) == nil:
-			case a.Err == nil:
-				said := fmt.Sprint(*a.Value)
+			case c.inForce().Operator(a.operator) == nil:
+			case a.err == nil:
+				said := fmt.Sprint(*a.origin)
 				if agreeing[said]++; agreeing[said] > c.policy.Faults() {
-					return a.Value, nil
+					cancel()
+					return a.origin, nil
 				}
 			case refused && problem.Type == request.Malformed.String():
-				if refusal.Problems[d.number] = problem; len(refusal.Problems) > c.policy.Faults() {
+				if refusal.Problems[a.operator] = problem; len(refusal.Problems) > c.policy.Faults() {
+					cancel()
 					return nil, refusal
 				}
 			default:
-				setback = fmt.Errorf("operator %d: %w", d.number, a.Err)
+				setback = fmt.Errorf("operator %d: %w", a.operator, a.err)
 			}
 		}
+		cancel()
 	}
 	return nil, explain(pace.Why(ctx), "agreed account of the certificate", setback)
 }
