@@ -120,3 +120,8 @@ The resets fit [the open fault of SYN cookies](../bugs/doors/closing-the-names-p
 
 Each of those met a door that died, hung, was cut off or lied. `overload` refused 967 of 4,300.
 The changes to the check, above, were then read by a model that had not made them. Each follows what the manual promised before the run, which for an overload is little.
+
+## Again, at 5835abbf
+
+The pacing of visits had [changed](../decisions/the-rate-with-two-out.md#a-trap-in-a-hosts-window-which-was-not-the-cure), so the whole check ran once more, with the same seed, on 24 cores beside a few tests. **All eight parts passed.**
+Nothing was done about the resets, so that fault is still open: it shows in some runs and not in others. The only later change to the code makes the native client wait for its own cancelled calls.
